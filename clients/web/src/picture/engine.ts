@@ -3,7 +3,7 @@ import { exportTracks, type ExportFormat } from '../playback/export';
 import { fetchRecording, type Period, type Summary } from '../playback/history';
 import { fetchObservations, type Saved } from '../playback/observations';
 import { NO_RECORDING } from '../playback/recording';
-import { explain, isBadToken, request } from '../server/request';
+import { explain, isBadToken, request, requestAny, requestView } from '../server/request';
 import type { History } from '../server/shapes';
 import { areaFor, bboxParameter } from './coverage';
 import type { Frame, Overloaded } from './frames';
@@ -29,6 +29,8 @@ export interface Status {
   ageMs: number;
   /** Since any node last sent the picture. */
   silentMs: number;
+  /** How long the last frame was on its way. */
+  transitMs?: number;
   /** After an outage, the share of the tracks that are back, while too few are. */
   shareBack?: number;
   /** Why the picture stopped, until it comes again. */
@@ -64,9 +66,9 @@ export class Engine {
 
   constructor(origin: string) {
     const open = async (node: string, query: string, signal: AbortSignal) =>
-      (await request(`${node}/v1/view?format=binary&${query}`, this.token, signal)).body ?? new ReadableStream();
+      (await requestView(`${node}/v1/view?format=binary&${query}`, this.token, signal)).body ?? new ReadableStream();
     const listener = {
-      onFrame: (frame: Frame) => this.take(frame),
+      onFrame: (frame: Frame, askedAtMs: number) => this.take(frame, askedAtMs),
       // Nodes fail in different ways, and the officer is given the first reason and not each in turn.
       onFailure: (error: unknown) => (this.failure = isBadToken(error) ? { error } : (this.failure ?? { error })),
     };
@@ -123,6 +125,7 @@ export class Engine {
       nowMs: this.answered === undefined ? 0 : freshness.nowMs(),
       ageMs: freshness.ageMs(),
       silentMs: freshness.silentMs(),
+      transitMs: freshness.transitMs,
       shareBack: stopped ? undefined : this.recovery.shareBack(() => this.picture.liveCount(), performance.now()),
       problem: failure ? explain(failure.error) : '',
       badToken: failure && isBadToken(failure.error),
@@ -160,10 +163,8 @@ export class Engine {
 
   /** Fetches the past for playback. Returns what it holds, or the reason why not. */
   async loadRecording(area: Bbox, period: Period): Promise<Summary | { problem: string }> {
-    const ask = async (query: string) => {
-      const signal = AbortSignal.any([loading.signal, AbortSignal.timeout(HISTORY_TIMEOUT_MS)]);
-      return (await (await request(`${this.link.node}/v1/history?${query}`, this.token, signal)).json()) as History;
-    };
+    const ask = async (query: string) =>
+      (await (await this.read(`/v1/history?${query}`, loading.signal)).json()) as History;
     this.loading.abort();
     const loading = (this.loading = new AbortController());
     this.recording = NO_RECORDING;
@@ -189,19 +190,22 @@ export class Engine {
 
   /** The saved observations that a query picks, as lines that `harbor-watch track` can replay. */
   async exportObservations(which: string): Promise<Saved | { problem: string }> {
-    const ask = async (query: string) =>
-      (
-        await request(`${this.link.node}/v1/observations?${query}`, this.token, AbortSignal.timeout(HISTORY_TIMEOUT_MS))
-      ).text();
+    const ask = async (query: string) => (await this.read(`/v1/observations?${query}`)).text();
     return fetchObservations(ask, which).catch((error: unknown) => ({ problem: explain(error) }));
   }
 
-  private take(frame: Frame): void {
+  private read(path: string, ...stops: AbortSignal[]): Promise<Response> {
+    return requestAny([this.link.node, ...this.link.nodes], (node) =>
+      request(node + path, this.token, AbortSignal.any([...stops, AbortSignal.timeout(HISTORY_TIMEOUT_MS)])),
+    );
+  }
+
+  private take(frame: Frame, askedAtMs: number): void {
     this.answered = this.query;
     this.failure = undefined;
     this.staleAreas = frame.staleAreas;
     this.overloaded = frame.overloaded;
-    this.freshness.hear(frame);
+    this.freshness.hear(frame, askedAtMs);
     if (!this.picture.apply(frame, this.freshness.nowMs()) || this.look?.playbackMs !== undefined) return;
     this.sceneDueAtMs = Math.min(this.sceneDueAtMs, this.restedAtMs);
     if (performance.now() >= this.sceneDueAtMs) this.sceneChanged();

@@ -15,7 +15,8 @@ const CANDIDATES = 3;
 export type OpenView = (node: string, query: string, signal: AbortSignal) => Promise<ReadableStream<Uint8Array>>;
 
 export interface LinkListener {
-  onFrame(frame: Frame): void;
+  /** With the time, by `performance.now()`, at which its stream was asked for. */
+  onFrame(frame: Frame, askedAtMs: number): void;
   onFailure(error: unknown): void;
 }
 
@@ -26,7 +27,7 @@ interface Stream {
 
 /** Keeps one view open, on whichever node works. */
 export class Link {
-  private nodes: readonly string[];
+  nodes: readonly string[];
   private readonly lag = new LagWatch();
   private session?: AbortController;
 
@@ -75,6 +76,7 @@ export class Link {
 
   /** Reads from the first candidate to answer, until it fails. */
   private async follow(candidates: string[], query: string, closed: AbortSignal, patienceMs: number, ok: () => void) {
+    const askedAtMs = performance.now();
     const attempt = new AbortController();
     const giveUpAfter = (ms: number, reason: string) => setTimeout(() => attempt.abort(new Error(reason)), ms);
     const waiting = giveUpAfter(WAITING_MS, 'The node has no picture to give.');
@@ -96,8 +98,9 @@ export class Link {
           clearTimeout(waiting);
           ok();
           patienceMs = SILENCE_MS;
-          this.listener.onFrame(frame);
-          const canMove = this.nodes.length > 1 && frame.staleShards.length === 0 && frame.stalestMs > 0;
+          this.listener.onFrame(frame, askedAtMs);
+          // Even with one node, a new stream leaves behind what is queued on the way.
+          const canMove = frame.staleShards.length === 0 && frame.stalestMs > 0;
           if (canMove && this.lag.shouldLeave(frame.stalestMs, performance.now())) throw new Error('The node lags.');
         }
       }

@@ -15,15 +15,25 @@ export interface Answer<T> {
   problem?: string;
 }
 
-/** Asks for a path again and again, for as long as `pathOf` gives one. Without a period, until it is answered. */
-export function poll<T>(pathOf: () => string | false, periodMs?: number): ReadonlySignal<Answer<T>> {
+/**
+ * Asks for a path again and again, for as long as `pathOf` gives one. Without a period, until it is answered. A change
+ * of `prompt` makes it ask at once.
+ */
+export function poll<T>(
+  pathOf: () => string | false,
+  periodMs?: number,
+  prompt?: ReadonlySignal<unknown>,
+): ReadonlySignal<Answer<T>> {
   const answer = signal<Answer<T>>({});
   const path = computed(() => token.value !== '' && pathOf());
-  let answered: string | false = false;
+  let subject: string | undefined;
   effect(() => {
     const asked = path.value;
-    if (asked !== answered) [answer.value, answered] = [{}, false];
-    if (asked === false || (asked === answered && periodMs === undefined)) return;
+    const now = `${token.value} ${asked}`;
+    if (now !== subject) [answer.value, subject] = [{}, now];
+    if (asked === false || (answer.peek().reply !== undefined && periodMs === undefined)) return;
+    // eslint-disable-next-line @typescript-eslint/no-unused-expressions -- Reading it subscribes to it.
+    prompt?.value;
     const url = node.value + asked;
     const stop = new AbortController();
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -35,8 +45,8 @@ export function poll<T>(pathOf: () => string | false, periodMs?: number): Readon
           token.peek(),
           AbortSignal.any([stop.signal, AbortSignal.timeout(TIMEOUT_MS)]),
         );
-        answer.value = { reply: (await response.json()) as T };
-        answered = asked;
+        const reply = (await response.json()) as T;
+        if (!stop.signal.aborted) answer.value = { reply };
       } catch (error) {
         if (stop.signal.aborted) return;
         answer.value = { ...answer.peek(), problem: explain(error) };

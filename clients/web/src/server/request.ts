@@ -9,14 +9,38 @@ export class Refusal extends Error {
 }
 
 /** With something to post, it is a POST. */
-export async function request(url: string, token: string, signal: AbortSignal, posted?: object): Promise<Response> {
-  const post = posted && { method: 'POST', body: JSON.stringify(posted) };
-  const response = await fetch(url, {
-    ...post,
-    headers: { Authorization: `Bearer ${token}` },
-    signal,
-    cache: 'no-store',
-  });
+export function request(url: string, token: string, signal: AbortSignal, posted?: object): Promise<Response> {
+  return send(url, token, { signal, ...(posted && { method: 'POST', body: JSON.stringify(posted) }) });
+}
+
+/**
+ * For a reply that never ends. A browser has six connections to a node for all its windows, so six views would hold up
+ * every other request. But it keeps those with credentials apart from those without. The page's own files and
+ * requests have them only to their own origin, so a view does the opposite. There are no cookies to send either way.
+ */
+export function requestView(url: string, token: string, signal: AbortSignal): Promise<Response> {
+  return send(url, token, { signal, credentials: new URL(url).origin === location.origin ? 'omit' : 'include' });
+}
+
+/** Asks each node in turn until one answers. Only for what may be done twice. */
+export async function requestAny(nodes: string[], ask: (node: string) => Promise<Response>): Promise<Response> {
+  const failures: unknown[] = [];
+  for (const node of new Set(nodes)) {
+    try {
+      return await ask(node);
+    } catch (error) {
+      if (isRefused(error)) throw error;
+      failures.push(error);
+    }
+  }
+  throw new AggregateError(failures);
+}
+
+/** Whether a node has said that it did not do it. After any other failure, it may have. */
+export const isRefused = (error: unknown) => error instanceof Refusal && error.status < 500;
+
+async function send(url: string, token: string, init: RequestInit): Promise<Response> {
+  const response = await fetch(url, { ...init, headers: { Authorization: `Bearer ${token}` }, cache: 'no-store' });
   if (response.ok) return response;
   const body = (await response.json().catch(() => ({}))) as { error?: string };
   throw new Refusal(response.status, body.error ?? `The node answered with status ${response.status}.`);

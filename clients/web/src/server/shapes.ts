@@ -63,6 +63,8 @@ export interface TrackUpdate {
 export interface Emergency {
   track: string;
   emergency: string;
+  /** Of its last position. */
+  time: number;
   identity?: string;
   name?: string;
 }

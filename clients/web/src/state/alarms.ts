@@ -1,9 +1,14 @@
 /** Distress signals stay raised until the officer acknowledges them, even if they have stopped meanwhile. */
-import { effect, signal } from '@preact/signals';
+import { computed, effect, signal } from '@preact/signals';
 import type { Emergency } from '../server/shapes';
 import { emergencies } from './remote';
+import { onChangeOfOfficer, token } from './session';
 
 const KEY = 'harbor-watch-alarms';
+/** Longer than a beacon or a ship at anchor waits between reports. */
+const NEW_CALL_AFTER_MS = 5 * 60_000;
+/** Three polls, and longer than a takeover. */
+const OVERDUE_MS = 6000;
 
 export interface Alarm extends Emergency {
   acknowledged: boolean;
@@ -14,10 +19,31 @@ export interface Alarm extends Emergency {
 /** Kept in the tab's storage, so that a reload neither drops an alarm nor raises it again. */
 export const alarms = signal(JSON.parse(sessionStorage.getItem(KEY) ?? '[]') as Alarm[]);
 
+export const isOver = ({ signalling }: Alarm) => signalling === false;
+
+const overdue = signal(false);
+
+/** What the officer is told while an empty bar does not mean that all is well. */
+export const unheard = computed(() => {
+  const { reply, problem } = emergencies.value;
+  if (!overdue.value) return '';
+  return !problem && reply?.missing_shards.length
+    ? `A new emergency may be missed: nothing is known of shard ${reply.missing_shards.join(', ')}.`
+    : `A new emergency would be missed: the list cannot be read. ${problem ?? ''}`;
+});
+
+onChangeOfOfficer(() => {
+  const open = alarms.peek().filter((alarm) => !(alarm.acknowledged && isOver(alarm)));
+  alarms.value = open.map((alarm) => ({ ...alarm, acknowledged: false }));
+});
+
 const same = (one: Emergency, other: Emergency) => one.track === other.track && one.emergency === other.emergency;
 
+/** One that is over leaves the bar. */
 export function acknowledge(alarm: Alarm): void {
-  alarms.value = alarms.peek().map((each) => (same(each, alarm) ? { ...each, acknowledged: true } : each));
+  alarms.value = alarms
+    .peek()
+    .flatMap((each) => (!same(each, alarm) ? each : isOver(each) ? [] : { ...each, acknowledged: true }));
 }
 
 /** After an outage, a beacon can come back under a new track. */
@@ -28,24 +54,35 @@ const follows = (alarm: Alarm, now: Emergency, current: Emergency[]) =>
     alarm.emergency === now.emergency &&
     !current.some((each) => same(each, alarm)));
 
+/** A casualty that is heard again after its alarm ended, or after a long silence, is news. */
+const staysAcknowledged = (alarm: Alarm, now: Emergency) =>
+  alarm.acknowledged && !isOver(alarm) && now.time - alarm.time < NEW_CALL_AFTER_MS;
+
+/** Rows keep their order, and new ones come last. */
+function merged(before: Alarm[], current: Emergency[], isWhole: boolean): Alarm[] {
+  const unlisted = new Set(current);
+  const kept = before.flatMap((alarm) => {
+    const now = current.find((each) => follows(alarm, each, current));
+    if (!now) return { ...alarm, signalling: isWhole || isOver(alarm) ? false : undefined };
+    return unlisted.delete(now) ? { ...now, signalling: true, acknowledged: staysAcknowledged(alarm, now) } : [];
+  });
+  return [...kept, ...[...unlisted].map((each) => ({ ...each, signalling: true, acknowledged: false }))];
+}
+
 export function watchEmergencies(): void {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const expectNews = () => {
+    clearTimeout(timer);
+    overdue.value = false;
+    timer = setTimeout(() => (overdue.value = true), OVERDUE_MS);
+  };
+  token.subscribe(expectNews);
   effect(() => {
     const { reply, problem } = emergencies.value;
     if (!reply && !problem) return;
-    const current = reply && !problem ? reply.emergencies : [];
     const isWhole = !problem && reply?.missing_shards.length === 0;
-    const before = alarms.peek();
-    const unlisted = before.filter((alarm) => !current.some((each) => follows(alarm, each, current)));
-    alarms.value = [
-      ...current.map((each) => ({
-        ...each,
-        signalling: true,
-        acknowledged: before.some((alarm) => alarm.acknowledged && follows(alarm, each, current)),
-      })),
-      ...unlisted
-        .filter((alarm) => !alarm.acknowledged || !isWhole)
-        .map((alarm) => ({ ...alarm, signalling: isWhole || alarm.signalling === false ? false : undefined })),
-    ];
+    if (isWhole) expectNews();
+    alarms.value = merged(alarms.peek(), reply && !problem ? reply.emergencies : [], isWhole);
   });
   effect(() => sessionStorage.setItem(KEY, JSON.stringify(alarms.value)));
 }

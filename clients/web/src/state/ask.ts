@@ -1,7 +1,7 @@
 /** Requests that an officer makes once, and what the page says of them. */
-import { computed, effect, signal, type Signal } from '@preact/signals';
-import { WARN_AFTER_MS } from '../picture/freshness';
-import { request } from '../server/request';
+import { signal, type Signal } from '@preact/signals';
+import { request, requestAny } from '../server/request';
+import { cluster } from './remote';
 import { token } from './session';
 import { status } from './store';
 
@@ -12,19 +12,20 @@ export async function ask<T>(path: string, posted?: object): Promise<T> {
   return (await response.json()) as T;
 }
 
+/** For what may be done twice. It goes on to the other nodes if one fails. */
+export async function askAny(path: string, posted?: object): Promise<void> {
+  const nodes = [status.peek().node, ...(cluster.peek().reply?.nodes.map(({ url }) => url) ?? [])];
+  await requestAny(nodes, (node) => request(node + path, token.peek(), AbortSignal.timeout(TIMEOUT_MS), posted));
+}
+
 export interface Notice {
   text: string;
   bad?: boolean;
 }
 
-const flowing = computed(() => status.value.ageMs <= WARN_AFTER_MS);
-
-/** It goes at a sign-out. One of a failure also goes when an outage ends. */
+/** It goes at a sign-out. Until then an officer who looked away can still read what failed. */
 export function notice(): Signal<Notice | undefined> {
   const shown = signal<Notice>();
   token.subscribe(() => (shown.value = undefined));
-  effect(() => {
-    if (flowing.value && shown.peek()?.bad) shown.value = undefined;
-  });
   return shown;
 }

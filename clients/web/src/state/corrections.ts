@@ -1,8 +1,9 @@
 /** A supervisor's corrections: the merge that is being set up, and those that can still be undone. */
 import { effect, signal } from '@preact/signals';
 import type { Track } from '../picture/track';
-import { explain } from '../server/request';
+import { explain, isRefused, Refusal } from '../server/request';
 import { ask, notice } from './ask';
+import { correctionCount } from './remote';
 import { token } from './session';
 import { page, selectedId } from './store';
 
@@ -13,11 +14,18 @@ export interface Undoable {
   track: string;
   text: string;
   untilMs: number;
+  /** An undone one keeps its row, so that no other slides under the pointer. */
+  state?: 'sent' | 'unanswered' | 'undone';
 }
 
 /** The track that is to be merged into the next one selected. */
 export const merging = signal<Track>();
-export const undoable = signal(JSON.parse(sessionStorage.getItem(KEY) ?? '[]') as Undoable[]);
+export const undoable = signal(
+  // A reload loses the reply to what was on its way.
+  (JSON.parse(sessionStorage.getItem(KEY) ?? '[]') as Undoable[]).map((each): Undoable =>
+    each.state === 'sent' ? { ...each, state: 'unanswered' } : each,
+  ),
+);
 export const outcome = notice();
 
 effect(() => {
@@ -26,33 +34,48 @@ effect(() => {
 effect(() => sessionStorage.setItem(KEY, JSON.stringify(undoable.value)));
 
 export function complain(error: unknown): void {
-  outcome.value = { text: explain(error), bad: true };
+  outcome.value = { text: `Nothing was merged. ${explain(error)}`, bad: true };
 }
 
-/** Returns whether the picture shows it. */
-export async function correct(correction: object): Promise<boolean> {
+export async function correct(correction: object): Promise<'done' | 'refused' | 'unanswered'> {
   outcome.value = merging.value = undefined;
-  return ask('/v1/corrections', correction).then(
-    () => true,
-    (error: unknown) => (complain(error), false),
-  );
+  try {
+    await ask('/v1/corrections', correction);
+    return 'done';
+  } catch (error) {
+    const doubt = `${error instanceof Refusal ? `The node said "${error.message}"` : 'No node answered'}, so it may or may not have been done.`;
+    const text = isRefused(error) ? explain(error) : doubt;
+    outcome.value = { text, bad: true };
+    return isRefused(error) ? 'refused' : 'unanswered';
+  } finally {
+    correctionCount.value++;
+  }
 }
 
-/** Ends a track, or merges it into another. */
+function mark(track: string, state: Undoable['state']): void {
+  undoable.value = undoable.peek().map((each) => (each.track === track ? { ...each, state } : each));
+}
+
+/** Ends a track, or merges it into another. Unless that is refused, Undo is offered, since the reply may be lost. */
 export async function remove(track: string, into: string | undefined, text: string, nowMs: number): Promise<void> {
-  if (await correct({ action: into ? 'merge' : 'end', track, into }))
-    undoable.value = [
-      ...undoable.peek().filter(({ untilMs }) => untilMs > nowMs),
-      { track, text, untilMs: nowMs + UNDO_FOR_MS },
-    ];
+  const others = undoable.peek().filter(({ untilMs }) => untilMs > nowMs);
+  const earlier = others.find((each) => each.track === track);
+  const row: Undoable = { track, text, untilMs: nowMs + UNDO_FOR_MS, state: 'sent' };
+  undoable.value = [...others.filter((each) => each !== earlier), row];
+  const result = await correct({ action: into ? 'merge' : 'end', track, into });
+  mark(track, result === 'unanswered' ? result : undefined);
+  // It may have been refused because an earlier try, whose reply was lost, had worked.
+  if (result === 'refused')
+    undoable.value = undoable.peek().flatMap((each) => (each.track === track ? (earlier ?? []) : each));
 }
 
-export function dismiss(done: Undoable): void {
-  undoable.value = undoable.peek().filter((each) => each !== done);
+export function dismiss({ track }: Undoable): void {
+  undoable.value = undoable.peek().filter((each) => each.track !== track);
 }
 
-export async function undo(done: Undoable): Promise<void> {
-  if (!(await correct({ action: 'undo', track: done.track }))) return;
-  dismiss(done);
-  outcome.value = { text: 'Undone. The object comes back with its next reports, under a new track id.' };
+export async function undo({ track, state }: Undoable): Promise<void> {
+  mark(track, 'sent');
+  const isUndone = (await correct({ action: 'undo', track })) === 'done';
+  mark(track, isUndone ? 'undone' : state);
+  if (isUndone) outcome.value = { text: 'Undone. The object comes back with its next reports, under a new track id.' };
 }

@@ -5,7 +5,7 @@ import { bboxParameter } from '../picture/coverage';
 import type { ExportFormat } from '../playback/export';
 import type { Period, Summary } from '../playback/history';
 import { explain } from '../server/request';
-import { ask, notice } from './ask';
+import { askAny, notice } from './ask';
 import { engine } from './engine';
 import { period } from './playback';
 import { camera, selectedId } from './store';
@@ -43,17 +43,18 @@ async function saveObservations(wanted: Period): Promise<string> {
   const outcome = await engine.exportObservations(query);
   if ('problem' in outcome) throw new Error(outcome.problem);
   const { file, lines, fromMs, toMs, keptFromMs } = outcome;
-  const expired =
-    keptFromMs > (track ? 0 : wanted.fromMs) ? ` Any from before ${dateText(keptFromMs)} have expired.` : '';
+  // The cluster does not say whether it ever had earlier ones.
+  const kept = keptFromMs > (track ? 0 : wanted.fromMs) ? ` Observations are kept from ${dateText(keptFromMs)}.` : '';
+  const others = track ? ' Reports of the same object that went to another track are not included.' : '';
   if (lines === 0)
-    throw new Error(`No observation is kept ${track ? 'of this track' : 'for this area and period'}.${expired}`);
+    throw new Error(`No observation is kept ${track ? 'of this track' : 'for this area and period'}.${kept}`);
   await save(file, 'jsonl', fromMs, query);
-  return `Saved ${countOf(lines, 'observation')}, from ${dateText(fromMs)} to ${dateText(toMs)}.${expired}`;
+  return `Saved ${countOf(lines, 'observation')}, from ${dateText(fromMs)} to ${dateText(toMs)}.${kept}${others}`;
 }
 
 /** The node's log has the export before the officer has the file. */
 async function save(file: Blob, extension: string, fromMs: number, query: string): Promise<void> {
-  await ask(`/v1/exports?format=${extension}&${query}`, {});
+  await askAny(`/v1/exports?format=${extension}&${query}`, {});
   const link = document.createElement('a');
   link.download = `harbor-watch-${new Date(fromMs).toISOString().slice(0, 19).replaceAll(':', '')}Z.${extension}`;
   link.href = URL.createObjectURL(file);

@@ -1,10 +1,12 @@
 /** What the page asks the cluster for, beside the picture itself. */
-import { signal } from '@preact/signals';
+import { computed, signal } from '@preact/signals';
 import { poll } from '../server/polling';
 import type { Cell, Cluster, Emergencies, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
-import { page, selectedId } from './store';
+import { page, scene, selectedId } from './store';
 
 export const searchText = signal('');
+/** How many this page has made. */
+export const correctionCount = signal(0);
 
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
 export const caller = poll<{ role: string }>(() => '/v1/whoami');
@@ -15,6 +17,8 @@ export const sensors = poll<Sensors>(() => page.value === 'health' && '/v1/senso
 export const record = poll<TrackRecord>(
   () => page.value === 'live' && selectedId.value !== '' && `/v1/tracks/${selectedId.value}`,
   4000,
+  // A track that leaves the view may have ended.
+  computed(() => `${correctionCount.value} ${scene.value?.selected === undefined}`),
 );
 export const matches = poll<{ tracks: TrackUpdate[] }>(() => {
   const text = searchText.value.trim().replace(/^#/, '');

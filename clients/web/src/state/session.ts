@@ -7,6 +7,15 @@ export const token = signal(sessionStorage.getItem(KEY) ?? '');
 /** Why the last token stopped working. */
 export const signInProblem = signal('');
 
+/** At each sign-in and sign-out, but not at a reload. */
+export function onChangeOfOfficer(forget: () => void): void {
+  let last = token.peek();
+  token.subscribe((now) => {
+    if (now !== last) forget();
+    last = now;
+  });
+}
+
 export function signIn(newToken: string): void {
   if (/^[!-~]+$/.test(newToken)) {
     sessionStorage.setItem(KEY, newToken);

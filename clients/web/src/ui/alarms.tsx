@@ -1,6 +1,8 @@
+import { useLayoutEffect, useRef } from 'preact/hooks';
 import { titleOf } from '../picture/track';
-import { acknowledge, alarms, type Alarm } from '../state/alarms';
+import { acknowledge, alarms, isOver, unheard, type Alarm } from '../state/alarms';
 import { change, following, select } from '../state/store';
+import { SteadyList } from './steady-list';
 
 function show(id: string): void {
   change({ page: 'live' });
@@ -8,17 +10,26 @@ function show(id: string): void {
   following.value = true;
 }
 
-/** The next row slides under the pointer, where the second half of a double click would acknowledge it unread. */
-const DEAF_MS = 700;
-let deafUntilMs = 0;
-
-function ignoreSecondClick(event: MouseEvent): void {
-  if (event.detail > 1 || event.timeStamp < deafUntilMs) event.stopPropagation();
-}
-
-function onAcknowledge(alarm: Alarm, event: MouseEvent): void {
-  deafUntilMs = event.timeStamp + DEAF_MS;
-  acknowledge(alarm);
+function Row({ alarm }: { alarm: Alarm }) {
+  const row = useRef<HTMLLIElement>(null);
+  useLayoutEffect(() => {
+    if (!alarm.acknowledged) row.current?.scrollIntoView({ block: 'nearest' });
+  }, [alarm.acknowledged]);
+  return (
+    <li ref={row} role={alarm.acknowledged ? undefined : 'alert'}>
+      <strong>{alarm.emergency.replaceAll('_', ' ')}</strong>
+      <bdi>{titleOf({ id: alarm.track, identity: alarm.identity ?? '', name: alarm.name ?? '' })}</bdi>
+      {!alarm.signalling && (
+        <span>{alarm.signalling === false ? 'no longer signalling' : 'no news during the outage'}</span>
+      )}
+      <button onClick={() => show(alarm.track)}>Show</button>
+      {(!alarm.acknowledged || isOver(alarm)) && (
+        <button data-settles onClick={() => acknowledge(alarm)}>
+          {alarm.acknowledged ? 'Dismiss' : 'Acknowledge'}
+        </button>
+      )}
+    </li>
+  );
 }
 
 /** Distress anywhere in the picture, whatever is on the screen. */
@@ -27,24 +38,21 @@ export function Alarms() {
   const raised = shown.filter(({ acknowledged }) => !acknowledged).length;
   return (
     <>
+      {unheard.value && (
+        <p class="alarm-count unheard" role="alert">
+          {unheard}
+        </p>
+      )}
       {shown.length > 1 && (
         <p class="alarm-count" data-raised={raised > 0}>
           {shown.length} emergencies, {raised > 0 ? `${raised} not` : 'all'} acknowledged
         </p>
       )}
-      <ul class="alarms" aria-label="Emergencies" onClickCapture={ignoreSecondClick}>
+      <SteadyList class="alarms" label="Emergencies">
         {shown.map((alarm) => (
-          <li key={alarm.track + alarm.emergency} role={alarm.acknowledged ? undefined : 'alert'}>
-            <strong>{alarm.emergency.replaceAll('_', ' ')}</strong>
-            <bdi>{titleOf({ id: alarm.track, identity: alarm.identity ?? '', name: alarm.name ?? '' })}</bdi>
-            {!alarm.signalling && (
-              <span>{alarm.signalling === false ? 'no longer signalling' : 'no news during the outage'}</span>
-            )}
-            <button onClick={() => show(alarm.track)}>Show</button>
-            {!alarm.acknowledged && <button onClick={(event) => onAcknowledge(alarm, event)}>Acknowledge</button>}
-          </li>
+          <Row key={alarm.track + alarm.emergency} alarm={alarm} />
         ))}
-      </ul>
+      </SteadyList>
     </>
   );
 }

@@ -1,4 +1,5 @@
 import { computed, useSignal } from '@preact/signals';
+import { useLayoutEffect, useRef } from 'preact/hooks';
 import { rangeAndBearing } from '../geo/range';
 import { durationText, rangeText } from '../geo/units';
 import { titleOf, type Track } from '../picture/track';
@@ -21,6 +22,7 @@ import { caller } from '../state/remote';
 import { status } from '../state/store';
 import { parseIdentity } from './identity';
 import { Modal } from './modal';
+import { SteadyList } from './steady-list';
 
 const mayCorrect = computed(() => ['supervisor', 'admin'].includes(caller.value.reply?.role ?? ''));
 
@@ -100,7 +102,13 @@ function Identify({ track, close }: Question) {
   const problem = useSignal('');
   /** The identity that the supervisor has been told is in use. */
   const warnedOf = useSignal<string>();
+  /** Closing, typing or saving again calls off a save that is still looking for a holder. */
+  const saving = useRef<AbortController>(null);
+  const callOff = () => saving.current?.abort();
+  useLayoutEffect(() => callOff, []);
   const submit = async () => {
+    callOff();
+    const { signal } = (saving.current = new AbortController());
     const identity = parseIdentity(text.value);
     if (identity === undefined)
       throw new Error(
@@ -108,6 +116,7 @@ function Identify({ track, close }: Question) {
       );
     if (identity !== null && identity !== warnedOf.value) {
       const { tracks } = await ask<{ tracks: TrackUpdate[] }>(`/v1/search?q=${encodeURIComponent(identity)}`);
+      if (signal.aborted) return;
       const holder = tracks.find(
         (each) => each.identity === identity && each.track !== track.id && (each.status === 'live' || each.unconfirmed),
       );
@@ -125,7 +134,10 @@ function Identify({ track, close }: Question) {
     event.preventDefault();
     submit().catch((error: unknown) => (problem.value = explain(error)));
   };
-  const type = (typed: string) => ([text.value, problem.value, warnedOf.value] = [typed, '', undefined]);
+  const type = (typed: string) => {
+    callOff();
+    [text.value, problem.value, warnedOf.value] = [typed, '', undefined];
+  };
   return (
     <Modal title={`Identify ${titleOf(track)}`} onClose={close}>
       <form class="question" onSubmit={onSubmit}>
@@ -152,16 +164,24 @@ export function CorrectionBar() {
   if (!mayCorrect.value) return null;
   const { nowMs } = status.value;
   return (
-    <ul class="corrected" aria-label="Your corrections">
+    <SteadyList class="corrected" label="Your corrections">
       {undoable.value
         .filter(({ untilMs }) => untilMs > nowMs)
         .map((done) => (
           <li key={done.track}>
-            <bdi>{done.text}</bdi>
-            <button onClick={() => void undo(done)}>Undo</button>
-            <button aria-label="Dismiss" onClick={() => dismiss(done)}>
+            <bdi>{done.state === 'undone' ? <s>{done.text}</s> : done.text}</bdi>
+            <button
+              data-settles
+              disabled={done.state === 'sent' || done.state === 'undone'}
+              onClick={() => void undo(done)}
+            >
+              Undo
+            </button>
+            <button data-settles aria-label="Dismiss" onClick={() => dismiss(done)}>
               ✕
             </button>
+            {done.state === 'sent' && <span>Waiting for the cluster…</span>}
+            {done.state === 'unanswered' && <span class="problem">Not confirmed: no answer came.</span>}
           </li>
         ))}
       {outcome.value && (
@@ -172,6 +192,6 @@ export function CorrectionBar() {
           </button>
         </li>
       )}
-    </ul>
+    </SteadyList>
   );
 }

@@ -58,7 +58,8 @@ function stateOf(track: Track, nowMs: number): { state: State; text: string; gon
   const { reply: stored, problem } = record.value;
   // Only a track that was once shown has a record.
   if (stored && (stored.status === 'ended' || track.state === 'plot')) {
-    const heardMs = Math.max(...stored.sensors.map(({ last }) => last), 0) || track.timeMs;
+    const reporters = stored.sensors.filter(({ sensor }) => !sensor.startsWith('correction:'));
+    const heardMs = Math.max(...reporters.map(({ last }) => last), 0) || track.timeMs;
     const heard = `last heard ${durationText(nowMs - heardMs)} ago, at ${dateText(heardMs)}`;
     return { state: 'stale', text: `${stored.status === 'ended' ? 'Ended' : 'No longer shown'}: ${heard}`, gone: true };
   }

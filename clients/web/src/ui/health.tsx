@@ -53,9 +53,9 @@ function Shards({ shards }: Cluster) {
             <td>{shard.replicas.join(', ')}</td>
             <td>{shard.epoch}</td>
             <td>{countText(shard.cells)}</td>
-            <td>{countText(shard.tracks)}</td>
-            <td>{countText(shard.load)}</td>
-            <Figure bad={shard.lag_ms > LAGGING_MS}>{countText(shard.lag_ms)} ms</Figure>
+            <td>{shard.worker ? countText(shard.tracks) : '–'}</td>
+            <td>{shard.worker ? countText(shard.load) : '–'}</td>
+            <Figure bad={shard.lag_ms > LAGGING_MS}>{shard.worker ? `${countText(shard.lag_ms)} ms` : '–'}</Figure>
           </tr>
         ))}
       </tbody>

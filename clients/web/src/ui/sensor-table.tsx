@@ -1,7 +1,7 @@
 import { useSignal } from '@preact/signals';
 import { countText, durationText } from '../geo/units';
 import type { Sensor } from '../server/shapes';
-import { sensors } from '../state/remote';
+import { cluster, sensors } from '../state/remote';
 import { faultsOf, needsAttention } from './sensor-faults';
 import { Figure, Headings } from './table';
 
@@ -11,7 +11,7 @@ const figure = (value: number | undefined, text: (value: number) => string) =>
   value === undefined ? '–' : text(value);
 const seconds = (ms: number) => `${(Math.round(ms / 100) / 10).toFixed(1)} s`;
 
-function SensorRow({ sensor, nowMs }: { sensor: Sensor; nowMs: number }) {
+function SensorRow({ sensor, nowMs, outage }: { sensor: Sensor; nowMs: number; outage: boolean }) {
   const faults = faultsOf(sensor, nowMs);
   const refusals = Object.entries(sensor.refused).filter(([, count]) => count > 0);
   return (
@@ -20,7 +20,11 @@ function SensorRow({ sensor, nowMs }: { sensor: Sensor; nowMs: number }) {
         <bdi>{sensor.sensor}</bdi> {sensor.muted && <span class="problem">muted</span>}
       </td>
       <td>{countText(sensor.rate)}</td>
-      <Figure bad={faults.silent}>{figure(sensor.silent_ms, durationText)}</Figure>
+      <Figure bad={faults.silent}>
+        {faults.silent && outage
+          ? `unknown; last counted ${figure(sensor.silent_ms, durationText)} ago`
+          : figure(sensor.silent_ms, durationText)}
+      </Figure>
       <Figure bad={faults.late}>{figure(sensor.lateness_ms, seconds)}</Figure>
       <Figure bad={faults.clock}>{figure(sensor.clock_offset_ms, seconds)}</Figure>
       <Figure bad={faults.bias}>{figure(sensor.range_bias_m, (metres) => `${countText(metres)} m`)}</Figure>
@@ -36,6 +40,9 @@ export function SensorTable() {
   const name = useSignal('');
   const { reply, problem } = sensors.value;
   const nowMs = reply?.time ?? 0;
+  // A sensor may be sending to a node that cannot be asked, or about water that has no worker.
+  const outage =
+    Boolean(reply?.missing_nodes.length) || Boolean(cluster.value.reply?.shards.some(({ worker }) => !worker));
   const all = reply?.sensors ?? [];
   const named = all.filter(({ sensor }) => sensor.toLowerCase().includes(name.value.trim().toLowerCase()));
   const ailing = named.filter((sensor) => needsAttention(sensor, nowMs));
@@ -73,7 +80,7 @@ export function SensorTable() {
         />
         <tbody>
           {rows.slice(0, MAX_ROWS).map((sensor) => (
-            <SensorRow key={sensor.sensor} sensor={sensor} nowMs={nowMs} />
+            <SensorRow key={sensor.sensor} sensor={sensor} nowMs={nowMs} outage={outage} />
           ))}
         </tbody>
       </table>

@@ -24,7 +24,7 @@ export function trustOf(status: Status): Trust {
     : { level: 'overload', warning: { headline, detail } };
 }
 
-function freshnessOf({ nowMs, ageMs, silentMs, problem, staleAreas, shareBack }: Status): Trust {
+function freshnessOf({ nowMs, ageMs, silentMs, problem, staleAreas, shareBack, transitMs = 0 }: Status): Trust {
   if (nowMs === 0) {
     const warning = { headline: 'No picture', detail: problem || 'Waiting for the cluster.' };
     return { level: 'connecting', warning: silentMs > WARN_AFTER_MS ? warning : undefined };
@@ -38,7 +38,9 @@ function freshnessOf({ nowMs, ageMs, silentMs, problem, staleAreas, shareBack }:
     const detail =
       staleAreas.length > 0
         ? 'The red hatched areas are not being updated.'
-        : 'Updates have stopped for some or all areas.';
+        : transitMs > ageMs / 2
+          ? 'The link to the cluster is too slow. Zoom in to need less of it.'
+          : 'Updates have stopped for some or all areas.';
     return { level: 'delayed', warning: { headline, detail } };
   }
   if (shareBack !== undefined) {

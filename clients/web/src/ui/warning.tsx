@@ -1,5 +1,5 @@
 import { computed } from '@preact/signals';
-import { alarms } from '../state/alarms';
+import { alarms, isOver, unheard } from '../state/alarms';
 import { token } from '../state/session';
 import { page, status } from '../state/store';
 import { trustOf } from './trust';
@@ -8,8 +8,10 @@ import { trustOf } from './trust';
 export const title = computed(() => {
   const { level, warning } = trustOf(status.value);
   const raised = alarms.value.filter(({ acknowledged }) => !acknowledged).length;
+  const going = alarms.value.filter((alarm) => !isOver(alarm)).length;
   const marks = [
-    raised > 0 ? `🆘 ${raised} DISTRESS` : alarms.value.length > 0 && `${alarms.value.length} in distress`,
+    raised > 0 ? `🆘 ${raised} DISTRESS` : going > 0 && `${going} in distress`,
+    unheard.value && '⚠ ALARMS MAY BE MISSING',
     warning && page.value !== 'playback' && `⚠ ${level.toUpperCase()}`,
   ];
   return [...(token.value === '' ? [] : marks.filter(Boolean)), 'Harbor Watch'].join(' · ');

@@ -269,7 +269,7 @@ test('the page outlives a frozen node and a killed one, and its track never goes
   await soon(level).toBe('live');
   await soon(textOf('.details .state')).toBe('Live');
   await soon(textOf('[role=option]')).toContain('ARGO');
-  expect(await textOf('.corrected')()).toBe('');
+  expect(await textOf('.corrected')()).toContain('Not confirmed');
   await press('Escape');
 });
 
@@ -375,17 +375,17 @@ test('playback draws and exports distress', async () => {
 
 test('alarms are counted and named in the title, a double click takes one, and an outage changes none', async () => {
   await report(...[4, 5, 6, 7].map((each) => ({ identity: `mmsi:97000000${each}`, lat: 44, lon: 6 + each })));
-  await soon(textOf('.alarm-count')).toBe('6 emergencies, 5 not acknowledged');
-  await soon(() => page.title()).toContain('5 DISTRESS');
+  await soon(textOf('.alarm-count[data-raised]')).toBe('6 emergencies, 6 not acknowledged');
+  await soon(() => page.title()).toContain('6 DISTRESS');
   await page.getByRole('button', { name: 'Acknowledge' }).first().dblclick({ delay: 50 });
-  expect(await textOf('.alarm-count')()).toBe('6 emergencies, 4 not acknowledged');
+  expect(await textOf('.alarm-count[data-raised]')()).toBe('6 emergencies, 5 not acknowledged');
 
   await page.route('**/v1/emergencies', (route) => route.fulfill({ json: { emergencies: [], missing_shards: [0] } }));
   await soon(textOf('.alarms')).toContain('no news');
   expect(await textOf('.alarms')()).not.toContain('no longer');
   await page.unrouteAll();
   await soon(textOf('.alarms')).not.toContain('no news');
-  expect(await textOf('.alarm-count')()).toBe('6 emergencies, 4 not acknowledged');
+  expect(await textOf('.alarm-count[data-raised]')()).toBe('6 emergencies, 5 not acknowledged');
 });
 
 test('Merge is disarmed by Esc and a sign-out, and asks first', async () => {

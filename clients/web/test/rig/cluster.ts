@@ -50,7 +50,7 @@ export class Cluster {
 
   /** Runs a command of the launcher until the cluster stops. */
   run(...command: string[]) {
-    const child = spawn(LAUNCHER, command, { stdio: ['ignore', 'pipe', 'pipe'] });
+    const child = spawn(LAUNCHER, command, { stdio: ['pipe', 'pipe', 'pipe'] });
     child.stdout.resume();
     child.stderr.resume();
     this.processes.push(child);
@@ -68,7 +68,7 @@ export class Cluster {
   /** Posts to the first node that takes it, and returns whether one did. */
   async post(path: string, body: string): Promise<boolean> {
     const headers = { Authorization: `Bearer ${this.token}` };
-    for (const node of NODES.slice(0, this.size).toReversed()) {
+    for (const node of Array.from({ length: this.size }, (_, index) => this.size - index)) {
       const signal = AbortSignal.timeout(2000);
       const response = await fetch(this.url(node) + path, { method: 'POST', headers, body, signal }).catch(() => null);
       if (response?.ok) return true;

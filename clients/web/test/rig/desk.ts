@@ -17,6 +17,11 @@ export const visit = (page: Page, fragment: string) => page.evaluate((hash) => (
 
 export const levelOf = (page: Page) => () => page.locator('.link').getAttribute('data-level');
 
+export async function signIn(page: Page, token: string): Promise<void> {
+  await page.getByLabel('Your token').fill(token);
+  await page.keyboard.press('Enter');
+}
+
 export async function exported(page: Page, button: string): Promise<string> {
   const [download] = await Promise.all([page.waitForEvent('download'), click(page, button)]);
   return readFileSync(await download.path(), 'utf8');
@@ -85,7 +90,7 @@ export class Desk {
     return vi.waitFor(find, { timeout: 45_000, interval: 100 });
   }
 
-  private lines(ships: object[]): string {
+  lines(ships: object[]): string {
     const common = { sensor: 'quay', time: Date.now(), kind: 'vessel', speed_mps: 0 };
     return ships.map((ship) => JSON.stringify({ ...common, seq: this.seq++, ...ship })).join('\n');
   }

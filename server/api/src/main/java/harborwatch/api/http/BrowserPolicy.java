@@ -24,7 +24,9 @@ final class BrowserPolicy {
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
         String origin = request.request().getHeader(HttpHeaders.ORIGIN);
         if (origin != null && nodeOrigins().anyMatch(origin::equals)) {
-            response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+            // Nodes read no cookies. The console's view asks with credentials only to get connections of its own.
+            response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+                    .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_CREDENTIALS, "true");
             if (request.request().method().equals(HttpMethod.OPTIONS)) {
                 response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type")
                         .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "7200")

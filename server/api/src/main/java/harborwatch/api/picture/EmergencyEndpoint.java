@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /v1/emergencies}, which every console polls. All share one search of the picture, so the reply may be a little
- * old. It therefore names tracks, and leaves their versions and positions to reads that are never old.
+ * old. It therefore names tracks, and leaves their versions and positions to reads that are never old. Each has
+ * its time, by which a console knows a casualty that is heard again after a silence.
  */
 public final class EmergencyEndpoint implements Endpoints {
     private static final long SHARED_FOR_S = 2;
@@ -29,6 +30,7 @@ public final class EmergencyEndpoint implements Endpoints {
     private record Signal(
             String track,
             String emergency,
+            long time,
             @Nullable String identity,
             @Nullable String name) {}
 
@@ -60,6 +62,7 @@ public final class EmergencyEndpoint implements Endpoints {
         return new Signal(
                 TrackRows.idText(rows.id(row)),
                 Condition.emergency(rows.condition(row)).label(),
+                rows.time(row),
                 Identity.text(rows.identity(row), rows.identityText(row)),
                 name == null ? null : name.name() == null ? name.callsign() : name.name());
     }

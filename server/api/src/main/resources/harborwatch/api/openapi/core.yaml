@@ -216,8 +216,8 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [track, emergency]
-                      properties: {track: {type: string}, emergency: {type: string}, identity: {type: string}, name: {type: string}}
+                      required: [track, emergency, time]
+                      properties: {track: {type: string}, emergency: {type: string}, time: {type: integer, format: int64}, identity: {type: string}, name: {type: string}}
         default: {$ref: '#/components/responses/Error'}
   /v1/whoami:
     get:
