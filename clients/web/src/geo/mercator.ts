@@ -48,6 +48,16 @@ const eastward = (from: number, to: number) => (to >= from ? to - from : to - fr
 
 export const widthDeg = ([west, , east]: Bbox) => eastward(west, east);
 
+/** A box with so many metres more on each side. */
+export function padded(box: Bbox, metres: number): Bbox {
+  const [west, south, east, north] = box;
+  const up = (360 * metres) / EQUATOR_M;
+  const across = 360 * metres * unitsPerMetre(Math.max(-south, north));
+  const [left, right] =
+    widthDeg(box) + 2 * across >= 360 ? [-180, 180] : [lonNear(west - across, 0), lonNear(east + across, 0)];
+  return [left, Math.max(-90, south - up), right, Math.min(90, north + up)];
+}
+
 export function covers(outer: Bbox, inner: Bbox): boolean {
   const room = widthDeg(outer);
   const fitsAcross = room === 360 || eastward(outer[0], inner[0]) + widthDeg(inner) <= room;

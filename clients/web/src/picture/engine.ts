@@ -1,8 +1,10 @@
 import { lonNear, worldPx, type Bbox, type LonLat } from '../geo/mercator';
+import type { Excerpt } from '../playback/excerpt';
 import { exportTracks, type ExportFormat } from '../playback/export';
 import { fetchRecording, type Period, type Summary } from '../playback/history';
 import { fetchObservations, type Saved } from '../playback/observations';
 import { NO_RECORDING } from '../playback/recording';
+import { fetchSighting, type Sighting } from '../playback/sighting';
 import { explain, isBadToken, request, requestAny, requestView } from '../server/request';
 import type { History } from '../server/shapes';
 import { areaFor, bboxParameter } from './coverage';
@@ -44,6 +46,7 @@ export interface Status {
 export class Engine {
   private picture = new Picture();
   private recording = NO_RECORDING;
+  private excerpt: Excerpt[] = [];
   private readonly builder = new SceneBuilder();
   private freshness = new Freshness(() => performance.now());
   private recovery = new Recovery();
@@ -81,7 +84,7 @@ export class Engine {
     this.link.close();
     this.loading.abort();
     this.picture = new Picture();
-    this.recording = NO_RECORDING;
+    [this.recording, this.excerpt] = [NO_RECORDING, []];
     this.freshness = new Freshness(() => performance.now());
     this.answered = undefined;
     this.failure = undefined;
@@ -167,12 +170,12 @@ export class Engine {
       (await (await this.read(`/v1/history?${query}`, loading.signal)).json()) as History;
     this.loading.abort();
     const loading = (this.loading = new AbortController());
-    this.recording = NO_RECORDING;
+    [this.recording, this.excerpt] = [NO_RECORDING, []];
     this.sceneChanged();
     try {
-      const { recording, summary } = await fetchRecording(ask, area, period, this.picture.size);
+      const { recording, excerpt, summary } = await fetchRecording(ask, area, period, this.picture.size);
       loading.signal.throwIfAborted();
-      this.recording = recording;
+      [this.recording, this.excerpt] = [recording, excerpt];
       this.sceneChanged();
       return summary;
     } catch (error) {
@@ -180,12 +183,20 @@ export class Engine {
     }
   }
 
-  locateRecorded({ id, identity }: Track, timeMs: number): Track | undefined {
-    return this.recording.locate(id, identity, timeMs);
+  /** Looks in what is loaded, and then in the whole period. */
+  async locateRecorded(track: Track, period: Period, timeMs: number): Promise<Sighting | { problem: string }> {
+    const read = async (path: string): Promise<unknown> => (await this.read(path)).json();
+    try {
+      const found =
+        this.recording.locate(track.id, track.identity, timeMs) ?? (await fetchSighting(read, track, period, timeMs));
+      return found ?? { problem: 'It was not recorded in this period.' };
+    } catch (error) {
+      return { problem: explain(error) };
+    }
   }
 
   exportRecording(format: ExportFormat): Blob {
-    return exportTracks(this.recording.tracks, format);
+    return exportTracks(this.excerpt, format);
   }
 
   /** The saved observations that a query picks, as lines that `harbor-watch track` can replay. */

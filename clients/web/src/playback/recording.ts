@@ -1,62 +1,47 @@
-import type { LonLat } from '../geo/mercator';
+import { latOf, lonOf, type LonLat } from '../geo/mercator';
 import { Mover } from '../picture/mover';
 import type { Track } from '../picture/track';
-import type { RecordedTrack } from '../server/shapes';
+import type { RecordedTrack, Span } from '../server/shapes';
 import { trackOf } from '../server/updates';
 
-/** Over a longer gap nobody knows where the object was. */
+/** Over a longer gap nobody knows how the object moved, so it waits where it was last seen. */
 const LONGEST_GAP_MS = 200_000;
-/** A ship at anchor that says who it is stays on the live screen for this long without a report. */
-const LONGEST_GAP_AT_ANCHOR_MS = 600_000;
-const ANCHORED_MPS = 1;
+
+const spanAt = <T extends Span>(spans: T[] | undefined, timeMs: number) =>
+  spans?.find(({ from, to }) => from <= timeMs && timeMs <= to);
 
 /** The identity that a track had at one of its positions, with the names only if they go with it. */
 export function namesAt({ identities, identity, name, callsign }: RecordedTrack, timeMs: number) {
-  const then = identities ? identities.find(({ from, to }) => from <= timeMs && timeMs <= to)?.identity : identity;
+  const then = identities ? spanAt(identities, timeMs)?.identity : identity;
   return then === identity ? { identity, name, callsign } : { identity: then, name: undefined, callsign: undefined };
 }
-
-export const emergencyAt = ({ emergencies }: RecordedTrack, timeMs: number) =>
-  emergencies?.find(({ from, to }) => from <= timeMs && timeMs <= to)?.emergency;
-
-/** Its positions in the period. A ship that made no report in it was shown at its last one before. */
-export const positionsOf = ({ points, before }: RecordedTrack) => (points.length === 0 && before ? [before] : points);
 
 /** An area's past, which can be shown at any moment of its period. */
 export class Recording {
   constructor(
     readonly tracks: RecordedTrack[],
     private readonly stepMs: number,
+    private readonly endMs: number,
   ) {}
 
-  /** Each track between two of its positions. After its last, it stays for one step, or on if it was still shown. */
+  /** The tracks that the screens showed then, each on its way from one of its positions to the next. */
   moversAt(timeMs: number): Mover[] {
     return this.tracks.flatMap((recorded) => {
-      const { points, before, after, status, unconfirmed, track: id, kind } = recorded;
+      const { points, before, after, track: id, kind } = recorded;
+      const shown = spanAt(recorded.shown, timeMs);
       const index = points.findLastIndex(([time]) => time <= timeMs);
-      const point = points[index] ?? before;
-      if (!point) return [];
+      const point = points[index] ?? before ?? points[0];
+      if (!shown || !point) return [];
       const [time, lat, lon, speed_mps, course_deg, alt] = point;
-      const names = namesAt(recorded, time);
-      const anchored = names.identity !== undefined && speed_mps < ANCHORED_MPS;
-      const gapMs = 2 * this.stepMs + (anchored ? LONGEST_GAP_AT_ANCHOR_MS : LONGEST_GAP_MS);
-      const [nextTime = Infinity, nextLat = lat, nextLon = lon] = points[index + 1] ?? after ?? [];
-      const continues = nextTime - time <= gapMs;
-      const stays = nextTime === Infinity && (status === 'live' || unconfirmed === true);
-      if (!continues && timeMs - time > (stays ? gapMs : this.stepMs)) return [];
-      const state = {
-        time,
-        lat,
-        lon,
-        speed_mps,
-        course_deg,
-        alt_m: alt ?? undefined,
-        emergency: emergencyAt(recorded, time),
-      };
-      const track = trackOf({ track: id, kind, ...names, ...state, version: 0, status: 'live' });
+      const emergency = spanAt(recorded.emergencies, timeMs)?.emergency;
+      const state = { time, lat, lon, speed_mps, course_deg, alt_m: alt ?? undefined, emergency };
+      const track = trackOf({ track: id, kind, ...namesAt(recorded, time), ...state, version: 0, status: 'live' });
       if (!track) return [];
       const mover = new Mover(track);
-      if (continues) mover.headFor(nextLon, nextLat, nextTime);
+      const [nextTime = Infinity, nextLat = lat, nextLon = lon] = points[index + 1] ?? after ?? [];
+      const staysShown = nextTime <= shown.to || shown.to >= this.endMs;
+      const isNear = time < nextTime && nextTime - time <= 2 * this.stepMs + LONGEST_GAP_MS;
+      if (staysShown && isNear) mover.headFor(nextLon, nextLat, nextTime);
       return [mover];
     });
   }
@@ -72,11 +57,12 @@ export class Recording {
   locate(id: string, identity: string, timeMs: number): Track | undefined {
     const isIt = (track: Track) => track.id === id || (identity !== '' && track.identity === identity);
     const moments = this.tracks.flatMap((each) =>
-      each.track === id || each.identity === identity ? (each.points[0]?.[0] ?? []) : [],
+      each.track === id || each.identity === identity ? each.shown.map(({ from }) => from) : [],
     );
     for (const momentMs of [timeMs, ...moments]) {
       const found = this.moversAt(momentMs).find(({ track }) => isIt(track));
-      if (found) return { ...found.track, timeMs: momentMs };
+      if (found)
+        return { ...found.track, timeMs: momentMs, lon: lonOf(found.xAt(momentMs)), lat: latOf(found.yAt(momentMs)) };
     }
     return undefined;
   }
@@ -90,4 +76,4 @@ export class Recording {
   }
 }
 
-export const NO_RECORDING = new Recording([], 0);
+export const NO_RECORDING = new Recording([], 0, 0);

@@ -89,21 +89,28 @@ export interface TrackRecord extends TrackUpdate {
   trail: TrailPoint[];
 }
 
+/** Both ends are included. */
+export interface Span {
+  from: number;
+  to: number;
+}
+
 export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kind' | 'identity' | 'name' | 'callsign'> {
-  /** As of the end of the period. */
-  status?: TrackUpdate['status'];
-  unconfirmed?: boolean;
+  /** When it was on the screens, and in the box. */
+  shown: Span[];
   points: TrailPoint[];
   /** The nearest positions outside the period. */
   before?: TrailPoint;
   after?: TrailPoint;
-  identities?: { identity: string; from: number; to: number }[];
-  emergencies?: { emergency: string; from: number; to: number }[];
+  identities?: (Span & { identity: string })[];
+  emergencies?: (Span & { emergency: string })[];
 }
 
 export interface History {
   oldest: number;
   newest: number;
+  /** What a restore lacked. The first is all that came before the backup, and `oldest` lies after the last. */
+  gaps?: Span[];
   /** Where to go on from, if the reply was cut short. */
   next?: number;
   tracks: RecordedTrack[];

@@ -44,7 +44,8 @@ async function saveObservations(wanted: Period): Promise<string> {
   if ('problem' in outcome) throw new Error(outcome.problem);
   const { file, lines, fromMs, toMs, keptFromMs } = outcome;
   // The cluster does not say whether it ever had earlier ones.
-  const kept = keptFromMs > (track ? 0 : wanted.fromMs) ? ` Observations are kept from ${dateText(keptFromMs)}.` : '';
+  const kept =
+    keptFromMs > (track ? 0 : wanted.fromMs) ? ` All observations since ${dateText(keptFromMs)} are kept.` : '';
   const others = track ? ' Reports of the same object that went to another track are not included.' : '';
   if (lines === 0)
     throw new Error(`No observation is kept ${track ? 'of this track' : 'for this area and period'}.${kept}`);

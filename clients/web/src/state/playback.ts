@@ -2,8 +2,9 @@
 import { batch, computed, effect, signal } from '@preact/signals';
 import type { Bbox } from '../geo/mercator';
 import { areaFor } from '../picture/coverage';
-import type { Track } from '../picture/track';
+import { titleOf, type Track } from '../picture/track';
 import type { Period } from '../playback/history';
+import { notice } from './ask';
 import { engine } from './engine';
 import { token } from './session';
 import { camera, change, goTo, playheadMs, playRate, select, settings, status } from './store';
@@ -61,12 +62,23 @@ export function keepLoaded(): () => void {
   };
 }
 
-/** Selects an object without leaving the period, and goes to its place in the recording if it is there. */
+/** Why the object that was searched for is not shown. */
+export const unfound = notice();
+period.subscribe(() => (unfound.value = undefined));
+
+/** Selects an object without leaving the period, and goes to its place in it. */
 export async function showRecorded(track: Track): Promise<void> {
-  const recorded = await engine.locateRecorded(track, playheadMs.peek());
-  if (recorded) playheadMs.value = recorded.timeMs;
-  select((recorded ?? track).id);
-  goTo(recorded ?? track);
+  const asked = period.peek();
+  unfound.value = undefined;
+  const found = asked && (await engine.locateRecorded(track, asked, Math.floor(playheadMs.peek())));
+  if (!found || asked !== period.peek()) return;
+  // One that was not there is selected all the same, so that its observations can be exported.
+  select('id' in found ? found.id : track.id);
+  if ('problem' in found) unfound.value = { text: `${titleOf(track)} is not shown. ${found.problem}` };
+  else {
+    playheadMs.value = found.timeMs;
+    goTo(found);
+  }
 }
 
 /** Runs the playhead until the function returned is called. */

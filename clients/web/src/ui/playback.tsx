@@ -3,7 +3,7 @@ import { useEffect } from 'preact/hooks';
 import { clockText, countOf, dateText, durationText } from '../geo/units';
 import type { Period, Summary } from '../playback/history';
 import { download, downloadObservations, exported } from '../state/exports';
-import { choose, chooseRecent, keepLoaded, loaded, period, play } from '../state/playback';
+import { choose, chooseRecent, keepLoaded, loaded, period, play, unfound } from '../state/playback';
 import { faultOf } from '../state/settings';
 import { playheadMs, playRate, selectedId } from '../state/store';
 
@@ -87,13 +87,18 @@ function Transport({ fromMs, toMs }: Summary) {
 }
 
 function Contents(summary: Summary) {
-  const { tracks, stepMs, keptFromMs, rest } = summary;
+  const { tracks, stepMs, keptFromMs, gaps, rest } = summary;
   return (
     <div>
       <p role="status">
         {countOf(tracks, 'track')}, one position in {durationText(stepMs)} at most.{' '}
         <span class="quiet">History is kept from {dateText(keptFromMs)}.</span>
       </p>
+      {gaps.map(({ from, to }) => (
+        <p class="problem">
+          Some history was lost from {dateText(from)} to {dateText(to)}.
+        </p>
+      ))}
       {rest && (
         <button class="problem" onClick={() => choose(rest)}>
           Cut short at {clockText(rest.fromMs)}: load the rest
@@ -126,6 +131,7 @@ export function Playback() {
           <Contents {...outcome} />
         </>
       )}
+      {unfound.value && <p class="problem">{unfound.value.text}</p>}
       {exported.value && <output class={exported.value.bad ? 'problem' : ''}>{exported.value.text}</output>}
     </section>
   );

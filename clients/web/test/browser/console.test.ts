@@ -354,9 +354,10 @@ test('playback goes back to an earlier period, tries a failed load again, and ou
   const [from, to] = [field(20_000), field(12_000)];
   await page.getByLabel('From').fill(from.replace(/:00$/, ''));
   await page.locator('[type=datetime-local]').last().fill(to.replace(/:00$/, ''));
-  await page.route('**/v1/history?*', (route) => route.abort(), { times: 1 });
+  await page.route('**/v1/history?*', (route) => route.abort());
   await click('Load');
   await soon(textOf('.playback [role=alert]')).toContain('Trying again');
+  await page.unrouteAll();
   const shown = (await textOf('.playback time')()).slice(0, 19).replace(' ', 'T');
   expect([shown, from, to].sort()).toEqual([from, shown, to]);
 

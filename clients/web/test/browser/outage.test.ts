@@ -4,7 +4,7 @@ import type { Cluster } from '../../src/server/shapes';
 import { click, Desk, exported, levelOf, soon, textOf } from '../rig/desk';
 import { Tunnel } from '../rig/tunnel';
 
-const desk = new Desk(5);
+const desk = new Desk(5, '--set', 'copies=3');
 const portOf = (node: number) => Number(new URL(desk.cluster.url(node)).port);
 
 test('six windows all raise an alarm, on the node that served them and on another', async () => {
@@ -36,9 +36,16 @@ test('an export goes on to another node when its own fails', async () => {
 test('with a shard missing, the bar says so and still raises the alarms of the others', async () => {
   const page = await desk.open('at=39,23,12');
   await soon(levelOf(page)).toBe('live');
-  const shards = async () => (await desk.cluster.read<Cluster>('/v1/cluster')).shards;
-  const lost = (await shards())[0];
-  for (const node of lost?.replicas.toSorted().slice(-2) ?? []) desk.cluster.signal(node, 'SIGKILL');
+  const { shards, controller } = await desk.cluster.read<Cluster & { controller: { replicas: number[] } }>(
+    '/v1/cluster',
+  );
+  // The page's node and a majority of the controller stay.
+  const spare = [2, 3, 4, 5].filter((node) => !controller.replicas.includes(node));
+  const pairs = spare.flatMap((one) => [2, 3, 4, 5].filter((other) => other !== one).map((other) => [one, other]));
+  const [lost] = shards.flatMap(({ id, replicas }) =>
+    pairs.filter((pair) => pair.every((node) => replicas.includes(node))).map((pair) => ({ id, pair })),
+  );
+  for (const node of lost?.pair ?? []) desk.cluster.signal(node, 'SIGKILL');
   await soon(textOf(page, '.unheard')).toMatch(new RegExp(`may be missed.*shard.* ${lost?.id}\\b`));
 
   // Some of these lie in the water of shards that still work.
@@ -51,7 +58,7 @@ test('with a shard missing, the bar says so and still raises the alarms of the o
   await soon(textOf(page, '.alarms [role=alert]')).toMatch(/9700006[23]/);
 
   await click(page, 'health');
-  await soon(textOf(page, '[aria-label=Shards] tbody tr:first-child')).toMatch(/none[^]*–\s+–\s+–$/);
+  await soon(textOf(page, '[aria-label=Shards] tbody tr:has-text("none")')).toMatch(/–\s+–\s+–$/);
   await page.route('**/v1/sensors', (route) => {
     const sensor = { sensor: 'quay', rate: 0, silent_ms: 40_000, refused: {}, faults: ['silent'], muted: false };
     return route.fulfill({ json: { time: Date.now(), missing_nodes: [], sensors: [sensor] } });

@@ -12,7 +12,7 @@ export const NODES = [1, 2, 3];
 
 /** Below the ports that the system gives to outgoing connections, and apart from those of test files that run beside. */
 async function freeBasePort(): Promise<number> {
-  const basePort = 23_000 + 100 * (Number(process.env.VITEST_POOL_ID ?? 0) % 9) + 10 * Math.floor(Math.random() * 10);
+  const basePort = 23_000 + 100 * (Number(process.env.VITEST_POOL_ID ?? 0) % 3) + 10 * Math.floor(Math.random() * 10);
   const probe = createServer().listen(basePort + 1, '127.0.0.1');
   try {
     await once(probe, 'listening');
@@ -32,12 +32,23 @@ export class Cluster {
   private basePort = 0;
   token = '';
 
-  constructor(private readonly size = NODES.length) {}
+  constructor(
+    private readonly size = NODES.length,
+    private readonly options: string[] = [],
+  ) {}
 
   async start(): Promise<void> {
     this.basePort = await freeBasePort();
     const ports = ['--base-port', String(this.basePort)];
-    const { stdout, stderr } = this.run('cluster', '--nodes', String(this.size), '--data', this.data, ...ports);
+    const { stdout, stderr } = this.run(
+      'cluster',
+      '--nodes',
+      String(this.size),
+      '--data',
+      this.data,
+      ...ports,
+      ...this.options,
+    );
     let complaints = '';
     stderr.on('data', (text: Buffer) => (complaints += text.toString()));
     for await (const line of createInterface(stdout)) {

@@ -33,8 +33,8 @@ export class Desk {
   private seq = 0;
   private readonly timers: ReturnType<typeof setInterval>[] = [];
 
-  constructor(nodes: number) {
-    this.cluster = new Cluster(nodes);
+  constructor(nodes: number, ...options: string[]) {
+    this.cluster = new Cluster(nodes, options);
     vi.setConfig({ testTimeout: 120_000 });
     beforeAll(async () => {
       this.browser = await launchBrowser();

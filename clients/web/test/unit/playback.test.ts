@@ -1,5 +1,6 @@
 import { expect, test } from 'vitest';
 import { lonOf } from '../../src/geo/mercator';
+import type { Excerpt } from '../../src/playback/excerpt';
 import { exportTracks } from '../../src/playback/export';
 import { fetchRecording } from '../../src/playback/history';
 import { Recording } from '../../src/playback/recording';
@@ -9,10 +10,13 @@ const at = (seconds: number, lon: number): TrailPoint => [seconds * 1000, -39, l
 const lonsAt = (recording: Recording, seconds: number) =>
   recording.moversAt(seconds * 1000).map((mover) => lonOf(mover.xAt(seconds * 1000)).toFixed(3));
 
-test('a track moves between its positions, and is absent before, after and over a long gap', () => {
-  const recording = new Recording([{ track: 'a', points: [at(10, 23), at(20, 23.01), at(900, 24)] }], 2000);
-  const seen = [5, 15, 21, 400, 900, 910].map((seconds) => lonsAt(recording, seconds));
-  expect(seen).toEqual([[], ['23.005'], ['23.010'], [], ['24.000'], []]);
+const span = (fromS: number, toS: number) => ({ from: fromS * 1000, to: toS * 1000 });
+
+test('a track moves between its positions, and is there just while it was shown', () => {
+  const points = [at(10, 23), at(20, 23.01), at(100, 24), at(900, 25)];
+  const recording = new Recording([{ track: 'a', points, shown: [span(10, 22), span(100, 902)] }], 2000, 999_000);
+  const seen = [5, 15, 21, 50, 800, 900, 910].map((seconds) => lonsAt(recording, seconds));
+  expect(seen).toEqual([[], ['23.005'], ['23.010'], [], ['24.000'], ['25.000'], []]);
 });
 
 test('ships are there at both ends of the period, under the identity that they had then', () => {
@@ -20,12 +24,13 @@ test('ships are there at both ends of the period, under the identity that they h
     { identity: 'mmsi:1', from: 0, to: 60_000 },
     { identity: 'mmsi:2', from: 70_000, to: 110_000 },
   ];
+  const shown = [span(10, 100)];
   const tracks: RecordedTrack[] = [
-    { track: 'a', before: at(0, 23), points: [at(60, 23), at(70, 23)], after: at(110, 23), identities },
-    { track: 'b', status: 'live', identity: 'mmsi:3', before: at(-400, 24), points: [] },
-    { track: 'c', status: 'ended', points: [at(50, 25)] },
+    { track: 'a', shown, before: at(0, 23), points: [at(60, 23), at(70, 23)], after: at(110, 23), identities },
+    { track: 'b', shown, identity: 'mmsi:3', before: at(-400, 24), points: [] },
+    { track: 'c', shown: [span(50, 52)], points: [at(50, 25)] },
   ];
-  const recording = new Recording(tracks, 2000);
+  const recording = new Recording(tracks, 2000, 100_000);
   const seenAt = (seconds: number) => recording.moversAt(seconds * 1000).map(({ track }) => track.identity);
   expect([10, 100].map(seenAt)).toEqual([
     ['mmsi:1', 'mmsi:3'],
@@ -34,7 +39,8 @@ test('ships are there at both ends of the period, under the identity that they h
 });
 
 test('the selection follows a merge when the playhead reaches it', () => {
-  const recording = new Recording([{ track: 'a', into: 'b', points: [at(10, 23), at(20, 23)] }], 2000);
+  const merged = { track: 'a', into: 'b', shown: [span(10, 22)], points: [at(10, 23), at(20, 23)] };
+  const recording = new Recording([merged], 2000, 100_000);
   expect([15_000, 25_000].map((timeMs) => recording.survivorOf('a', timeMs))).toEqual(['a', 'b']);
 });
 
@@ -45,17 +51,19 @@ function fetchFrom(positions: number, toMs: number, queries: string[] = []) {
     const fromS = Number(new URLSearchParams(query).get('from')) / 1000;
     const points = Array.from({ length: positions }, (_, index) => at(fromS + 5 + index / positions, 23));
     const next = (fromS + 200) * 1000;
-    const tracks = [{ track: 'a', points }];
+    const tracks = [{ track: 'a', points, shown: [span(Math.max(105, fromS), fromS + 200)] }];
     return Promise.resolve({ oldest: 100_000, newest: 900_000, next: next < toMs ? next : undefined, tracks });
   };
-  return fetchRecording(ask, [1, 2, 3, 4], { fromMs: 0, toMs }, 5000);
+  return fetchRecording(ask, [22, -40, 24, -38], { fromMs: 0, toMs }, 5000);
 }
 
 test('a crowded period is asked for more coarsely, within what is kept, and its parts are joined', async () => {
   const queries: string[] = [];
   const { summary, recording } = await fetchFrom(1, 700_000, queries);
   expect(queries[1]).toContain('&from=100000&to=700000&step_ms=10000');
-  expect(recording.tracks).toEqual([{ track: 'a', points: [at(105, 23), at(305, 23), at(505, 23)] }]);
+  expect(recording.tracks).toEqual([
+    { track: 'a', points: [at(105, 23), at(305, 23), at(505, 23)], shown: [span(105, 700)], emergencies: [] },
+  ]);
   expect(summary).toMatchObject({ fromMs: 105_000, toMs: 700_000, rest: undefined });
 });
 
@@ -64,21 +72,25 @@ test('what does not fit is offered, and what is not kept is explained', async ()
   await expect(fetchFrom(1, 9)).rejects.toThrow('History runs from');
 });
 
+const plain = { shown: [], beforePeriod: false };
+
 test.each(['=1+1', '+A', '-A', '@A', '\tA', ' =A'])('the name %j stays text in a spreadsheet', async (name) => {
-  expect(await exportTracks([{ track: 'a', name, points: [at(1, 2)] }], 'csv').text()).toContain(`,"'${name}",`);
+  expect(await exportTracks([{ ...plain, track: 'a', name, points: [at(1, 2)] }], 'csv').text()).toContain(
+    `,"'${name}",`,
+  );
 });
 
-const AWKWARD: RecordedTrack[] = [
-  { track: 'a', kind: 'vessel', name: 'Α "B",\nC', points: [at(1, 2), at(3, 4)] },
-  { track: 'b', points: [at(5, 6)] },
+const AWKWARD: Excerpt[] = [
+  { ...plain, track: 'a', kind: 'vessel', name: 'Α "B",\nC', points: [at(1, 2), at(3, 4)] },
+  { ...plain, track: 'b', points: [at(5, 6)] },
 ];
 
 test('CSV has a row for each position, with names quoted and numbers bare', async () => {
   expect((await exportTracks(AWKWARD, 'csv').text()).split('\r\n')).toEqual([
-    'track,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency',
-    '"a",1970-01-01T00:00:01.000Z,-39,2,0,90,,"vessel",,"Α ""B"",\nC",,',
-    '"a",1970-01-01T00:00:03.000Z,-39,4,0,90,,"vessel",,"Α ""B"",\nC",,',
-    '"b",1970-01-01T00:00:05.000Z,-39,6,0,90,,,,,,',
+    'track,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency,emergency_from,emergency_to,before_period',
+    '"a",1970-01-01T00:00:01.000Z,-39,2,0,90,,"vessel",,"Α ""B"",\nC",,,,,false',
+    '"a",1970-01-01T00:00:03.000Z,-39,4,0,90,,"vessel",,"Α ""B"",\nC",,,,,false',
+    '"b",1970-01-01T00:00:05.000Z,-39,6,0,90,,,,,,,,,false',
     '',
   ]);
 });
