@@ -100,6 +100,6 @@ test('a search that failed leaves nothing over the distress bar', async () => {
   await page.route('**/v1/search?*', (route) => route.fulfill({ status: 503, json: { error: 'cut off' } }));
   await page.getByLabel('Search').fill('argo');
   await soon(textOf(page, '#matches')).toBe('cut off');
-  await page.keyboard.press('Escape');
+  await page.getByLabel('Search').blur();
   await soon(textOf(page, '#matches')).toBe('');
 });

@@ -40,8 +40,12 @@ test('with a shard missing, the bar says so and still raises the alarms of the o
     '/v1/cluster',
   );
   // The page's node and a majority of the controller stay.
-  const spare = [2, 3, 4, 5].filter((node) => !controller.replicas.includes(node));
-  const pairs = spare.flatMap((one) => [2, 3, 4, 5].filter((other) => other !== one).map((other) => [one, other]));
+  const others = [2, 3, 4, 5];
+  const pairs = others
+    .flatMap((one) => others.filter((other) => other > one).map((other) => [one, other]))
+    .filter(
+      (pair) => controller.replicas.filter((node) => pair.includes(node)).length < controller.replicas.length / 2,
+    );
   const [lost] = shards.flatMap(({ id, replicas }) =>
     pairs.filter((pair) => pair.every((node) => replicas.includes(node))).map((pair) => ({ id, pair })),
   );
@@ -54,11 +58,11 @@ test('with a shard missing, the bar says so and still raises the alarms of the o
     lat: 5 * each,
     lon: 9 * each,
   }));
-  await Promise.all(beacons.map((beacon) => desk.cluster.post('/v1/observations', desk.lines([beacon]))));
+  for (const beacon of beacons) desk.keepTrying(beacon);
   await soon(textOf(page, '.alarms [role=alert]')).toMatch(/9700006[23]/);
 
   await click(page, 'health');
-  await soon(textOf(page, '[aria-label=Shards] tbody tr:has-text("none")')).toMatch(/–\s+–\s+–$/);
+  await soon(textOf(page, '[aria-label=Shards] tbody tr:has-text("none")')).toMatch(/–\s+–\s+⚠ –$/);
   await page.route('**/v1/sensors', (route) => {
     const sensor = { sensor: 'quay', rate: 0, silent_ms: 40_000, refused: {}, faults: ['silent'], muted: false };
     return route.fulfill({ json: { time: Date.now(), missing_nodes: [], sensors: [sensor] } });

@@ -14,10 +14,10 @@ const desk = new Desk(1);
 const CALLER = { identity: 'mmsi:240000801', lat: 30, lon: 20 };
 const MOORED = { identity: 'mmsi:240000802', lat: 31, lon: 20 };
 const PLANE = { identity: 'icao:4b1803', kind: 'aircraft', alt_m: 900, speed_mps: 150, course_deg: 90, lat: 0 };
-/** It crosses the antimeridian after some seconds. */
-const planeLon = (sinceMs: number) => ((359.992 + (PLANE.speed_mps * sinceMs) / 1000 / 111_320) % 360) - 180;
+/** It crosses the antimeridian after three seconds. */
+const planeLon = (sinceMs: number) => ((359.996 + (PLANE.speed_mps * sinceMs) / 1000 / 111_320) % 360) - 180;
 
-const times = { start: 0, calm: 0, distress: 0, over: 0, end: 0 };
+const times = { takeOff: 0, start: 0, calm: 0, distress: 0, over: 0, end: 0 };
 
 beforeAll(async () => {
   const isCalling = async () => (await desk.cluster.read<Emergencies>('/v1/emergencies')).emergencies.length > 0;
@@ -29,10 +29,11 @@ beforeAll(async () => {
   await desk.cluster.save('/v1/names', JSON.stringify({ names: [{ identity: CALLER.identity, name: 'FIRST' }] }));
   await desk.report(MOORED, CALLER);
   const moored = await desk.trackOf(MOORED.identity);
-  const takeOffMs = Date.now();
+  times.takeOff = Date.now();
+  await desk.report({ ...PLANE, time: times.takeOff, lon: planeLon(0) });
   const timer = setInterval(() => {
     const time = Date.now();
-    void desk.report(CALLER, { ...PLANE, time, lon: planeLon(time - takeOffMs) });
+    void desk.report(CALLER, { ...PLANE, time, lon: planeLon(time - times.takeOff) });
   }, 500);
   await desk.trackOf(PLANE.identity);
   await noteTime('start');
@@ -120,7 +121,7 @@ test('search goes to where an object was at that moment, also outside the loaded
 });
 
 test('GDAL opens a GeoJSON export, which ends with the period and is cut at the antimeridian', async () => {
-  const page = await desk.open(at({ lat: 0, lon: 180 }, times.distress).replace(String(times.end), String(times.over)));
+  const page = await desk.open(`page=playback&period=${times.takeOff},${times.over}&at=0,180,12`);
   await soon(textOf(page, '.playback [role]')).toMatch(/^1 track/);
   const [file, text] = [`${desk.cluster.data}.geojson`, await exported(page, 'Export GeoJSON')];
   expect((JSON.parse(text) as FeatureCollection).features[0]?.properties?.time).toBeLessThanOrEqual(times.over);

@@ -12,7 +12,7 @@ export const NODES = [1, 2, 3];
 
 /** Below the ports that the system gives to outgoing connections, and apart from those of test files that run beside. */
 async function freeBasePort(): Promise<number> {
-  const basePort = 23_000 + 100 * (Number(process.env.VITEST_POOL_ID ?? 0) % 3) + 10 * Math.floor(Math.random() * 10);
+  const basePort = 23_000 + 50 * (Number(process.env.VITEST_POOL_ID ?? 0) % 6) + 10 * Math.floor(Math.random() * 5);
   const probe = createServer().listen(basePort + 1, '127.0.0.1');
   try {
     await once(probe, 'listening');

@@ -72,6 +72,11 @@ export class Desk {
   /** Reports them twice a second, until the test ends or the function returned is called. */
   async keepReporting(...ships: object[]): Promise<() => void> {
     await this.report(...ships);
+    return this.keepTrying(...ships);
+  }
+
+  /** The same, for reports that may never be saved. */
+  keepTrying(...ships: object[]): () => void {
     const timer = setInterval(() => void this.cluster.post('/v1/observations', this.lines(ships)), 500);
     this.timers.push(timer);
     return () => clearInterval(timer);
@@ -90,7 +95,7 @@ export class Desk {
     return vi.waitFor(find, { timeout: 45_000, interval: 100 });
   }
 
-  lines(ships: object[]): string {
+  private lines(ships: object[]): string {
     const common = { sensor: 'quay', time: Date.now(), kind: 'vessel', speed_mps: 0 };
     return ships.map((ship) => JSON.stringify({ ...common, seq: this.seq++, ...ship })).join('\n');
   }
