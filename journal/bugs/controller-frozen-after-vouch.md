@@ -13,4 +13,4 @@ is then older, and is replaced whole. A leader that is behind its node's copy do
 
 Taking the returning node's state instead would undo revocations that were confirmed after the vouch.
 
-**Cost.** One entry of the whole state's size after a vouch. Changes that only the absent node had are lost with the rest of what the vouch gave up.
+**Cost.** One entry of the whole state's size after a vouch. Changes that only the absent node had are lost with the rest of what the vouch gave up, [but for revocations](revocation-lost-by-vouch.md).

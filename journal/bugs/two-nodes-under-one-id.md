@@ -9,7 +9,7 @@ Links knew a peer only by the id in its certificate, and the controller took the
 so one voted without what the other had acknowledged.
 
 A node now claims its id for its public key, in the cluster's state, before it joins. The first claim wins. Links refuse any other key under that id, and its holder exits
-with 1 and says how to get a free id. A member of an upgraded cluster claims its id at its first start. Until then, a node without logs must have that member's address.
+with 1 and says how to get a free id. A member of an upgraded cluster claims its id at its first start. Until then, a node of that cluster without logs must have that member's address.
 
 Having `add` ask the cluster would not be enough, since it must work while the cluster is out of reach, and two copies of the folder can be used at once.
 

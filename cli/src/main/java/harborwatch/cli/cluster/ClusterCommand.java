@@ -62,6 +62,7 @@ final class ClusterCommand implements Callable<Integer> {
         if (founding.basePort().orElse(basePort) != basePort) {
             throw new UserError("the cluster in " + data + " has the base port " + basePort);
         }
+        founding.requireSettingsOf(folder);
         int existing = folder.nodes().size();
         int wanted = Objects.requireNonNullElse(nodes, existing);
         if (wanted < Math.min(existing, folder.config(folder.nodes().getFirst()).founders())) {

@@ -1,5 +1,6 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.cli.UserError;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
 import java.io.IOException;
@@ -47,6 +48,16 @@ final class FoundingOptions {
                         .toList(),
                 Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
                 all);
+    }
+
+    /** Some settings are fixed at founding, so those of a cluster that exists are left to the operator to change. */
+    void requireSettingsOf(ClusterFolder folder) throws IOException {
+        for (Map.Entry<String, String> setting : settings.entrySet()) {
+            if (!folder.hasSetting(setting.getKey(), setting.getValue())) {
+                throw new UserError("--set is for a new cluster; to change %s, edit each node's file in %s"
+                        .formatted(setting.getKey(), folder.path()));
+            }
+        }
     }
 
     Host host(String name, int node) {

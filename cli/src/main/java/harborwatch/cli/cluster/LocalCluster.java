@@ -86,8 +86,9 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns once each node that is running can save observations. */
     public void awaitReady() throws IOException, InterruptedException {
         for (int node : processes.keySet()) {
-            try (HarborClient client =
-                    connect(List.of(URI.create(folder.config(node).self().url())))) {
+            NodeConfig config = folder.config(node);
+            Path trusted = config.https().map(NodeConfig.Https::certificateFile).orElse(folder.authorityCertificate());
+            try (HarborClient client = connect(List.of(URI.create(config.self().url())), trusted)) {
                 awaitReady(node, client);
             }
         }
@@ -98,7 +99,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** As the admin. */
     public HarborClient connect() throws IOException {
-        return connect(folder.urls());
+        return connect(folder.urls(), folder.authorityCertificate());
     }
 
     @Override
@@ -130,9 +131,8 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private HarborClient connect(List<URI> urls) throws IOException {
-        return new HarborClient(
-                urls, Files.readString(folder.adminToken()), HarborClient.trusting(folder.authorityCertificate()));
+    private HarborClient connect(List<URI> urls, Path trusted) throws IOException {
+        return new HarborClient(urls, Files.readString(folder.adminToken()), HarborClient.trusting(trusted));
     }
 
     private void awaitReady(int node, HarborClient client) throws InterruptedException {

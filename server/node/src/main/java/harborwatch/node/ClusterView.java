@@ -11,6 +11,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.Heartbeat;
+import harborwatch.node.link.Detours;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -19,10 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The {@link Cluster} as this node's parts know it between them. */
 record ClusterView(
-        Peers peers,
+        Detours peers,
         IntFunction<Optional<String>> mismatches,
         StateCopy copy,
         Gossip gossip,
@@ -41,6 +43,16 @@ record ClusterView(
                     .thenApply(
                             groups -> new ByteWriter().putVarint(groups.size()).view());
         });
+    }
+
+    /** Heartbeats have a lane of their own, and are so small that they pass where nothing else does. */
+    Optional<String> whyAWorkerIsOutOfReach() {
+        return IntStream.range(0, topology().shardCount())
+                .map(shard -> gossip.directory().leader(shard).node())
+                .filter(worker -> isUp(worker) && !peers.reaches(worker))
+                .mapToObj(worker ->
+                        "node " + worker + " is up, but a link to it carries no data; check the network's MTU")
+                .findFirst();
     }
 
     @Override

@@ -75,7 +75,7 @@ final class HttpFront implements AutoCloseable {
         this.cluster = cluster;
         foundingToken = new FoundingToken(config.id(), config.adminTokenSha256(), cluster.controller());
         tokens = new Tokens(foundingToken, contact, clock);
-        var ledger = new SensorLedger(limits.sensors(), InstantSource.system());
+        var ledger = new SensorLedger(limits.sensors(), clock);
         sensors = new SensorEndpoints(
                 ledger,
                 cluster.peers(),
@@ -88,7 +88,8 @@ final class HttpFront implements AutoCloseable {
                 new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
-                new StorageEndpoint(cluster.self(), config.data(), data.history(), cluster.controller(), metrics),
+                new StorageEndpoint(
+                        cluster.self(), config.data(), data.history(), cluster.controller(), clock, metrics),
                 new BackupEndpoints(config.clusterId(), data.backups(), cluster.controller(), tokens, clock),
                 new ObservationEndpoints(data.history()),
                 new HistoryEndpoints(data.history(), data.names()),
@@ -106,7 +107,8 @@ final class HttpFront implements AutoCloseable {
                         metrics,
                         () -> ClusterStatus.whyNotReady(cluster)
                                 .or(warmUp::whyNotReady)
-                                .or(contact::whyNotReady)));
+                                .or(contact::whyNotReady)
+                                .or(cluster::whyAWorkerIsOutOfReach)));
         ClusterMetrics.register(metrics, cluster);
     }
 

@@ -107,6 +107,7 @@ final class Membership {
         return links.isDisplaced()
                 || (holder != null && !holder.equals(ownKey))
                 || (holder == null
+                        && provenance.isFromEarlierRelease()
                         && !hadLogs
                         && listed != null
                         && !listed.peers().equals(config.self().peers()));

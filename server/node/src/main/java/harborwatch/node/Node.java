@@ -4,6 +4,7 @@ import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
+import harborwatch.control.Request;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
@@ -57,6 +58,7 @@ public final class Node implements Closeable {
     private final StateCopy copy;
     private final StateKeeper stateKeeper;
     private final Gossip gossip;
+    private final ControllerClient ownRequests;
     private final Contact contact;
     private final Provenance provenance;
     private final Membership membership;
@@ -70,6 +72,7 @@ public final class Node implements Closeable {
     private final Runnable reconcileSoon;
     private final CompletableFuture<Void> mayServe = new CompletableFuture<>();
     private final CompletableFuture<Void> removed = new CompletableFuture<>();
+    private CompletableFuture<Void> revoking = CompletableFuture.allOf();
     private volatile boolean displaced;
     private volatile boolean stopping;
 
@@ -96,7 +99,7 @@ public final class Node implements Closeable {
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
         // A node joins and catches up on the strength of its certificate, and not of a token.
-        var ownRequests = new ControllerClient(peers, copy, this::controllerLeader, () -> true);
+        ownRequests = new ControllerClient(peers, copy, this::controllerLeader, () -> true);
         contact = new Contact(
                 gossip,
                 copy,
@@ -203,7 +206,8 @@ public final class Node implements Closeable {
     /** Debian and Ubuntu give a machine's own name the address 127.0.1.1. */
     private static void warnIfOnlyOnLoopback(NodeConfig config) {
         Address peers = config.listen().peers();
-        if (config.advertisesTls() && peers.resolve().getAddress().isLoopbackAddress()) {
+        if (!Address.parse(config.self().peers()).isLoopbackByName()
+                && peers.resolve().getAddress().isLoopbackAddress()) {
             log.warn(
                     "listening-on-loopback host={} fix=\"if other machines must reach it, use 0.0.0.0 under listen\"",
                     peers.host());
@@ -282,6 +286,11 @@ public final class Node implements Closeable {
         boolean informed = membership.isInformed();
         if (informed) {
             mayServe.complete(null);
+        }
+        if (revoking.isDone()) {
+            revoking = CompletableFuture.allOf(stateKeeper.revocationsMissingFrom(state).stream()
+                    .map(edit -> ownRequests.submit(new Request.EditTable(edit)))
+                    .toArray(CompletableFuture[]::new));
         }
         stateKeeper.saveIfDue(state);
         boolean mayHost = membership.mayHost(state);

@@ -60,6 +60,10 @@ final class Provenance {
         return origin;
     }
 
+    boolean isFromEarlierRelease() {
+        return origin.founding().equals(config.clusterId());
+    }
+
     /** Why this node belongs to no founding yet, or empty. */
     String waiting() {
         return waiting;

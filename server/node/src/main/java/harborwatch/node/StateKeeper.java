@@ -1,8 +1,11 @@
 package harborwatch.node;
 
+import harborwatch.api.access.Tokens;
 import harborwatch.control.registry.Tables;
+import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +39,18 @@ final class StateKeeper {
         }
     }
 
+    /**
+     * Revocations that the file has and the state lacks, as after a vouch for old disks. The file may be their last
+     * record, so it is kept until the controller has been given them again.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized List<Change.TableEdit> revocationsMissingFrom(ClusterState state) {
+        return state == tried ? List.of() : Tokens.revocationsLost(tried, state);
+    }
+
     synchronized void save(ClusterState state) {
-        if (state.version() == tried.version() && !failed) {
+        if ((state.version() == tried.version() && !failed)
+                || !revocationsMissingFrom(state).isEmpty()) {
             return;
         }
         tried = state;

@@ -38,6 +38,18 @@ final class ClientPortTlsTest {
     }
 
     @Test
+    void aNodeOnLoopbackWithAnOperatorsCertificateAdvertisesTls() throws IOException {
+        var local =
+                ClusterFolder.create(folder.path().resolve("local"), List.of(Host.LOCAL, Host.LOCAL), 8400, Map.of());
+        Files.writeString(
+                local.nodeFile(2), "https: {certificate_file: ca.pem, key_file: ca.key}\n", StandardOpenOption.APPEND);
+
+        assertThat(local.urls())
+                .map(Object::toString)
+                .containsExactly("http://127.0.0.1:8401", "https://127.0.0.1:8402");
+    }
+
+    @Test
     void anOperatorsCertificateNeedsItsOwnKey() throws IOException {
         Path key = folder.path().resolve("own.key");
         Files.writeString(key, Pem.of(folder.config(2).credentials().key()));

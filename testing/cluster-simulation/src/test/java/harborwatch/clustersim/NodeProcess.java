@@ -240,6 +240,10 @@ final class NodeProcess implements Directory, LocalShards {
         }
         if (message instanceof Message.Submit submit) {
             gossip.clock().noteReports(submit.observations());
+            if (!gossip.clock().canJudge(submit.observations())) {
+                send(submit.replyNode(), submit.declined());
+                return;
+            }
         }
         switch (message) {
             case Message.ToRouter reply -> router.receive(reply);

@@ -5,9 +5,12 @@ import static harborwatch.control.registry.Tables.REVOKED_FOUNDING_TOKENS;
 import static harborwatch.control.registry.Tables.TOKENS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
+import harborwatch.control.state.Change;
+import harborwatch.control.state.ClusterState;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Base64;
@@ -62,6 +65,23 @@ public final class Tokens {
 
     public static String hash(String token) {
         return Hashing.sha256().hashString(token, UTF_8).toString();
+    }
+
+    /** The edits that would give a state the revocations of another, which it has lost. */
+    public static List<Change.TableEdit> revocationsLost(ClusterState before, ClusterState after) {
+        Map<String, String> now = after.table(TOKENS);
+        Map<String, String> issued = Maps.filterEntries(
+                before.table(TOKENS),
+                old -> old.getValue().startsWith(REVOKED)
+                        && !now.getOrDefault(old.getKey(), REVOKED).startsWith(REVOKED));
+        Map<String, String> founders = Maps.filterKeys(
+                before.table(REVOKED_FOUNDING_TOKENS),
+                hash -> !after.table(REVOKED_FOUNDING_TOKENS).containsKey(hash));
+        return Stream.of(
+                        new Change.TableEdit(TOKENS, issued, Set.of()),
+                        new Change.TableEdit(REVOKED_FOUNDING_TOKENS, founders, Set.of()))
+                .filter(edit -> !edit.puts().isEmpty())
+                .toList();
     }
 
     /** Whether {@link #withHash} can be trusted to know of every revocation. */

@@ -10,6 +10,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.File;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,16 @@ public final class StorageEndpoint implements Endpoints {
     private final File folder;
     private final History history;
     private final Registry registry;
+    private final InstantSource clock;
 
-    public StorageEndpoint(int node, Path folder, History history, Registry registry, PrometheusRegistry metrics) {
+    public StorageEndpoint(
+            int node,
+            Path folder,
+            History history,
+            Registry registry,
+            InstantSource clock,
+            PrometheusRegistry metrics) {
+        this.clock = clock;
         this.node = node;
         this.folder = folder.toFile();
         this.history = history;
@@ -72,7 +81,7 @@ public final class StorageEndpoint implements Endpoints {
     }
 
     private Storage measure() {
-        long now = System.currentTimeMillis();
+        long now = clock.millis();
         History.Reach reach = history.reach(now);
         return new Storage(
                 node,

@@ -153,6 +153,17 @@ public record ClusterFolder(Path path) {
         return NodeFile.read(nodeFile(node));
     }
 
+    /** Whether every node's file has this value under a key, which is written as for {@link #create}. */
+    public boolean hasSetting(String key, String value) throws IOException {
+        for (int node : nodes()) {
+            JsonNode found = NodeFile.tree(nodeFile(node)).at("/" + key.replaceFirst("\\.", "/"));
+            if (!found.isValueNode() || !found.asString().equals(value)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public int basePort() throws IOException {
         NodeConfig first = config(nodes().getFirst());
         return first.listen().http().port() - first.id();
@@ -197,11 +208,10 @@ public record ClusterFolder(Path path) {
             throw new FormatException("'" + host.name() + "' must be a host's name or address, without a port");
         }
         Address http = Address.parse(new Address(host.name(), basePort + id).toString());
-        boolean loopback = host.name().matches("localhost|::1|127\\.[0-9.]+");
         return new Member(
                 id,
                 host.zone(),
-                (loopback ? "http://" : "https://") + http,
+                (http.isLoopbackByName() ? "http://" : "https://") + http,
                 new Address(host.name(), http.port() + PORT_STRIDE).toString());
     }
 

@@ -81,6 +81,8 @@ public final class NodeFile {
         // Files of releases up to 0.5.0 have a "log" address here and for each node, which is no longer used.
         Section listen = top.section("listen", "http peers log");
         Path data = top.required("data", path);
+        Optional<NodeConfig.Https> https =
+                https(top.section("https", "certificate_file key_file"), path.andThen(NodeFile::readable));
         return new NodeConfig(
                 id,
                 data,
@@ -88,7 +90,9 @@ public final class NodeFile {
                 path.apply(file.getFileName() + ".founded"),
                 new NodeConfig.Listen(
                         listen.required("http", Address::parse), listen.required("peers", Address::parse)),
-                nodes(top, id, founders),
+                nodes(top, id, founders).stream()
+                        .map(node -> node.id() == id && https.isPresent() ? overTls(node) : node)
+                        .toList(),
                 founders,
                 top.optional("replaces", whole(1, MAX_NODE_ID)).orElse(0),
                 top.optional(
@@ -99,7 +103,12 @@ public final class NodeFile {
                 chart(top.section("map", "geojson tiles attribution"), path.andThen(NodeFile::readable)),
                 top.required("admin_token_sha256", matching("[0-9a-f]{64}", "64 hexadecimal digits")),
                 credentials(top.section("tls", "authority certificate key"), id),
-                https(top.section("https", "certificate_file key_file"), path.andThen(NodeFile::readable)));
+                https);
+    }
+
+    /** A node with the operator's certificate serves only TLS, on loopback too. */
+    private static Member overTls(Member node) {
+        return new Member(node.id(), node.zone(), node.url().replaceFirst("^http:", "https:"), node.peers());
     }
 
     private static List<Member> nodes(Section top, int self, int founders) {

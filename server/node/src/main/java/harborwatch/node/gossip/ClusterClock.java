@@ -4,6 +4,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.ClusterTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,7 @@ public final class ClusterClock implements ClusterTime {
     private volatile Time time = new Time(0, Basis.NONE);
     private volatile long reviews;
     private volatile long steppedInReview = -REVIEWS_TO_TRUST_A_STEP;
+    private volatile long mayBeSlowByMs;
     private int members = Integer.MAX_VALUE;
     private boolean inDoubt;
     private long decidedAtMs = Long.MIN_VALUE;
@@ -95,6 +97,19 @@ public final class ClusterClock implements ClusterTime {
         if (nowMs != decidedAtMs && !admits(time.offsetMs(), timeMs - nowMs) && (inDoubt || !isCertain())) {
             decide();
         }
+    }
+
+    /**
+     * False if a report would be refused as {@code future} only because one of two clocks was chosen over the other. It is
+     * sent again, by when more is known or its time has come.
+     */
+    public boolean canJudge(Observations batch) {
+        long doubtMs = mayBeSlowByMs;
+        if (doubtMs == 0) {
+            return true;
+        }
+        long limitMs = nowMs() + Verdict.FUTURE_AFTER_MS;
+        return Arrays.stream(batch.time, 0, batch.size()).noneMatch(ms -> ms > limitMs && ms <= limitMs + doubtMs);
     }
 
     /** A node's clock less this one's, or 0 if it has not been heard. */
@@ -166,6 +181,10 @@ public final class ClusterClock implements ClusterTime {
         if (inDoubt && !wasInDoubt) {
             log.warn("clocks-in-doubt slow_ms={} fast_ms={}", slow - next.offsetMs(), fast - next.offsetMs());
         }
+        // A gap of a few seconds may be a word that was held up, and reports suit the clocks on both sides of it.
+        long gapMs = fast - next.offsetMs();
+        boolean isOpen = next.basis() == Basis.DEFAULT || gapMs <= Verdict.FUTURE_AFTER_MS;
+        mayBeSlowByMs = isOpen && gapMs > AGREE_WITHIN_MS ? gapMs : 0;
         time = next;
     }
 

@@ -46,6 +46,10 @@ public final class StreamNetwork implements Network {
             case Message.ToShard toShard -> {
                 if (toShard instanceof Message.Submit submit) {
                     clock.noteReports(submit.observations());
+                    if (!clock.canJudge(submit.observations())) {
+                        send(submit.replyNode(), submit.declined());
+                        return;
+                    }
                 }
                 boolean taken = shards.deliver(toShard);
                 if (!taken && toShard instanceof Message.Submit submit) {

@@ -18,6 +18,11 @@ public record Address(String host, int port) {
         return new Address(match.group(1) != null ? match.group(1) : match.group(2), port);
     }
 
+    /** Whether the host is meant for this machine alone. */
+    public boolean isLoopbackByName() {
+        return host.matches("localhost|::1|127\\.[0-9.]+");
+    }
+
     /** Looks the host up, which can block. */
     public InetSocketAddress resolve() {
         return new InetSocketAddress(host, port);

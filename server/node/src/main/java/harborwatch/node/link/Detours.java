@@ -107,6 +107,11 @@ public final class Detours implements Peers {
         relays = Map.copyOf(chosen);
     }
 
+    /** Whether every lane to a node works, or a third node stands in. */
+    public boolean reaches(int node) {
+        return node == self() || connected.test(node) || relays.containsKey(node);
+    }
+
     @Override
     public int self() {
         return direct.self();

@@ -117,6 +117,29 @@ final class ClusterClockTest {
         assertThat(node(1).nowMs()).isEqualTo(trueTimeMs);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-3000, -20_000, -HOUR_MS})
+    void aReportThatOnlyTheSlowerOfTwoClocksFindsEarlyIsNotJudged(long errorMs) {
+        errorsMs[2] = errorMs;
+        start(1, 2);
+        pass(3000);
+        for (ClusterClock clock : running.values()) {
+            assertThat(clock.canJudge(batchAheadBy(4000))).isFalse();
+            assertThat(clock.canJudge(batchAheadBy(6000))).isTrue();
+        }
+
+        start(3);
+        pass(1000);
+        assertEveryNodeIsOffBy(0);
+        assertThat(node(2).canJudge(batchAheadBy(4000))).isTrue();
+    }
+
+    private Observations batchAheadBy(long aheadMs) {
+        var batch = new Observations();
+        batch.add("radar", 1, trueTimeMs + aheadMs, 0, 0);
+        return batch;
+    }
+
     @Test
     void aNodeAloneKnowsNoTime() {
         start(1);
@@ -131,8 +154,7 @@ final class ClusterClockTest {
     }
 
     private void report(int node, long errorMs) {
-        var batch = new Observations();
-        batch.add("radar", 1, trueTimeMs + errorMs, 0, 0);
+        Observations batch = batchAheadBy(errorMs);
         trueTimeMs++;
         node(node).noteReports(batch);
     }

@@ -17,6 +17,7 @@ import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.FakeNetwork;
 import harborwatch.stream.cluster.Peers;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -135,6 +136,20 @@ final class ContactTest {
                         .isEqualTo(apart.contains(id) && !hasMostNodes);
             }
         }
+    }
+
+    @Test
+    @KnownBug("d1-revoked-token-in-a-split")
+    void noNodeOnTheLargerSideOfASplitTrustsAListThatLacksARevocation() {
+        start(7);
+        List<Integer> controller =
+                node(1).copy.get().topology().placement(Topology.CONTROLLER).replicas();
+        cutOff(Set.copyOf(controller.subList(0, 3)));
+        var _ = revokeOn(controller.getFirst());
+        pass(10_000);
+
+        assertThat(nodes)
+                .noneMatch(node -> node.contact.isCurrent() && node.copy.get().version() == 0);
     }
 
     @Test

@@ -1,0 +1,68 @@
+package harborwatch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.control.registry.Tables;
+import harborwatch.control.state.Change;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Entry;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.CellMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class StateKeeperTest {
+    private static final ClusterState ISSUED =
+            edited(ClusterState.initial(Topology.empty(new CellMap(9, 1))), Tables.TOKENS, "hash", "grant");
+    private static final ClusterState REVOKED = edited(ISSUED, Tables.TOKENS, "hash", "!grant");
+
+    private final StateFile file;
+
+    StateKeeperTest(@TempDir Path folder) {
+        file = new StateFile(folder, "node 1");
+    }
+
+    @Test
+    void namesWaitTheirTurnButARevocationIsSavedAtOnce() throws IOException {
+        var keeper = new StateKeeper(file, ISSUED, () -> 0);
+        ClusterState large = edited(ISSUED, "names", "ship", "x".repeat(100_000));
+        ClusterState renamed = edited(large, "names", "boat", "");
+        keeper.saveIfDue(large);
+        keeper.saveIfDue(renamed);
+        assertThat(saved().version()).isEqualTo(large.version());
+
+        keeper.saveIfDue(edited(renamed, Tables.TOKENS, "hash", "!grant"));
+        assertThat(saved().table(Tables.TOKENS)).isEqualTo(REVOKED.table(Tables.TOKENS));
+    }
+
+    @Test
+    void revocationsThatARewoundControllerLacksAreKeptUntilItHasThemAgain() throws IOException {
+        ClusterState own = edited(REVOKED, Tables.REVOKED_FOUNDING_TOKENS, "founder", "");
+        file.save(own);
+        var keeper = new StateKeeper(file, own, () -> 0);
+        var resumed = new ClusterState(1L << 40, ISSUED.topology(), ISSUED.tables());
+        keeper.save(resumed);
+        assertThat(saved().version()).isEqualTo(own.version());
+
+        List<Change.TableEdit> missing = keeper.revocationsMissingFrom(resumed);
+        for (Change edit : missing) {
+            resumed = resumed.after(new Entry(resumed.version(), edit));
+        }
+        keeper.save(resumed);
+        assertThat(saved().version()).isEqualTo(resumed.version());
+        assertThat(saved().tables()).isEqualTo(own.tables());
+    }
+
+    private ClusterState saved() throws IOException {
+        return file.open().orElseThrow();
+    }
+
+    private static ClusterState edited(ClusterState state, String table, String key, String value) {
+        return state.after(new Entry(state.version(), new Change.TableEdit(table, Map.of(key, value), Set.of())));
+    }
+}
