@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -133,11 +132,13 @@ final class ClusterLifeTest {
         return out.toString();
     }
 
-    private boolean isShutOutByNodeTwo(Credentials caller) throws IOException {
+    private boolean isShutOutByNodeTwo(Credentials caller) throws IOException, InterruptedException {
         try (var links = new PeerLinks(caller, Address.parse("127.0.0.1:" + (basePort + 301)))) {
             links.connect(2, Address.parse("127.0.0.1:" + (basePort + 302)));
             while (!links.isConnected(2) && !links.isShutOut()) {
-                LockSupport.parkNanos(1_000_000);
+                // As a node with an empty disk does.
+                links.origins().values().forEach(links::setOrigin);
+                Thread.sleep(1);
             }
             return links.isShutOut();
         }
