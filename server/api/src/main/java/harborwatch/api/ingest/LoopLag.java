@@ -44,7 +44,7 @@ final class LoopLag {
         }
     }
 
-    /** While the loop is behind, it refuses all but the senders that bring it far less than the others do. */
+    /** While the loop is behind, it refuses the senders that bring it an equal share or more. */
     boolean refuses(int sender, long bodyBytes) {
         if (ms() <= LONGEST_MS) {
             return false;
@@ -55,7 +55,7 @@ final class LoopLag {
             bytes = 0;
         }
         bytes += bodyBytes;
-        return 2 * (bytesBySender.addTo(sender, bodyBytes) + bodyBytes) * bytesBySender.size() > bytes;
+        return (bytesBySender.addTo(sender, bodyBytes) + bodyBytes) * bytesBySender.size() >= bytes;
     }
 
     /** One long turn is a pause of the process, so the shorter of two counts. */

@@ -25,7 +25,7 @@ final class MemoryBudget {
                 int senders = requestsBySender.size();
                 long own = usedBySender.get(sender);
                 return (requests > mostRequests && (long) requestsBySender.get(sender) * senders >= requests)
-                        || (used > mostBytes && own > used / 8)
+                        || (used > mostBytes && own * Math.min(senders, 8) >= used)
                         || (used > 1.5 * mostBytes && 2 * own * senders > used);
             }
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -68,6 +69,34 @@ class RefusingTest {
 
         turn(10);
         assertThat(lag.refuses(1, 100_000)).isFalse();
+    }
+
+    @Test
+    void aSenderWithinAnEqualShareIsNotRefusedForTimeOrMemory() {
+        turn(600);
+        turn(600);
+        assertThat(lag.refuses(1, 60_000)).isTrue();
+        assertThat(lag.refuses(2, 40_000)).isFalse();
+
+        var budget = new MemoryBudget(90_000, 100);
+        MemoryBudget.Claim flood = budget.claim(1, 60_000);
+        assertThat(budget.claim(2, 40_000).isOverBudget()).isFalse();
+        assertThat(flood.isOverBudget()).isTrue();
+    }
+
+    @Test
+    void aBodyWithDistressKeepsItsTurnBesideAStandingFlood() {
+        var queue = new ReadingQueue(loop::add, () -> nowMs * 1_000_000);
+        var fates = new ArrayList<String>();
+        for (int tenth = 0; tenth < 12; tenth++, nowMs += 100) {
+            queue.add(1, () -> {}, () -> {});
+            if (tenth == 6 || tenth == 11) {
+                queue.addDistress(1, () -> fates.add("read"), () -> fates.add("refused"));
+            }
+        }
+        loop.forEach(Runnable::run);
+
+        assertThat(fates).containsExactly("read", "read");
     }
 
     @Test
