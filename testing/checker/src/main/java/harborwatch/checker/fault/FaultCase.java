@@ -6,7 +6,9 @@ import harborwatch.checker.live.LiveCluster.Scrutiny;
 import harborwatch.checker.live.Officers;
 import harborwatch.simulator.scenario.HotSpot;
 import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.scenario.Sensors;
 import harborwatch.simulator.scenario.Storms;
+import harborwatch.simulator.scenario.Traffic;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -42,9 +44,13 @@ public enum FaultCase {
     AMID_CHECKPOINTS((stage, _) -> Faults.killAmidCheckpoints(stage)),
     AMID_STORM((stage, _) -> Faults.killAmidFlush(stage)),
     OVERLOAD((stage, _) -> Faults.overload(stage), Gear.ONE_CORE),
+    OVERLOAD_BOTH((stage, _) -> Faults.overloadBoth(stage), Gear.ONE_CORE),
     WHOLE_BRIEF((stage, _) -> Faults.killAsFlushBegins(stage), Gear.TWO_CORES),
     FREEZE_AT_PEAK((stage, _) -> Faults.freezeAsFlushBegins(stage)),
     RANDOM((stage, _) -> drawFaults(stage), Gear.NETWORK, Gear.DISKS);
+
+    /** Their reports are well within half of what three nodes of one core can take. */
+    private static final int MODEST_OBJECTS = 12_000;
 
     @SuppressWarnings("ImmutableEnumChecker") // Lambdas without state.
     private final Script script;
@@ -79,6 +85,7 @@ public enum FaultCase {
         return switch (this) {
             case AMID_MOVES -> scenario.with(new HotSpot(0, scenario.traffic().lengthM() * 0.6, 12_000));
             case AMID_STORM, RANDOM -> scenario.with(Storms.USUAL.firstEndingAt(Faults.STORM_ENDS_MS));
+            case OVERLOAD -> scenario.traffic().objects() > MODEST_OBJECTS ? modest(scenario) : scenario;
             case WHOLE_BRIEF, FREEZE_AT_PEAK ->
                 scenario.storms().equals(Storms.NONE) ? scenario.with(Storms.USUAL) : scenario;
             default -> scenario;
@@ -98,6 +105,22 @@ public enum FaultCase {
 
     void play(Stage stage) throws IOException, InterruptedException {
         script.run(stage, stage.busiest());
+    }
+
+    private static Scenario modest(Scenario full) {
+        Traffic traffic = Traffic.mixed(MODEST_OBJECTS);
+        Sensors sensors =
+                Sensors.along(traffic.lengthM()).withPrefix(full.sensors().prefix());
+        return new Scenario(
+                full.seed(),
+                full.coast(),
+                full.site(),
+                traffic,
+                sensors,
+                full.quirks(),
+                full.storms(),
+                full.hotSpot(),
+                full.mishaps());
     }
 
     private static void drawFaults(Stage stage) throws IOException, InterruptedException {

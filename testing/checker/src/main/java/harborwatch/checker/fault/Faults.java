@@ -11,6 +11,9 @@ import java.util.Locale;
 
 /** The things that go wrong. Each leaves the cluster whole and serving again. */
 final class Faults {
+    /** Of what is saved, for one of two senders that both want more than half. */
+    private static final double LEAST_SHARE = 0.4;
+
     static final long STORM_ENDS_MS = 50_000;
 
     private static final long FROZEN_MS = 1_500;
@@ -274,20 +277,40 @@ final class Faults {
         pause(stage, 1, 15_000);
     }
 
-    /** Another coast's sensors flood the cluster. The first coast's must not suffer for it. */
+    /** Another coast's sensors flood the cluster. The first coast's are within their share, and must not suffer for it. */
     static void overload(Stage stage) throws IOException, InterruptedException {
-        Scenario first = stage.plan.coasts().getFirst();
+        flood(stage, FaultCase.OVERLOAD.adapt(stage.plan.coasts().getFirst()));
+    }
+
+    /** The same, but the first coast may want more than half of what the cluster can take. It must get about half. */
+    static void overloadBoth(Stage stage) throws IOException, InterruptedException {
+        stage.expectRefusals();
+        flood(stage, stage.plan.coasts().getFirst());
+    }
+
+    private static void flood(Stage stage, Scenario first) throws IOException, InterruptedException {
         Scenario flood =
                 first.withCoast(stage.plan.coasts().size()).with(Storms.NONE).withRate(stage.plan.floodRate());
         var tally = new Tally();
         long epochsBefore = stage.epochs();
+        long savedBefore = stage.trial.count(Verdict.SAVED);
+        long refusedBefore = stage.trial.count(Verdict.OVERLOAD);
         stage.note("the flood begins");
         try (LiveSimulation _ = stage.trial.addCoast(flood, stage.cluster.newInlet(), tally)) {
             stage.hold();
             stage.hold();
         }
         stage.note("the flood ends");
+        long saved = stage.trial.count(Verdict.SAVED) - savedBefore;
+        long refused = stage.trial.count(Verdict.OVERLOAD) - refusedBefore;
         stage.hold();
+        double share = (double) saved / (saved + stage.trial.count(tally, Verdict.SAVED));
+        String shareText =
+                String.format(Locale.ROOT, "the first coast had %.0f%% of what was saved in the flood", 100 * share);
+        stage.note(shareText);
+        if (refused > saved / 100 && share < LEAST_SHARE) {
+            stage.fail(shareText + ", and was refused more");
+        }
         long elections = stage.epochs() - epochsBefore;
         if (elections > 0) {
             stage.fail("overload caused " + elections + " elections");

@@ -217,6 +217,10 @@ final class Stage {
         return !outageSeconds.get(second);
     }
 
+    void expectRefusals() {
+        refusalsExpected = true;
+    }
+
     boolean refusalsExpected() {
         return refusalsExpected;
     }

@@ -84,6 +84,16 @@ public final class Trial implements AutoCloseable {
         return Simulation.planeOf(scenario).boxAround(0, 0, HARBOR_HALF_SIDE_M);
     }
 
+    /** How many of the first coasts' observations have had this answer so far. */
+    public long count(Verdict verdict) {
+        return count(tally, verdict);
+    }
+
+    /** The same for an {@link #addCoast added} coast. */
+    public long count(Tally itsTally, Verdict verdict) {
+        return judge.ask(_ -> itsTally.count(verdict));
+    }
+
     /** Adds a coast that is judged but not scored, until the result is closed. Read its tally after the report. */
     public LiveSimulation addCoast(Scenario scenario, Inlet inlet, Tally itsTally) {
         return play(scenario, clock.millis() + LiveSimulation.SET_UP_MS, inlet, itsTally, List.of());
