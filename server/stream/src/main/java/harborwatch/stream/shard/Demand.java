@@ -5,19 +5,24 @@ import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.stream.shard.Triage.Flow;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Measures what a worker is offered: each source's rate in each area, how often it reports an object, and its usual delay. */
+/**
+ * Measures what a worker is offered: each source's rate in each area, how often it reports an object, and its usual delay.
+ * Each sender is measured by itself, so that another's flood is never laid to it, even under the same sensor's name.
+ */
 final class Demand {
     /** A report that overruns its source's usual delay by this much is stale. Half of it is within a scan's disorder. */
     static final long STALE_AFTER_MS = 2_000;
 
     /** Over a radar's turn. */
     private static final double MEMORY_MS = 3_000;
-    /** The sum of all flows is steadier than each, so it is followed this quickly, but for this much noise. */
+    /** The sum of a sender's flows is steadier than each, so it is followed this quickly, but for this much noise. */
     private static final double QUICK_MEMORY_MS = 300;
 
     private static final double QUICK_NOISE = 1.4;
@@ -26,10 +31,27 @@ final class Demand {
     private static final int MOST_SOURCES = 4_096;
     private static final int MOST_FLOWS = 16_384;
 
-    private final Int2ObjectLinkedOpenHashMap<Source> sources = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<Sender> senders = new Int2ObjectLinkedOpenHashMap<>();
+    private int sourceCount;
     private int flowCount;
-    private double quickRows;
     private long fadedAtMs;
+
+    private static final class Sender {
+        final Int2ObjectLinkedOpenHashMap<Source> sources = new Int2ObjectLinkedOpenHashMap<>(2);
+        double quickRows;
+        double quickStaleRows;
+
+        /** What turns the rows a millisecond that it has sent over some seconds into the rows a second that it sends now. */
+        double scale(double elapsedMs) {
+            double quickRate = quickRate(quickRows, elapsedMs);
+            double rate = sources.values().stream()
+                    .flatMap(source -> source.byArea.values().stream())
+                    .mapToDouble(count -> count.rows / (count.overMs + elapsedMs))
+                    .sum();
+            double change = rate > 0 ? quickRate / rate : 0;
+            return 1_000 * change / Math.clamp(change, 1 / QUICK_NOISE, QUICK_NOISE);
+        }
+    }
 
     private static final class Count {
         double rows;
@@ -48,7 +70,6 @@ final class Demand {
         /** For each, its key, when it was last heard, and in which scan or else how often since. */
         final long[] watched = new long[3 * WATCHED];
 
-        int sender;
         double turnMs = 2_500;
         long usualDelayMs = Long.MAX_VALUE / 2;
         long heardAtMs;
@@ -85,17 +106,19 @@ final class Demand {
     void add(Batch batch, Thinning thinning, Familiar familiar, long nowMs) {
         Observations rows = batch.submit.observations();
         long[] leaves = batch.submit.leaves();
+        Sender sender = senders.computeIfAbsent(batch.submit.sender(), _ -> new Sender());
         for (int row = 0; row < rows.size(); ) {
             int key = Thinning.sourceOf(rows, row);
             int area = familiar.areaOf(rows, row, leaves[row], thinning);
             int halvings = thinning.halvings().get(key);
             boolean isClosed = thinning.closed().contains(area);
-            Source source = source(key, batch, batch.logTime - rows.time[row], nowMs);
+            Source source = source(sender, key, batch.logTime - rows.time[row], nowMs);
             long usualTime = batch.logTime - (source == null ? 0 : source.usualDelayMs);
             int offered = 0;
             do {
                 if (rows.time[row] < usualTime - STALE_AFTER_MS) {
                     batch.stale.set(row);
+                    sender.quickStaleRows++;
                     batch.wantedRows += thinning.isEmpty() ? 1 : 0;
                 } else if (isClosed || (halvings > 0 && Thinning.skips(key, halvings, rows, row))) {
                     // Counted alike whether or not the sender has kept the others back.
@@ -112,57 +135,78 @@ final class Demand {
             } while (row < rows.size()
                     && Thinning.sourceOf(rows, row) == key
                     && familiar.areaOf(rows, row, leaves[row], thinning) == area);
-            count(source, area, offered);
+            count(sender, source, area, offered);
         }
     }
 
     void fade(long nowMs) {
         double elapsedMs = (double) (nowMs - fadedAtMs);
         double kept = StrictMath.exp(-elapsedMs / MEMORY_MS);
+        double quicklyKept = StrictMath.exp(-elapsedMs / QUICK_MEMORY_MS);
         fadedAtMs = nowMs;
-        quickRows *= StrictMath.exp(-elapsedMs / QUICK_MEMORY_MS);
+        sourceCount = 0;
         flowCount = 0;
-        sources.values().removeIf(source -> nowMs - source.heardAtMs > 5 * FORGET_AFTER_MS);
-        for (Source source : sources.values()) {
-            source.byArea.values().removeIf(count -> count.rows < 0.1 || nowMs - source.heardAtMs > FORGET_AFTER_MS);
-            for (Count count : source.byArea.values()) {
-                count.rows *= kept;
-                count.overMs = count.overMs * kept + MEMORY_MS * (1 - kept);
+        for (Sender sender : senders.values()) {
+            sender.quickRows *= quicklyKept;
+            sender.quickStaleRows *= quicklyKept;
+            sender.sources.values().removeIf(source -> nowMs - source.heardAtMs > 5 * FORGET_AFTER_MS);
+            sourceCount += sender.sources.size();
+            for (Source source : sender.sources.values()) {
+                source.byArea
+                        .values()
+                        .removeIf(count -> count.rows < 0.1 || nowMs - source.heardAtMs > FORGET_AFTER_MS);
+                for (Count count : source.byArea.values()) {
+                    count.rows *= kept;
+                    count.overMs = count.overMs * kept + MEMORY_MS * (1 - kept);
+                }
+                flowCount += source.byArea.size();
             }
-            flowCount += source.byArea.size();
         }
+        senders.values().removeIf(sender -> sender.sources.isEmpty());
     }
 
     /** Call it before {@link #fade}. */
     List<Flow> flows(long nowMs) {
         double elapsedMs = (double) Math.max(1, nowMs - fadedAtMs);
-        double quickRate = quickRows * -StrictMath.expm1(-elapsedMs / QUICK_MEMORY_MS) / elapsedMs;
-        double rate = sources.values().stream()
-                .flatMap(source -> source.byArea.values().stream())
-                .mapToDouble(count -> count.rows / (count.overMs + elapsedMs))
-                .sum();
-        double change = rate > 0 ? quickRate / rate : 0;
-        double scale = 1_000 * change / Math.clamp(change, 1 / QUICK_NOISE, QUICK_NOISE);
         var flows = new ArrayList<Flow>();
-        sources.forEach((key, source) -> source.byArea.forEach((area, count) -> flows.add(
-                new Flow(source.sender, key, area, scale * count.rows / (count.overMs + elapsedMs), source.turnMs))));
+        senders.forEach((id, sender) -> {
+            double scale = sender.scale(elapsedMs);
+            sender.sources.forEach((key, source) -> source.byArea.forEach((area, count) -> flows.add(
+                    new Flow(id, key, area, scale * count.rows / (count.overMs + elapsedMs), source.turnMs))));
+        });
         return flows;
     }
 
-    private @Nullable Source source(int key, Batch batch, long delayMs, long nowMs) {
-        Source source =
-                sources.size() < MOST_SOURCES ? sources.computeIfAbsent(key, _ -> new Source()) : sources.get(key);
+    /** By sender, the stale rows a second, which are in no flow. Call it before {@link #fade}. */
+    Int2DoubleMap flushes(long nowMs) {
+        double elapsedMs = (double) Math.max(1, nowMs - fadedAtMs);
+        var flushes = new Int2DoubleOpenHashMap();
+        senders.forEach((id, sender) -> flushes.put((int) id, 1_000 * quickRate(sender.quickStaleRows, elapsedMs)));
+        flushes.values().removeIf(rate -> rate < 1);
+        return flushes;
+    }
+
+    private static double quickRate(double rows, double elapsedMs) {
+        return rows * -StrictMath.expm1(-elapsedMs / QUICK_MEMORY_MS) / elapsedMs;
+    }
+
+    private @Nullable Source source(Sender sender, int key, long delayMs, long nowMs) {
+        Source source = sender.sources.get(key);
+        if (source == null && sourceCount < MOST_SOURCES) {
+            source = new Source();
+            sender.sources.put(key, source);
+            sourceCount++;
+        }
         if (source != null) {
-            source.sender = batch.submit.sender();
             source.hear(delayMs, nowMs);
         }
         return source;
     }
 
-    private void count(@Nullable Source source, int area, int rows) {
+    private void count(Sender sender, @Nullable Source source, int area, int rows) {
         if (source != null && rows > 0 && (source.byArea.containsKey(area) || flowCount++ < MOST_FLOWS)) {
             source.byArea.computeIfAbsent(area, _ -> new Count()).rows += rows;
-            quickRows += rows;
+            sender.quickRows += rows;
         }
     }
 }

@@ -55,6 +55,7 @@ final class Intake {
 
     private static final double CAPACITY_MEMORY_MS = 1_000;
     private static final double BEST_CAPACITY_MEMORY_MS = 15_000;
+    private static final double SHARES_MEMORY_MS = 60_000;
     /** In steady rows, what starting a track costs in its own step. Most of its cost comes later. */
     private static final int BIRTH_ROWS = 4;
 
@@ -107,6 +108,7 @@ final class Intake {
     private double births;
     private double workedMs;
     private double bestCapacity;
+    private double sharedCapacity;
 
     /** The successor of a worker that {@code wasStrained} starts so, and does not wait for a long queue to tell it. */
     Intake(long nowMs, Supplier<TrackRows> committedTracks, boolean wasStrained) {
@@ -161,10 +163,12 @@ final class Intake {
         if (nowMs - plannedAtMs >= PLAN_EVERY_MS) {
             replan(aheadMs, nowMs);
         }
+        // Those who go first make the others' steps longer.
+        long sparedMs = plan.spared().isEmpty() ? 0 : LONGEST_GAP_MS;
         // What piled up while the worker was away is no overload, unless it stays.
         long longestMs = isStrained
                 ? Math.max(LONGEST_STRAINED_MS, firstLongestMs - (nowMs - strainedAtMs) / 4)
-                : backloggedMs > SLOW_MS ? LONGEST_MS : Long.MAX_VALUE;
+                : backloggedMs > SLOW_MS ? LONGEST_MS - sparedMs : Long.MAX_VALUE;
         var slices = new ArrayList<Slice>();
         wasAsked = true;
         stepWork = 0;
@@ -172,10 +176,11 @@ final class Intake {
         long longestWaitMs = hasRoom ? longestMs - pathMs : -1;
         senders.forEach((sender, queue) -> {
             if (plan.spared().contains((int) sender)) {
-                serve(queue, MOST_STEP_ROWS / 2, hasRoom ? LONGEST_MS : -1, slices, nowMs);
+                serve(queue, MOST_STEP_ROWS / 2, hasRoom ? Math.max(LONGEST_MS, longestMs) : -1, slices, nowMs);
             }
         });
-        int fullWork = Math.min(stepWork + stepRows, MOST_STEP_ROWS);
+        // The others fill the step up. They always get some of it, since their refusals and distress wait in line.
+        int fullWork = Math.min(Math.max(stepRows, stepWork + stepRows / 4), MOST_STEP_ROWS);
         while (batches > 0 && stepWork < fullWork) {
             var turns = senders.entrySet().stream()
                     .filter(sender -> !sender.getValue().batches.isEmpty())
@@ -245,27 +250,53 @@ final class Intake {
         bestCapacity = Math.max(
                 steadyCapacity,
                 bestCapacity * StrictMath.exp((double) (plannedAtMs - nowMs) / BEST_CAPACITY_MEMORY_MS));
-        if (isStrained) {
+        sharedCapacity = Math.max(steadyCapacity, sharedCapacity * keptOfShares(nowMs));
+        // Turns are counted in rows, so they give nearly all the time to a sender whose rows start tracks.
+        boolean areTurnsUnfair = backloggedMs > 0
+                && senders.size() > 1
+                && (BIRTH_ROWS * births > servedRows / 2 || !plan.spared().isEmpty());
+        if (isStrained || areTurnsUnfair) {
             if (familiar.equals(Familiar.NOTHING) || nowMs - familiarAtMs >= FAMILIAR_FOR_MS) {
                 familiar = new Familiar(committedTracks.get());
                 familiarAtMs = nowMs;
             }
             var load = new Triage.Load(
                     demand.flows(nowMs),
+                    demand.flushes(nowMs),
                     perSecond * (servedRows + 1),
                     steadyCapacity,
                     bestCapacity,
+                    sharedCapacity,
                     waitMs + Math.min(aheadMs, LONGEST_GAP_MS),
                     backloggedMs > PLAN_EVERY_MS,
                     nowMs - strainedAtMs,
                     familiar);
-            plan = Triage.plan(load, plan.thinning());
+            plan = isStrained ? Triage.plan(load, plan) : Triage.order(load, plan);
+        } else {
+            plan = Plan.OPEN;
+            familiar = Familiar.NOTHING;
+        }
+        if (isStrained) {
             refusedAtMs = plan.thinning().isEmpty() && waitMs + aheadMs < CALM_MS ? refusedAtMs : nowMs;
             isStrained = nowMs - refusedAtMs <= CALM_MS;
-            familiar = isStrained ? familiar : Familiar.NOTHING;
         }
         demand.fade(nowMs);
         plannedAtMs = nowMs;
+    }
+
+    /**
+     * A flood's births and tracks lower what the worker serves, and must not shrink the others' shares. So these hold
+     * through a strain, unless those who are served first fall behind too, which shows that the worker itself is slower.
+     */
+    private double keptOfShares(long nowMs) {
+        double elapsedMs = (double) (nowMs - plannedAtMs);
+        if (!isStrained) {
+            return StrictMath.exp(-elapsedMs / SHARES_MEMORY_MS);
+        }
+        boolean areSparedBehind = waiting()
+                .anyMatch(batch -> plan.spared().contains(batch.submit.sender())
+                        && nowMs - batch.arrivedAtMs > LONGEST_STRAINED_MS);
+        return areSparedBehind ? StrictMath.exp(-elapsedMs / CAPACITY_MEMORY_MS) : 1;
     }
 
     private void beginStrain(long delayMs, long nowMs) {

@@ -16,6 +16,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Decides what an overloaded worker refuses, as a pure function of what is offered and what it can do. Senders within an equal
@@ -46,12 +47,14 @@ final class Triage {
     private static final int WORTH_OF_FIXES = 8;
 
     private static final int MOST_HALVINGS = 10;
-    /** A scan that was skipped before looks this much cheaper, so that sensors do not take turns at being thinned. */
+    /** A scan that was skipped before, or a sender that was spared, looks this much cheaper, so that they do not take turns. */
     private static final double HABIT = 0.7;
     /** An area is young until a track in it has been updated this often. */
     private static final int KNOWN_VERSION = 12;
     /** In steady rows, what finding an object costs within its first turn. In all it is about 47. */
     private static final int BIRTH_ROWS = 20;
+    /** In steady rows a second, what it costs to hold an object's track. */
+    private static final double UPKEEP_ROWS = 0.5;
     // Closing and opening an area costs half a minute of following it, so there is a dead band between them.
     private static final double CLOSE_OVER = 1.15;
     private static final double OPEN_UNDER = 0.9;
@@ -69,6 +72,10 @@ final class Triage {
         /** The area of fixes that are taken wherever they lie. */
         static final int ANYWHERE = -1;
 
+        double objects() {
+            return rowsPerSecond * turnMs / 1_000;
+        }
+
         double priceOf(int halvings) {
             return turnMs * (1 << halvings) * (Thinning.givesFixes(source) ? WORTH_OF_FIXES : 1);
         }
@@ -79,30 +86,34 @@ final class Triage {
     }
 
     /**
+     * @param flushes by sender, the rows a second that are late by their sensor's standard
      * @param capacity the rows that the worker serves in a second of work
      * @param steadyCapacity the same, if it were starting no tracks
      * @param bestCapacity the most that this has lately been
+     * @param sharedCapacity what the senders have equal shares of, which a flood does not lower
      * @param delayMs from a report's arrival at a socket until its update is ready for readers
      */
     record Load(
             List<Flow> flows,
+            Int2DoubleMap flushes,
             double capacity,
             double steadyCapacity,
             double bestCapacity,
+            double sharedCapacity,
             long delayMs,
             boolean isBacklogged,
             long strainedForMs,
             Familiar familiar) {}
 
     /**
-     * @param thinning for all senders but the {@code spared}
+     * @param thinning for the {@code limited} senders. One that has not been measured yet is neither that nor {@code spared}
      * @param finding the open areas with many objects still to be found
      */
-    record Plan(Thinning thinning, IntSet spared, IntSet finding, StrainedAreas areas) {
-        static final Plan OPEN = new Plan(Thinning.NONE, IntSet.of(), IntSet.of(), StrainedAreas.NONE);
+    record Plan(Thinning thinning, IntSet limited, IntSet spared, IntSet finding, StrainedAreas areas) {
+        static final Plan OPEN = new Plan(Thinning.NONE, IntSet.of(), IntSet.of(), IntSet.of(), StrainedAreas.NONE);
 
         Thinning forSender(int sender) {
-            return spared.contains(sender) ? Thinning.NONE : thinning;
+            return limited.contains(sender) ? thinning : Thinning.NONE;
         }
     }
 
@@ -110,18 +121,16 @@ final class Triage {
 
     private Triage() {}
 
-    static Plan plan(Load load, Thinning before) {
-        Int2DoubleMap bySender = sum(load.flows(), Flow::sender, Flow::rowsPerSecond);
-        IntSet spared = new IntOpenHashSet();
-        double left = load.steadyCapacity();
-        for (int sender : sorted(bySender.keySet(), bySender::get)) {
-            // The largest is never spared: the delay must be somebody's.
-            if (bySender.get(sender) * (bySender.size() - spared.size()) <= left
-                    && spared.size() + 1 < bySender.size()) {
-                spared.add(sender);
-                left -= bySender.get(sender);
-            }
-        }
+    static Plan plan(Load load, Plan last) {
+        Thinning before = last.thinning();
+        Int2DoubleMap bySender = rowsBySender(load);
+        IntSet spared = spare(bySender, workBySender(load), load.sharedCapacity(), last.spared());
+        IntSet limited = new IntOpenHashSet(bySender.keySet());
+        limited.removeAll(spared);
+        double left = Math.max(
+                0,
+                load.steadyCapacity()
+                        - spared.intStream().mapToDouble(bySender::get).sum());
         List<Flow> flows = load.flows().stream()
                 .filter(flow -> !spared.contains(flow.sender()))
                 .toList();
@@ -148,14 +157,55 @@ final class Triage {
                         .map(Flow::area)
                         .toList()),
                 shown(closed));
-        return new Plan(new Thinning(halvings, closed), spared, births.keySet(), areas);
+        return new Plan(new Thinning(halvings, closed), limited, spared, births.keySet(), areas);
+    }
+
+    /** For a worker that refuses nothing yet: one sender's births must not hold up the senders that need little. */
+    static Plan order(Load load, Plan last) {
+        Int2DoubleMap work = workBySender(load);
+        return new Plan(
+                Thinning.NONE,
+                IntSet.of(),
+                spare(work, work, load.sharedCapacity(), last.spared()),
+                IntSet.of(),
+                StrainedAreas.NONE);
+    }
+
+    private static Int2DoubleOpenHashMap rowsBySender(Load load) {
+        var rows = new Int2DoubleOpenHashMap(load.flushes());
+        load.flows().forEach(flow -> rows.addTo(flow.sender(), flow.rowsPerSecond()));
+        return rows;
+    }
+
+    private static Int2DoubleMap workBySender(Load load) {
+        Int2DoubleOpenHashMap work = rowsBySender(load);
+        load.flows().forEach(flow -> work.addTo(flow.sender(), UPKEEP_ROWS * flow.objects()));
+        load.flows().stream()
+                .collect(Collectors.groupingBy(Flow::sender))
+                .forEach((sender, flows) -> work.addTo(
+                        sender,
+                        births(flows, load.familiar()).values().doubleStream().sum()));
+        return work;
+    }
+
+    /** The senders within an equal share. The one that asks for most work is never spared: the delay must be somebody's. */
+    private static IntSet spare(Int2DoubleMap rows, Int2DoubleMap work, double capacity, IntSet before) {
+        IntSet spared = new IntOpenHashSet();
+        double left = capacity;
+        for (int sender : sorted(rows.keySet(), one -> work.get(one) * (before.contains(one) ? HABIT : 1))) {
+            if (rows.get(sender) * (rows.size() - spared.size()) <= left && spared.size() + 1 < rows.size()) {
+                spared.add(sender);
+                left -= rows.get(sender);
+            }
+        }
+        return spared;
     }
 
     /** By area with many of its objects still to find: the rows a second that finding them is worth. */
     private static Int2DoubleMap births(List<Flow> flows, Familiar familiar) {
         var births = new Int2DoubleOpenHashMap();
         for (Flow flow : flows) {
-            double objects = flow.rowsPerSecond() * flow.turnMs() / 1_000;
+            double objects = flow.objects();
             double margin = familiar.standing(flow.area()) < KNOWN_VERSION ? 1.2 : 4;
             if (flow.area() != Flow.ANYWHERE && objects > margin * familiar.tracksIn(flow.area()) + 1) {
                 births.mergeDouble(

@@ -73,6 +73,7 @@ final class LoadRig {
     /** One sensor that reports its ships in turn, in requests at random moments. It has a sender to itself unless told. */
     final class Feed {
         final int ships;
+        String sensor = "sensor-" + feeds.size();
         double turnMs = 2_500;
         long ageMs;
         int longestUploadMs;
@@ -88,10 +89,9 @@ final class LoadRig {
         long longestWaitMs;
         Outcome lastAnswer = new Outcome(List.of());
 
-        private final int id = feeds.size();
         private final int firstArea;
         private final int areas;
-        private int sender = id;
+        private int sender = feeds.size();
         private long seq;
         private double owedRows;
 
@@ -137,7 +137,7 @@ final class LoadRig {
                 int place = ship / areas;
                 int lonE7 = (firstArea + ship % areas) * AREA_E7 + place % 10 * SPACING_E7;
                 long timeMs = nowMs - ageMs - (long) Math.min(100, (rows - 1 - row) * turnMs / ships);
-                made.add("sensor-" + id, seq, timeMs, (1 + place / 10) * SPACING_E7, lonE7);
+                made.add(sensor, seq, timeMs, (1 + place / 10) * SPACING_E7, lonE7);
                 made.errM[row] = 10;
                 made.scan[row] = numbersScans && mmsi == 0 ? seq / ships : Observations.NO_SCAN;
                 made.identity[row] = mmsi == 0 ? Identity.NONE : Identity.mmsi(mmsi + ship);

@@ -53,6 +53,57 @@ class OverloadTest {
         assertThat(ordinary.longestWaitMs).isLessThan(longestWaitMs);
     }
 
+    /** It needs 40% of the worker. A report of a new ship is a costly row. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 500, 100000, 500",
+        "2, 40000, 16000, 1000",
+        "3, 20000, 8000, 1000",
+        "4, 500, 20000, 500",
+        "5, 100000, 40000, 1000",
+        "26, 5000, 2000, 3000"
+    })
+    void aSenderWithinItsShareLosesNothingBesideAFloodOrCostlyRows(long seed, int ships, int rate, long longestWaitMs) {
+        var rig = new LoadRig(seed);
+        Feed ordinary = rig.feed(400, 0, 4).at(4_000);
+        rig.run(3_000);
+        rig.feed(ships, 10, Math.min(ships / 500, 160)).at(rate).heedsThinning = true;
+        rig.run(5_000);
+        assertThat(ordinary.refused()).isZero();
+        assertThat(ordinary.longestWaitMs).isLessThan(2_000);
+
+        rig.resetCounts();
+        rig.run(10_000);
+        assertThat(ordinary.refused()).isZero();
+        assertThat(ordinary.longestWaitMs).isLessThan(longestWaitMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aSenderWithinItsShareLosesNothingBesideAnothersFlush(long seed) {
+        var rig = new LoadRig(seed);
+        Feed ordinary = rig.feed(400, 0, 4).at(4_000);
+        Feed flushing = rig.feed(300, 10, 3).at(500);
+        rig.run(5_000);
+        flushing.at(20_000).ageMs = 20_000;
+        rig.run(10_000);
+
+        assertThat(ordinary.refused()).isZero();
+        assertThat(flushing.refused()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aSenderWithinItsShareLosesNothingBesideAFloodUnderItsSensorsName(long seed) {
+        var rig = new LoadRig(seed);
+        Feed ordinary = rig.feed(400, 0, 4).at(2_000);
+        rig.run(5_000);
+        rig.feed(500, 10, 1).at(50_000).sensor = ordinary.sensor;
+        rig.run(10_000);
+
+        assertThat(ordinary.refused()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aFlushThatCanBeWorkedOffInTimeIsAbsorbed(long seed) {

@@ -7,7 +7,6 @@ import harborwatch.stream.shard.LoadRig.Feed;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,7 +81,7 @@ class TriageTest {
         rig.run(15_000);
 
         assertThat(others).allSatisfy(sensor -> assertThat(sensor.refused()).isZero());
-        assertThat(stuck.saved).isGreaterThan(45_000);
+        assertThat(stuck.saved).isGreaterThan(55_000);
     }
 
     @ParameterizedTest
@@ -117,11 +116,29 @@ class TriageTest {
         assertThat(transponders.refused()).isZero();
     }
 
-    @Test
-    void distressIsTakenInClosedWaterAndBesideFalseDistressWhichIsBounded() {
+    @ParameterizedTest
+    @CsvSource({"1, 500, 1", "2, 500, 1", "1, 5000, 50", "2, 5000, 50", "3, 2500, 50", "4, 1000, 50"})
+    void areasReopenBesideAnotherSendersFlood(long seed, int ships, int areas) {
+        var rig = new LoadRig(seed);
+        rig.feed(500, 60, 1).at(30_000);
+        Feed coast = rig.feed(ships, 0, areas).at(20_000);
+        coast.heedsThinning = true;
+        rig.run(12_000);
+        coast.at(2_000);
+        rig.run(2_000);
+        rig.resetCounts();
+        rig.run(5_000);
+
+        assertThat(coast.refused()).isZero();
+    }
+
+    /** With no warm-up, the flood is the first thing that the worker sees. */
+    @ParameterizedTest
+    @CsvSource({"11000, 2000", "0, 3000"})
+    void distressIsTakenInClosedWaterAndBesideFalseDistressWhichIsBounded(long warmUpMs, long longestWaitMs) {
         var rig = new LoadRig(1);
         rig.feed(10, 0, 1);
-        rig.run(11_000);
+        rig.run(warmUpMs);
         Feed flood = rig.feed(40_000, 0, 80).at(50_000);
         Feed liar = rig.feed(100, 90, 1).at(20_000).sentBy(flood);
         liar.mmsi = 970_000_000;
@@ -134,7 +151,7 @@ class TriageTest {
         assertThat(beacon.saved).isGreaterThan(30);
         assertThat(beacon.refused()).isZero();
         assertThat(liar.refused()).isGreaterThan(100_000);
-        assertThat(rig.longestWaitMs()).isLessThan(2_000);
+        assertThat(rig.longestWaitMs()).isLessThan(longestWaitMs);
     }
 
     private static StrainedAreas strained(LoadRig rig) {
