@@ -1,0 +1,12 @@
+# `harbor-watch faults overload` fails, with 32% of the first coast's timely reports refused
+
+- State: fixed
+- Kind: tests
+- Found by: the release's fault suite
+- Test: `harbor-watch faults overload overload-both`
+
+The test was wrong. Its first coast of 60,000 objects sends 150,000 reports a second, to three nodes of one core that take 150,000 to 200,000. That is far
+over an equal share, which is all that is promised. The case was written with `--objects 12000`, where it lost 0 and 0.28%.
+
+It now has at most 12,000 objects, and keeps the bound of 1%. The full load is `overload-both`, which expects refusals, and fails if the first
+coast is refused while it gets under 40% of what is saved. Each takes minutes, on cores of its own.
