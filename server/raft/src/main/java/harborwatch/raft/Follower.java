@@ -55,6 +55,10 @@ final class Follower implements Role {
         return awaited == leader ? leader : 0;
     }
 
+    boolean isBehind() {
+        return leader() != 0 && (matched < 0 || leaderCommit > log.commitIndex());
+    }
+
     @Override
     public void onMessage(int from, Message message) {
         switch (message) {

@@ -110,6 +110,7 @@ final class Leader implements Role {
     public void onPaused() {
         excusedUntilMs = raft.nowMs + raft.silenceMs();
         awaitedWrite = -1;
+        followers.forEach(Replication::excuse);
     }
 
     @Override
@@ -117,6 +118,7 @@ final class Leader implements Role {
         commit();
         if (!resigned) {
             if (change.advance()) {
+                yieldTo(follower -> change.isStaying(follower) && follower.isFit(), "it is to leave the log");
                 yieldTo(change::isStaying, "it is to leave the log");
             }
             watch();
@@ -174,6 +176,9 @@ final class Leader implements Role {
                 || (log.commitIndex() < firstIndex && raft.nowMs < sinceMs + FIRST_COMMIT_MS);
         if (!excused && 1 + countVoters(Replication::answers) < log.majority()) {
             handOver(null, "a majority does not answer");
+        } else if (reachesNoMajority()) {
+            raft.standAside();
+            handOver(null, "its entries do not reach a majority");
         } else if (hasDiskStalled()) {
             raft.node.onDiskTrouble();
             resign("its disk has stalled");
@@ -182,6 +187,12 @@ final class Leader implements Role {
         } else if (!raft.node.canServe()) {
             yieldTo(Replication::isFit, "its node cannot serve");
         }
+    }
+
+    /** Only if they answer all the same. Otherwise the fault may well be theirs. */
+    private boolean reachesNoMajority() {
+        return 1 + countVoters(follower -> !follower.isStalled()) < log.majority()
+                && 1 + countVoters(Replication::isPrompt) >= log.majority();
     }
 
     /** Timed from when a majority without this replica has an entry: if all disks are slow, no one would do better. */

@@ -26,7 +26,7 @@ final class MemberChange {
     private static final Logger logger = LoggerFactory.getLogger(MemberChange.class);
 
     /** A newcomer is silent while it installs a copy. */
-    private static final long GIVE_UP_AFTER_SILENCE_MS = 15_000;
+    private static final long GIVE_UP_AFTER_MS = 15_000;
 
     private final Raft raft;
     private final RaftLog log;
@@ -95,8 +95,10 @@ final class MemberChange {
                 return;
             }
         }
-        if (learners.stream().anyMatch(learner -> learner.silentForMs() > GIVE_UP_AFTER_SILENCE_MS)) {
-            logger.info("a newcomer does not answer group={} members={}", raft.group, goal);
+        if (learners.stream()
+                .anyMatch(learner ->
+                        learner.stalledForMs() > GIVE_UP_AFTER_MS || learner.silentForMs() > GIVE_UP_AFTER_MS)) {
+            logger.info("a newcomer does not answer, or gets no entries group={} members={}", raft.group, goal);
             aimAt(List.of());
         }
     }

@@ -30,6 +30,7 @@ public final class Raft {
 
     private static final int MOST_MESSAGES_HELD = 1000;
     private static final int FIT_BACKLOG = 50;
+    private static final long STAND_ASIDE_MS = 2000;
     private static final long PAUSED_IF_LATE_BY_MS = 100;
 
     private record Outgoing(int to, Message message) {}
@@ -51,6 +52,7 @@ public final class Raft {
     private long term;
     private int votedFor;
     private boolean retiring;
+    private long standsFromMs = Long.MIN_VALUE;
     private long shownCommit;
     private long appliedIndex;
     private long dueMs = NEVER;
@@ -244,6 +246,7 @@ public final class Raft {
                         && role.leader() != 0
                         && log.knowsTermAt(shownCommit)
                         && log.at(shownCommit).term() == term,
+                role instanceof Follower follower && follower.isBehind(),
                 log.voters(),
                 role instanceof Leader leader ? leader.caughtUp() : List.of(),
                 role instanceof Leader leader && leader.isChangingMembers(),
@@ -340,8 +343,18 @@ public final class Raft {
         return !theirs.isBefore(log.end()) && gate.admits(theirs);
     }
 
+    /** Leaves the next election to the others, which it would otherwise win with the entries that it could not send. */
+    void standAside() {
+        standsFromMs = nowMs + STAND_ASIDE_MS;
+        node.onDiskTrouble();
+    }
+
     boolean mayStand() {
-        return !retiring && gate.isOpen() && log.voters().contains(self) && !writer.isStalled(nowMs);
+        return !retiring
+                && nowMs >= standsFromMs
+                && gate.isOpen()
+                && log.voters().contains(self)
+                && !writer.isStalled(nowMs);
     }
 
     /** Whether the log would run well if it were led from here. */

@@ -22,6 +22,7 @@ final class Replication {
 
     private static final long ASK_IF_UNANSWERED_MS = 300;
     private static final long PROMPT_MS = 500;
+    private static final long STALLED_AFTER_SILENCES = 5;
     private static final long CAUGHT_UP_ENTRIES = 8;
     private static final int MOST_BYTES_AN_APPEND = 2 << 20;
     private static final int MOST_BYTES_UNCONFIRMED = 8 << 20;
@@ -46,6 +47,7 @@ final class Replication {
     private long askAtMs;
     private long heartbeatAtMs;
     private long heardMs;
+    private long advancedMs;
     private long toldCommit = -1;
     private long stored = -1;
     private Message.@Nullable Ack lastAck;
@@ -55,6 +57,7 @@ final class Replication {
         this.node = node;
         log = raft.log;
         heardMs = raft.nowMs;
+        advancedMs = raft.nowMs;
         readAtMs = raft.nowMs;
         askAtMs = raft.nowMs;
         heartbeatAtMs = raft.nowMs;
@@ -68,6 +71,7 @@ final class Replication {
                 "too much is confirmed by node",
                 node);
         heardMs = raft.nowMs;
+        advancedMs = ack.matched() == matched() ? advancedMs : raft.nowMs;
         lastAck = ack;
         stored = ack.stored();
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().lastIndex <= stored) {
@@ -88,6 +92,7 @@ final class Replication {
             if (next != nextIndex || !probing) {
                 probe();
             }
+            advancedMs = next == nextIndex ? advancedMs : raft.nowMs;
             stored = Math.min(stored, next - 1);
             moveTo(next);
         }
@@ -149,6 +154,9 @@ final class Replication {
 
     /** Sends what is due, with entries up to {@code sendable}, and returns when more will be. */
     long poll(long sendable, long commitIfStored) {
+        if (matched() >= sendable || !isInReach() || room() == Room.FULL || stored < matched()) {
+            excuse();
+        }
         if (!probing && (silentForMs() > 2 * raft.silenceMs() || !isInReach())) {
             probe();
         }
@@ -222,6 +230,24 @@ final class Replication {
 
     private long nextBeatMs() {
         return Math.ceilDiv(raft.nowMs + LEAST_IDLE_MS, BEAT_MS) * BEAT_MS;
+    }
+
+    /** The time until now does not count as a stall. */
+    void excuse() {
+        advancedMs = raft.nowMs;
+    }
+
+    /** Entries are due, and none arrives. That may be so while small messages pass. A slow or full disk is no stall. */
+    boolean isStalled() {
+        return stalledForMs() >= STALLED_AFTER_SILENCES * raft.silenceMs();
+    }
+
+    long stalledForMs() {
+        return raft.nowMs - advancedMs;
+    }
+
+    private long matched() {
+        return lastAck == null ? -1 : lastAck.matched();
     }
 
     long needsNothingUpTo() {

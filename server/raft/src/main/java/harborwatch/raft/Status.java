@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param leader 0 if none is known
  * @param inStep its gate is open, and it has committed an entry of the leader that it knows now
+ * @param behind it hears a leader that has committed more than it has, or whose log it has yet to match
  * @param caughtUp on a leader, the other voters that answer and are close behind
  * @param changingMembers on a leader, whether a change has yet to be finished or given up
  * @param waitingFor why the vote gate is shut; empty if it is open
@@ -17,6 +18,7 @@ public record Status(
         long term,
         long commitIndex,
         boolean inStep,
+        boolean behind,
         List<Integer> voters,
         List<Integer> caughtUp,
         boolean changingMembers,

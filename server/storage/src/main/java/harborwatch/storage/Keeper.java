@@ -40,7 +40,9 @@ final class Keeper implements RunningLog.Owner {
     private static final Duration CLOSE_WITHIN = Duration.ofMinutes(2);
     private static final Duration GATED_TICK = Duration.ofMillis(100);
     private static final Duration GATE_NOTICE_EVERY = Duration.ofSeconds(10);
+    private static final Duration BEHIND_AFTER = Duration.ofSeconds(5);
     private static final String CHECKING = "checking its disk";
+    private static final String FAILED = "it stopped after a failure, and is trying again: ";
 
     private final int group;
     private final Services services;
@@ -57,6 +59,10 @@ final class Keeper implements RunningLog.Owner {
     private volatile boolean hasSetAside;
     private volatile @Nullable Throwable failure;
     private volatile long neededIndex = -1;
+    private volatile String checkpointFailure = "";
+    private volatile String copyFailure = "";
+    private volatile long advancedNs = System.nanoTime();
+    private long advancedTo = -1;
     private long caughtUpInTerm;
     private long nextCutNs = System.nanoTime();
     private final CheckpointSchedule checkpoints;
@@ -90,12 +96,24 @@ final class Keeper implements RunningLog.Owner {
         RunningLog run = current;
         if (run == null) {
             return new ReplicaStatus(
-                    false, 0, 0, folder.checkpointEnd().index(), parts.members(), List.of(), whyStopped);
+                    false,
+                    0,
+                    0,
+                    folder.checkpointEnd().index(),
+                    parts.members(),
+                    List.of(),
+                    whyStopped,
+                    true,
+                    !whyStopped.startsWith(FAILED));
         }
         Status raft = run.status();
         String waitingFor = raft.waitingFor();
         if (room == Room.FULL) {
             waitingFor = "its disk is full";
+        } else if (!copyFailure.isEmpty()) {
+            waitingFor = "it needs a peer's checkpoint, and cannot copy one: " + copyFailure;
+        } else if (waitingFor.isEmpty()) {
+            waitingFor = trouble(raft);
         } else if (hasSetAside && waitingFor.contains("vouch")) {
             waitingFor = "the files in damaged/ may hold what is missing, and the next start uses them if they have"
                     + " been mended; " + waitingFor;
@@ -107,7 +125,23 @@ final class Keeper implements RunningLog.Owner {
                 raft.commitIndex(),
                 raft.voters(),
                 raft.caughtUp(),
-                waitingFor);
+                waitingFor,
+                run.hasRoom(),
+                room.takesLoad() && copyFailure.isEmpty());
+    }
+
+    /** What ails a replica whose gate is open, if anything. */
+    private String trouble(Status raft) {
+        if (!room.takesLoad()) {
+            return "its disk is nearly full";
+        }
+        if (neededIndex > raft.commitIndex()) {
+            return "it is copying a peer's checkpoint";
+        }
+        if (raft.behind() && System.nanoTime() - advancedNs > BEHIND_AFTER.toNanos()) {
+            return "it is behind, and gets no entries from node " + raft.leader();
+        }
+        return checkpointFailure;
     }
 
     /** Whether it has found out if its log is part of its leader's. */
@@ -130,7 +164,7 @@ final class Keeper implements RunningLog.Owner {
                     log.warn("replica stopped, and will try again group={} cause=\"{}\"", group, e.toString());
                     log.debug("the failure in full", e);
                     services.driver().onDiskTrouble();
-                    whyStopped = "it stopped after a failure, and is trying again: " + e.getMessage();
+                    whyStopped = FAILED + e.getMessage();
                     sleep(System.nanoTime() - failedNs < FAILURES_COUNT_FOR.toNanos() ? SLOW_RETRY : TICK);
                     failedNs = System.nanoTime();
                 }
@@ -170,6 +204,7 @@ final class Keeper implements RunningLog.Owner {
         failure = null;
         neededIndex = -1;
         caughtUpInTerm = 0;
+        advancedNs = System.nanoTime();
         LogCutter cutter =
                 new LogCutter(services.retention(), fileBytes, disk.files().times());
         checkpoints.onLogOpened();
@@ -218,6 +253,11 @@ final class Keeper implements RunningLog.Owner {
             Status raft = run.status();
             boolean gateIsOpen = raft.waitingFor().isEmpty();
             noticeGate(raft);
+            if (!raft.behind() || raft.commitIndex() > advancedTo) {
+                advancedTo = raft.commitIndex();
+                advancedNs = System.nanoTime();
+                copyFailure = "";
+            }
             if (neededIndex > raft.commitIndex()) {
                 Optional<Checkpoint> copy = fetch(raft.voters(), raft.leader());
                 if (copy.isPresent()) {
@@ -246,8 +286,10 @@ final class Keeper implements RunningLog.Owner {
             Checkpoint checkpoint = delivery.capture();
             folder.save(checkpoint);
             checkpoints.onWritten(checkpoint.state().remaining());
+            checkpointFailure = "";
         } catch (IOException e) {
             services.driver().onDiskTrouble();
+            checkpointFailure = "its checkpoint failed, so its log is not cut: " + e.getMessage();
             log.warn("checkpoint failed, so the log is kept group={} cause=\"{}\"", group, e.toString());
         }
     }
@@ -275,6 +317,7 @@ final class Keeper implements RunningLog.Owner {
         Set<Integer> sources = new LinkedHashSet<>(List.of(leader));
         sources.addAll(voters);
         sources.removeAll(Set.of(0, services.self()));
+        String failed = "";
         for (int node : sources) {
             try {
                 long startNs = System.nanoTime();
@@ -293,12 +336,15 @@ final class Keeper implements RunningLog.Owner {
                         bytes,
                         copyMs,
                         checkMs);
+                copyFailure = "";
                 return Optional.of(copy);
             } catch (IOException e) {
                 log.warn("checkpoint copy failed group={} from={} cause=\"{}\"", group, node, e.getMessage());
+                failed = failed.isEmpty() ? "from node " + node + ", " + e.getMessage() : failed;
                 DurableFiles.delete(folder.incoming());
             }
         }
+        copyFailure = failed;
         return Optional.empty();
     }
 

@@ -7,7 +7,9 @@ import java.util.List;
  *
  * @param leader a node, or 0 if none is known
  * @param caughtUp on the leader, the other members that answer and are close behind it
- * @param gate empty when the replica takes full part; otherwise what it waits for
+ * @param gate empty when the replica takes full part; otherwise what it waits for, or what ails it
+ * @param hasRoom false on a leader that must refuse load, since its own disk or a majority is nearly full
+ * @param takesCopies false while the disk is nearly full, or the replica or its copying fails
  */
 public record ReplicaStatus(
         boolean leads,
@@ -16,4 +18,6 @@ public record ReplicaStatus(
         long commitIndex,
         List<Integer> members,
         List<Integer> caughtUp,
-        String gate) {}
+        String gate,
+        boolean hasRoom,
+        boolean takesCopies) {}

@@ -459,6 +459,74 @@ class BadDiskTest extends LogFixture {
         assertThat(replica(1).read(last, 1)).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"log_0-", "log_inprogress", "checkpoint", "raft-meta"})
+    void aSectorThatCannotBeReadKeepsNoReplicaBehind(String name) throws Exception {
+        nodes.retention = new Retention(Duration.ofHours(1), 1 << 30, Duration.ofMillis(500));
+        nodes.giveFaultyDisk(1);
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+        stop(3);
+        write(6, 1 << 20);
+        long last = replica(leader()).status().commitIndex();
+        await("a checkpoint of everything", () -> checkpointIndex(1) >= last);
+        stop(1);
+        Path file = files(1, name).findFirst().orElseThrow();
+        nodes.disk(1).loseSector(file, writtenSize(file) / 2);
+        start(1);
+        if (!name.equals("log_0-")) {
+            // The file is replaced under the same name.
+            await("the repair", () -> replica(1).status().term() > 0);
+            nodes.disk(1).loseSector(file, -1);
+        }
+        write(1, 100);
+        awaitComplete(1);
+
+        stop(2);
+        start(3);
+        write(1, 100);
+        awaitComplete(1, 3);
+    }
+
+    @ParameterizedTest(name = "in {0}, rebooted: {1}")
+    @CsvSource({"log_inprogress,false", "log_inprogress,true", "log_0-,true"})
+    void aLogFileThatHasBeenMendedIsPutBack(String name, boolean rebooted) throws Exception {
+        nodes.retention = new Retention(Duration.ofHours(1), 1 << 30, Duration.ofDays(1000));
+        start(1, List.of(1));
+        write(26, 400_000);
+        stop(1);
+        Path file = files(1, name).findFirst().orElseThrow();
+        int position = writtenSize(file) / 2;
+        flipByte(file, position);
+        start(1, List.of(1));
+        await("the reason", () -> replica(1).status().gate().contains("if they have been mended"));
+        stop(1);
+
+        flipByte(nodes.data(1).resolve("group_0/damaged").resolve(file.getFileName()), position);
+        if (rebooted) {
+            nodes.clearMarks(1);
+        }
+        start(1, List.of(1));
+        awaitComplete(1);
+    }
+
+    @Test
+    void aTermWithAFlippedBitIsNotBelieved() throws Exception {
+        start(1, List.of(1));
+        write(1, 100);
+        stop(1);
+        nodes.clearMarks(1);
+        Path file = files(1, "raft-meta").findAny().orElseThrow();
+        Files.writeString(file, Files.readString(file).replace("term=1", "term=9"));
+        start(1, List.of(1));
+        await(
+                "the reason or a leader",
+                () -> replica(1).status().gate().contains("vouch")
+                        || currentLeader().isPresent());
+        assertThat(currentLeader()).isEmpty();
+    }
+
     /** A folder in the way of the next log file makes the write fail, as a full disk does. */
     @Test
     void aReplicaThatCannotWriteStepsAsideAndReturnsWhenItCan() throws Exception {

@@ -48,6 +48,8 @@ final class FaultyDisk extends FilterFileSystemProvider {
     private int stepsToStall = -1;
     private int stepsToFailure = -1;
     private boolean stalled;
+    private volatile Path unreadable = Path.of("");
+    private volatile long unreadableAt;
     private boolean off;
 
     FaultyDisk() {
@@ -61,6 +63,12 @@ final class FaultyDisk extends FilterFileSystemProvider {
 
     synchronized void failOnceAfter(int steps) {
         stepsToFailure = steps;
+    }
+
+    /** Each read that covers this byte fails, for as long as the file reaches it. */
+    void loseSector(Path file, long position) {
+        unreadable = file.normalize();
+        unreadableAt = position;
     }
 
     synchronized void mend() {
@@ -143,7 +151,8 @@ final class FaultyDisk extends FilterFileSystemProvider {
     @Override
     public FileChannel newFileChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
             throws IOException {
-        FileChannel channel = super.newFileChannel(path, options, attributes);
+        FileChannel opened = super.newFileChannel(path, options, attributes);
+        FileChannel channel = real(path).equals(unreadable) ? withLostSector(opened) : opened;
         if (isLogFolder(path)) {
             return new FilterFileChannel(channel) {
                 @Override
@@ -165,6 +174,28 @@ final class FaultyDisk extends FilterFileSystemProvider {
             }
             return new WatchedChannel(channel, content);
         }
+    }
+
+    private FileChannel withLostSector(FileChannel sound) {
+        return new FilterFileChannel(sound) {
+            @Override
+            public int read(ByteBuffer into) throws IOException {
+                check(position(), into);
+                return super.read(into);
+            }
+
+            @Override
+            public int read(ByteBuffer into, long position) throws IOException {
+                check(position, into);
+                return super.read(into, position);
+            }
+
+            private void check(long from, ByteBuffer into) throws IOException {
+                if (from <= unreadableAt && unreadableAt < Math.min(size(), from + into.remaining())) {
+                    throw new IOException("Input/output error");
+                }
+            }
+        };
     }
 
     @Override

@@ -43,4 +43,11 @@ class FullDiskTest extends LogFixture {
         nodes.disk(full).freeBytes = FaultyDisk.TOTAL_BYTES;
         awaitComplete(1, 2, 3);
     }
+
+    @Test
+    void aNearlyFullReplicaSaysSoAndTakesNoCopies() throws Exception {
+        nodes.disk(2).freeBytes = NEARLY_FULL;
+        await("the reason", () -> replica(2).status().gate().equals("its disk is nearly full"));
+        assertThat(replica(2).status().takesCopies()).isFalse();
+    }
 }

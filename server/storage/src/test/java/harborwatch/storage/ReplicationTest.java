@@ -3,6 +3,7 @@ package harborwatch.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.raft.Message;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.ReplicatedLog;
 import java.util.List;
@@ -146,5 +147,19 @@ class ReplicationTest extends LogFixture {
 
         stop(broken);
         write(1, 100);
+    }
+
+    @Test
+    void aFollowerThatGetsNoEntriesSaysSo() throws Exception {
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+        int follower = leader() % 3 + 1;
+        nodes.network.filter = (_, to, message) -> to == follower && message instanceof Message.Append;
+        write(1, 100);
+        await("the reason", () -> replica(follower).status().gate().contains("gets no entries"));
+
+        nodes.network.filter = (_, _, _) -> false;
+        awaitComplete(1, 2, 3);
     }
 }

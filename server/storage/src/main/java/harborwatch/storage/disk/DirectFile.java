@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -101,13 +102,39 @@ final class DirectFile {
                     .asByteBuffer();
             while (bytes.hasRemaining() && bytes.position() % BLOCK == 0) {
                 aligned.clear().limit(Math.min(aligned.capacity(), bytes.remaining()));
-                if (channel.read(aligned, start + bytes.position()) < 0) {
+                if (readOnce(channel, aligned, start + bytes.position()) < 0) {
                     break;
                 }
                 bytes.put(aligned.flip());
             }
         }
         return bytes.flip().limit(Math.min(bytes.limit(), to - start));
+    }
+
+    private static int readOnce(FileChannel channel, ByteBuffer into, int position) throws IOException {
+        try {
+            return channel.read(into, position);
+        } catch (IOException e) {
+            throw DamageException.ofRead("byte " + position + " of a log file", e);
+        }
+    }
+
+    /** A file's first bytes, with ones in place of each block that cannot be read. Zeros would pass for a torn write. */
+    static byte[] salvage(FileChannel channel, int size) throws IOException {
+        try {
+            return read(channel, 0, size).array();
+        } catch (DamageException whole) {
+            byte[] bytes = new byte[blockStart(size + BLOCK - 1)];
+            for (int at = 0; at < size; at += BLOCK) {
+                try {
+                    System.arraycopy(read(channel, at, at + BLOCK).array(), 0, bytes, at, BLOCK);
+                } catch (DamageException e) {
+                    log.warn("a block is lost at={} cause=\"{}\"", at, e.getMessage());
+                    Arrays.fill(bytes, at, at + BLOCK, (byte) -1);
+                }
+            }
+            return bytes;
+        }
     }
 
     static ByteBuffer newBuffer(int bytes) {

@@ -2,6 +2,7 @@ package harborwatch.storage.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -23,12 +24,12 @@ public final class DurableFiles {
 
     /** A whole file. A lost sector in it is damage. */
     public static byte[] read(Path file) throws IOException {
-        try {
-            return Files.readAllBytes(file);
-        } catch (IOException e) {
-            throw DamageException.isLostSector(e)
-                    ? new DamageException(file.getFileName() + " cannot be read: " + e.getMessage())
-                    : e;
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
+            try {
+                return Channels.newInputStream(channel).readAllBytes();
+            } catch (IOException e) {
+                throw DamageException.ofRead("the file " + file.getFileName(), e);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -26,6 +27,9 @@ import java.util.regex.Pattern;
 /** One log's folder: its term, and the repair of its entries at each start. */
 final class RaftFiles {
     private static final Pattern TERM = Pattern.compile("^term=(\\d{1,15})$", Pattern.MULTILINE);
+    private static final String CHECKSUM = "crc32c=";
+
+    static final String DAMAGED_AFTER = "its log is damaged after entry ";
 
     /** What the replica does about entries that a repair takes out of the log. */
     interface Losses {
@@ -75,7 +79,7 @@ final class RaftFiles {
         for (Segment segment : all) {
             boolean holdsLater = !isEmpty(segment) && segment.nextIndex() - 1 > end.index();
             if (holdsLater || (segment.isCutShort() && segment.nextIndex() > end.index())) {
-                losses.note("its log is damaged after entry " + end.index());
+                losses.note(DAMAGED_AFTER + end.index());
                 break;
             }
         }
@@ -83,7 +87,8 @@ final class RaftFiles {
         for (Segment segment : all) {
             if (kept.contains(segment)) {
                 if (torn.contains(segment)) {
-                    DurableFiles.write(losses.aside(segment.file()), Files.readAllBytes(segment.file()));
+                    DurableFiles.write(losses.aside(segment.file()), Arrays.copyOf(segment.contents(), (int)
+                            Files.size(segment.file())));
                 }
             } else if (torn.contains(segment) || (!isEmpty(segment) && segment.nextIndex() - 1 > checkpoint.index())) {
                 DurableFiles.move(segment.file(), losses.aside(segment.file()));
@@ -116,6 +121,47 @@ final class RaftFiles {
                 DurableFiles.move(segment.file(), folder.resolve(segment.file().getFileName()));
             }
         }
+    }
+
+    /**
+     * Takes back each file that was set aside, is now sound, and carries the log on. Returns whether there was one.
+     */
+    boolean putBackMended(Path aside, LogEnd checkpoint) throws IOException {
+        boolean any = false;
+        for (Segment mended :
+                Files.isDirectory(aside) && Files.isDirectory(folder) ? Segment.list(aside) : List.<Segment>of()) {
+            if (mended.scan() || mended.isCutShort() || isEmpty(mended)) {
+                continue;
+            }
+            List<Segment> inUse = Segment.list(folder);
+            Segment last = inUse.isEmpty() ? null : inUse.getLast();
+            if (last != null && (last.scan() || isEmpty(last))) {
+                break;
+            }
+            boolean fits = last == null || mended.start == last.start || mended.start == last.nextIndex();
+            if (fits && carriesOn(mended, last == null ? checkpoint : end(last, last.nextIndex() - 1))) {
+                Path name = folder.resolve(mended.file().getFileName());
+                if (last != null && last.start == mended.start) {
+                    DurableFiles.move(last.file(), name);
+                }
+                DurableFiles.move(mended.file(), name);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    /** Entries of one term have one order. Across terms, only a later leader could have put another end before them. */
+    private boolean carriesOn(Segment file, LogEnd end) throws IOException {
+        if (file.start != end.index() + 1) {
+            return file.nextIndex() > end.index() + 1
+                    && file.slot(end.index()) != null
+                    && end(file, end.index()).equals(end);
+        }
+        return file.start == 0
+                || end(file, file.start).term() == end.term()
+                || term().orElse(Long.MAX_VALUE)
+                        <= end(file, file.nextIndex() - 1).term();
     }
 
     private static List<Segment> runThrough(LogEnd checkpoint, List<Segment> all) {
@@ -151,7 +197,7 @@ final class RaftFiles {
 
     /** After a failed fsync, Linux goes on serving bytes that it will never write. So they are written again. */
     private static void rewrite(Segment segment) throws IOException {
-        ByteBuffer sound = ByteBuffer.wrap(Files.readAllBytes(segment.file()), 0, segment.soundBytes());
+        ByteBuffer sound = ByteBuffer.wrap(segment.contents(), 0, segment.soundBytes());
         try (FileChannel channel = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
             while (sound.hasRemaining()) {
                 channel.write(sound, sound.position());
@@ -178,14 +224,27 @@ final class RaftFiles {
     /** Empty if the replica never ran here, or the file is garbled. */
     OptionalLong term() throws IOException {
         try {
-            Matcher term = TERM.matcher(Files.readString(folder.resolve("raft-meta"), ISO_8859_1));
-            return term.find() ? OptionalLong.of(Long.parseLong(term.group(1))) : OptionalLong.empty();
-        } catch (NoSuchFileException e) {
+            String text = new String(DurableFiles.read(folder.resolve("raft-meta")), ISO_8859_1);
+            Matcher found = TERM.matcher(text);
+            if (!found.find()) {
+                return OptionalLong.empty();
+            }
+            long term = Long.parseLong(found.group(1));
+            // Releases up to 0.6.0 wrote no checksum.
+            return !text.contains(CHECKSUM) || text.equals(termFile(term))
+                    ? OptionalLong.of(term)
+                    : OptionalLong.empty();
+        } catch (NoSuchFileException | DamageException e) {
             return OptionalLong.empty();
         }
     }
 
     void saveTerm(long term) throws IOException {
-        DurableFiles.write(folder.resolve("raft-meta"), ("term=" + term + "\n").getBytes(ISO_8859_1));
+        DurableFiles.write(folder.resolve("raft-meta"), termFile(term).getBytes(ISO_8859_1));
+    }
+
+    private static String termFile(long term) {
+        String line = "term=" + term + "\n";
+        return line + CHECKSUM + Integer.toHexString(DurableFiles.checksum(ISO_8859_1.encode(line))) + "\n";
     }
 }

@@ -75,6 +75,18 @@ public final class ReplicaFolder implements Closeable {
         if (Files.exists(diverged)) {
             abandonEverything();
         }
+        Optional<Checkpoint> found = openOrSetAside();
+        if (found.isEmpty() && putBackIfSound()) {
+            found = openOrSetAside();
+        }
+        if (found.isEmpty()) {
+            DurableFiles.write(noCheckpointYet, new byte[0]);
+            store.create();
+        }
+        return found;
+    }
+
+    private Optional<Checkpoint> openOrSetAside() throws IOException {
         try {
             Checkpoint checkpoint = Checkpoint.decode(DurableFiles.read(checkpointFile));
             store.open(checkpoint.storeWrites());
@@ -91,11 +103,7 @@ public final class ReplicaFolder implements Closeable {
             }
         }
         setAside.take(storeFolder);
-        if (putBackIfSound()) {
-            return open();
-        }
-        DurableFiles.write(noCheckpointYet, new byte[0]);
-        store.create();
+
         return Optional.empty();
     }
 
@@ -167,6 +175,14 @@ public final class ReplicaFolder implements Closeable {
 
     /** Repairs the log, and says what is left. Raft must not be running on it. */
     public Contents inspect(boolean shortOfRoom, int fileBytes) throws IOException {
+        if (raft.putBackMended(setAside.damaged, checkpointEnd)) {
+            log.warn("log files that were set aside are sound, and are put back folder={}", folder);
+            if (DurableFiles.list(setAside.damaged).isEmpty()
+                    && Files.exists(note)
+                    && reason().startsWith(RaftFiles.DAMAGED_AFTER)) {
+                markComplete();
+            }
+        }
         RaftFiles.Repaired entries = raft.repair(checkpointEnd, shortOfRoom, fileBytes, new RaftFiles.Losses() {
             @Override
             public void note(String what) throws IOException {
@@ -195,7 +211,12 @@ public final class ReplicaFolder implements Closeable {
     }
 
     private String reason() throws IOException {
-        String why = Files.readString(note, ISO_8859_1);
+        String why;
+        try {
+            why = new String(DurableFiles.read(note), ISO_8859_1);
+        } catch (DamageException e) {
+            why = "";
+        }
         return why.isEmpty() ? "it may have lost something" : why;
     }
 

@@ -104,13 +104,17 @@ final class Segment {
         return slots.isEmpty() ? EntryFormat.NAME_BYTES : slots.getLast().to;
     }
 
+    /** As much as can be read. */
+    byte[] contents() throws IOException {
+        try (FileChannel channel = openToRead()) {
+            int size = (int) Math.min(channel.size(), LARGEST_FILE);
+            return DirectFile.salvage(channel, size);
+        }
+    }
+
     /** Finds the sound entries, which end at the first that is not. Returns whether anything but zeros follows them. */
     boolean scan() throws IOException {
-        byte[] bytes;
-        try (FileChannel channel = openToRead()) {
-            bytes = DirectFile.read(channel, 0, (int) Math.min(channel.size(), LARGEST_FILE))
-                    .array();
-        }
+        byte[] bytes = contents();
         List<Slot> sound = new ArrayList<>();
         byte[] name = Arrays.copyOf(bytes, EntryFormat.NAME_BYTES);
         format = Arrays.equals(name, RatisFormat.NAME) ? RatisFormat.INSTANCE : OwnFormat.INSTANCE;

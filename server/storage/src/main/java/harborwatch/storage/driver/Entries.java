@@ -74,6 +74,7 @@ public final class Entries {
         try {
             return fromDisk(read.first(), read.last(), read.maxBytes());
         } catch (IOException e) {
+            // The follower says in its status that it gets nothing, and the leader resigns if it needs that one.
             logger.debug("entries could not be read group={} from={}", group, read.first(), e);
             return List.of();
         }

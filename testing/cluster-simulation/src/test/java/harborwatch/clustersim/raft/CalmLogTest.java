@@ -55,6 +55,25 @@ class CalmLogTest {
         assertThat(tookMs).isLessThan(1250);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aLeaderWhoseEntriesReachNobodyIsReplacedThoughItIsAnswered(int members) {
+        long tookMs = longestTakeoverMs(members, (log, leader) -> {
+            log.network.loseBulkFrom(leader.node);
+            propose(leader);
+        });
+        assertThat(tookMs).isLessThan(3000);
+    }
+
+    @Test
+    void aNewLeaderThatCannotSendItsFirstEntryIsReplaced() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.network.loseBulkFrom(2);
+        log.server(1).tell(raft -> raft.transferTo(2));
+        assertThat(log.runUntil(() -> log.invariants.commits() > 1, 3500)).isTrue();
+        assertThat(log.invariants.elections()).isEqualTo(3);
+    }
+
     @Test
     void noElectionComesOfOneBadLinkOrOfSlowDisksOrOfAPauseOfAll() {
         RaftSimulation log = RaftSimulation.calm(1, 3);

@@ -23,6 +23,7 @@ final class Network {
     private final Set<Link> cut = new HashSet<>();
     private final Map<Link, List<Runnable>> held = new LinkedHashMap<>();
     private double troubleShare;
+    private int losesBulk;
 
     Network(Scheduler scheduler, SplittableRandom random, int nodes, int slowestMs) {
         this.scheduler = scheduler;
@@ -34,7 +35,7 @@ final class Network {
     void send(int from, int to, boolean bulk, Runnable arrival) {
         sent++;
         var link = new Link(from, to);
-        if (cut.contains(link) || isTroubled()) {
+        if (cut.contains(link) || (bulk && from == losesBulk) || isTroubled()) {
             return;
         }
         if (isTroubled()) {
@@ -78,7 +79,13 @@ final class Network {
         troubleShare = share;
     }
 
+    /** As a wrong MTU does: the node's small messages still pass. */
+    void loseBulkFrom(int node) {
+        losesBulk = node;
+    }
+
     void heal() {
+        losesBulk = 0;
         troubleShare = 0;
         cut.clear();
         List.copyOf(held.keySet()).forEach(link -> mend(link.from, link.to));
