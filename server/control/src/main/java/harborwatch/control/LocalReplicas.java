@@ -55,7 +55,7 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     }
 
     /** What a leader was last asked to do toward a target. It gives true if that was all there was to do. */
-    private record Step(long term, List<Integer> target, CompletableFuture<Boolean> finished) {
+    private record Step(long term, List<Integer> target, Set<Integer> heirsTried, CompletableFuture<Boolean> finished) {
         boolean hasFinished() {
             return finished.getNow(false);
         }
@@ -161,12 +161,15 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
         }
         var members = new TreeSet<>(placement.target());
         boolean leaving = members.add(self);
-        CompletableFuture<Void> done = lead.caughtUp.stream()
-                .filter(node -> leaving && placement.target().contains(node))
-                .findFirst()
-                .map(replica::transferLeader)
-                .orElseGet(() -> replica.setMembers(List.copyOf(members)));
-        steps.put(group, new Step(lead.term, placement.target(), done.handle((_, failure) -> {
+        var tried = new TreeSet<>(last != null && last.term == lead.term ? last.heirsTried : Set.of());
+        Optional<Integer> heir = lead.caughtUp.stream()
+                .filter(node -> leaving && placement.target().contains(node) && !tried.contains(node))
+                .findFirst();
+        heir.ifPresent(tried::add);
+        // If none is fit to lead, the log itself adds the newcomers, and then chooses among all that stay.
+        CompletableFuture<Void> done = heir.map(replica::transferLeader)
+                .orElseGet(() -> replica.setMembers(tried.isEmpty() ? List.copyOf(members) : placement.target()));
+        steps.put(group, new Step(lead.term, placement.target(), tried, done.handle((_, failure) -> {
             if (failure == null) {
                 log.info("members-changing group={} from={} to={}", group, lead.members, placement.target());
             }

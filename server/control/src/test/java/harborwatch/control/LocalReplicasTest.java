@@ -44,6 +44,17 @@ final class LocalReplicasTest {
         assertThat(calls).containsExactly("start 0", "drop 0");
     }
 
+    @Test
+    void aLeaderThatIsToLeaveTriesEachFollowerAndThenHasTheLogChoose() {
+        Topology leaving = ONE_SHARD.with(0, new Placement(List.of(1, 2, 4), List.of(2, 3, 4)));
+        replicas.startMissing(leaving);
+        for (int round = 0; round < 3; round++) {
+            replicas.follow(leaving);
+        }
+
+        assertThat(calls).containsExactly("start 0", "transfer 2", "transfer 4", "members [2, 3, 4]");
+    }
+
     /** A leader of nodes 1, 2 and 4, for which nothing succeeds. */
     private final class Led implements LocalReplicas.Replica {
         @Override

@@ -104,7 +104,7 @@ final class Keeper implements RunningLog.Owner {
                     List.of(),
                     whyStopped,
                     true,
-                    !whyStopped.startsWith(FAILED));
+                    whyStopped.startsWith(FAILED));
         }
         Status raft = run.status();
         String waitingFor = raft.waitingFor();
@@ -127,7 +127,7 @@ final class Keeper implements RunningLog.Owner {
                 raft.caughtUp(),
                 waitingFor,
                 run.hasRoom(),
-                room.takesLoad() && copyFailure.isEmpty());
+                !copyFailure.isEmpty());
     }
 
     /** What ails a replica whose gate is open, if anything. */

@@ -179,6 +179,11 @@ public final class LogServer implements Closeable {
         Files.deleteIfExists(mark(group));
     }
 
+    /** Whether the disk could take another replica. May block. */
+    public boolean hasRoom() {
+        return services.room().level().takesLoad();
+    }
+
     public Set<Integer> groupsOnDisk() throws IOException {
         Set<Integer> groups = new TreeSet<>();
         for (Path folder : DurableFiles.list(settings.dataFolder)) {

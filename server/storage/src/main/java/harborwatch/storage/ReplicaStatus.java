@@ -9,7 +9,7 @@ import java.util.List;
  * @param caughtUp on the leader, the other members that answer and are close behind it
  * @param gate empty when the replica takes full part; otherwise what it waits for, or what ails it
  * @param hasRoom false on a leader that must refuse load, since its own disk or a majority is nearly full
- * @param takesCopies false while the disk is nearly full, or the replica or its copying fails
+ * @param failing the replica, or its copying of a checkpoint, has failed and is being tried again
  */
 public record ReplicaStatus(
         boolean leads,
@@ -20,4 +20,4 @@ public record ReplicaStatus(
         List<Integer> caughtUp,
         String gate,
         boolean hasRoom,
-        boolean takesCopies) {}
+        boolean failing) {}

@@ -14,6 +14,8 @@ import java.util.Set;
  * @param successors the followers that are up to date, and so could lead at once
  * @param load observations a second
  * @param moved it has finished a move, and those members are committed
+ * @param hasRoom false while it refuses load, since its own disk or a majority is nearly full
+ * @param unreached the newcomers that it has lately given up on
  */
 public record GroupReport(
         int group,
@@ -26,7 +28,9 @@ public record GroupReport(
         int load,
         long lagMs,
         StrainedAreas strained,
-        boolean moved) {
+        boolean moved,
+        boolean hasRoom,
+        List<Integer> unreached) {
     /** Of a log whose worker refuses nothing, and that has finished no move. */
     public GroupReport(
             int group,
@@ -38,23 +42,66 @@ public record GroupReport(
             int cells,
             int load,
             long lagMs) {
-        this(group, leader, epoch, members, successors, tracks, cells, load, lagMs, StrainedAreas.NONE, false);
+        this(
+                group,
+                leader,
+                epoch,
+                members,
+                successors,
+                tracks,
+                cells,
+                load,
+                lagMs,
+                StrainedAreas.NONE,
+                false,
+                true,
+                List.of());
     }
 
     public GroupReport withMoved(boolean finished) {
         return new GroupReport(
-                group, leader, epoch, members, successors, tracks, cells, load, lagMs, strained, finished);
+                group,
+                leader,
+                epoch,
+                members,
+                successors,
+                tracks,
+                cells,
+                load,
+                lagMs,
+                strained,
+                finished,
+                hasRoom,
+                unreached);
+    }
+
+    public GroupReport withTrouble(boolean room, List<Integer> nodes) {
+        return new GroupReport(
+                group, leader, epoch, members, successors, tracks, cells, load, lagMs, strained, moved, room, nodes);
     }
 
     public GroupReport laggingBy(long moreMs) {
         return new GroupReport(
-                group, leader, epoch, members, successors, tracks, cells, load, lagMs + moreMs, strained, moved);
+                group,
+                leader,
+                epoch,
+                members,
+                successors,
+                tracks,
+                cells,
+                load,
+                lagMs + moreMs,
+                strained,
+                moved,
+                hasRoom,
+                unreached);
     }
 
     public GroupReport withoutSuccessors(Set<Integer> nodes) {
         List<Integer> left =
                 successors.stream().filter(node -> !nodes.contains(node)).toList();
-        return new GroupReport(group, leader, epoch, members, left, tracks, cells, load, lagMs, strained, moved);
+        return new GroupReport(
+                group, leader, epoch, members, left, tracks, cells, load, lagMs, strained, moved, hasRoom, unreached);
     }
 
     public void write(ByteWriter out) {
@@ -63,7 +110,8 @@ public record GroupReport(
         Lists.writeInts(out, successors);
         out.putVarint(tracks).putVarint(cells).putVarint(load).putVarint(lagMs);
         strained.write(out);
-        out.putByte(moved ? 1 : 0);
+        out.putByte(moved ? 1 : 0).putByte(hasRoom ? 1 : 0);
+        Lists.writeInts(out, unreached);
     }
 
     public static GroupReport read(ByteReader in) {
@@ -78,6 +126,8 @@ public record GroupReport(
                 in.getVarintAsInt(),
                 in.getVarint(),
                 StrainedAreas.read(in),
-                in.getByte() == 1);
+                in.getByte() == 1,
+                in.getByte() == 1,
+                Lists.readInts(in));
     }
 }

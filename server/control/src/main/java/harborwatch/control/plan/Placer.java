@@ -37,6 +37,7 @@ public final class Placer {
     }
 
     private static final int MAX_INCOMING_COPIES = 2;
+    private static final int FEWEST_COPIES = 3;
 
     private final Health health;
     private final Policy policy;
@@ -94,7 +95,8 @@ public final class Placer {
             return;
         }
         boolean feasible = hasQuorum(placement.target())
-                && placement.target().stream().allMatch(node -> report.members().contains(node) || isUsable(node));
+                && placement.target().stream()
+                        .allMatch(node -> report.members().contains(node) || takesCopy(node, group));
         if (!placement.isDoneWith(report.members())) {
             if (!feasible) {
                 set(group, placement.stoppedAt(report.members()));
@@ -113,33 +115,62 @@ public final class Placer {
             firsts.put(group, active.get(Math.max(group, 0) / policy.shardsPerNode()));
         }
         if (!firsts.values().stream().allMatch(health::isUp)
-                || active.stream().filter(health::isUp).count() < wanted(Topology.CONTROLLER)) {
+                || active.stream().filter(health::isUp).count() < wanted(Topology.CONTROLLER)
+                || !firsts.keySet().stream()
+                        .allMatch(group -> active.stream()
+                                        .filter(node -> takesCopy(node, group))
+                                        .count()
+                                >= wanted(group))) {
             return;
         }
+        firsts.replaceAll((group, node) ->
+                takesCopy(node, group) ? node : best(List.of(), group).orElseThrow());
         firsts.forEach((group, node) -> set(group, Placement.on(List.of(node))));
-        firsts.forEach((group, node) -> set(group, Placement.on(filled(List.of(node), group))));
+        firsts.forEach((group, node) -> set(group, Placement.on(filled(List.of(node), group, wanted(group)))));
     }
 
     /** Moves off nodes that are draining or lost, and keeps the number of copies in step with the cluster's size. */
     private void repair(int group) {
         List<Integer> replicas = topology.placement(group).replicas();
-        var kept = new ArrayList<>(replicas);
-        kept.removeIf(node -> !topology.is(node, Standing.ACTIVE) || isLost(node));
-        while (kept.size() > wanted(group)) {
+        List<Integer> target = aim(group, wanted(group));
+        // An even number of copies survives no more failures than one fewer, so growing waits for all of them.
+        if (target.size() < wanted(group) && replicas.size() < wanted(group)) {
+            target = aim(group, replicas.size());
+        }
+        // A node that is to go keeps its copy only while the log cannot do without, or another may soon take it.
+        for (int node : replicas) {
+            boolean needed = target.size() < Math.min(FEWEST_COPIES, wanted(group))
+                    || (target.size() < Math.min(replicas.size(), wanted(group))
+                            && health.isUp(node)
+                            && isAnyAwayForNow());
+            if (needed && !target.contains(node)) {
+                target.add(node);
+            }
+        }
+        begin(group, target);
+    }
+
+    /** Up to so many active nodes for a log, with as many as can be of those that hold it. */
+    private List<Integer> aim(int group, int size) {
+        List<Integer> holders = topology.placement(group).replicas().stream()
+                .filter(node -> topology.is(node, Standing.ACTIVE))
+                .toList();
+        var kept = new ArrayList<>(holders);
+        kept.removeIf(this::isLost);
+        while (kept.size() > size) {
             kept.remove(/* element */ leastNeeded(kept));
         }
-        List<Integer> target = filled(kept, group);
+        List<Integer> target = filled(kept, group, size);
         // With nowhere else to go, a copy stays where it is: its node may come back.
-        replicas.stream()
+        target.addAll(holders.stream()
                 .filter(node -> !target.contains(node))
-                .sorted(Comparator.comparing(node -> !topology.is(node, Standing.ACTIVE)))
-                .limit(wanted(group) - target.size())
-                .toList()
-                .forEach(target::add);
-        // An even number of copies survives no more failures than one fewer, so growing waits for all of them.
-        if (target.size() == wanted(group)) {
-            begin(group, target);
-        }
+                .limit(size - target.size())
+                .toList());
+        return target;
+    }
+
+    private boolean isAnyAwayForNow() {
+        return topology.nodesThatAre(Standing.ACTIVE).stream().anyMatch(node -> !health.isUp(node) && !isLost(node));
     }
 
     /** Swaps one copy, if that spreads the group over more zones or evens out the nodes. */
@@ -196,9 +227,9 @@ public final class Placer {
         }
     }
 
-    private List<Integer> filled(List<Integer> start, int group) {
+    private List<Integer> filled(List<Integer> start, int group, int size) {
         var nodes = new ArrayList<>(start);
-        for (int missing = wanted(group) - start.size(); missing > 0; missing--) {
+        for (int missing = size - start.size(); missing > 0; missing--) {
             best(nodes, group).ifPresent(nodes::add);
         }
         return nodes;
@@ -207,7 +238,7 @@ public final class Placer {
     /** Ties are broken differently for each group, so that a dead node's load falls on many others. */
     private Optional<Integer> best(List<Integer> beside, int group) {
         return topology.members().keySet().stream()
-                .filter(node -> isUsable(node) && !beside.contains(node))
+                .filter(node -> (takesCopy(node, group) || isUsableHolder(node, group)) && !beside.contains(node))
                 .min(comparingLong((Integer node) -> zoneMates(node, beside))
                         .thenComparingInt(this::copiesOn)
                         .thenComparingInt(node -> HashCommon.murmurHash3(group * 65_599 + node)));
@@ -234,6 +265,15 @@ public final class Placer {
 
     private boolean isUsable(int node) {
         return topology.is(node, Standing.ACTIVE) && health.isUp(node);
+    }
+
+    private boolean takesCopy(int node, int group) {
+        return isUsable(node) && health.takesCopy(node, group);
+    }
+
+    private boolean isUsableHolder(int node, int group) {
+        Placement placement = topology.groups().get(group);
+        return isUsable(node) && placement != null && placement.replicas().contains(node);
     }
 
     private boolean hasQuorum(List<Integer> nodes) {

@@ -18,6 +18,8 @@ final class FakeCluster {
 
     final Set<Integer> down = new HashSet<>();
     final Map<Integer, Integer> leaders = new HashMap<>();
+    final Map<Integer, Capacity> capacities = new HashMap<>();
+    final Set<Integer> unreached = new HashSet<>();
     final int zones;
     Topology topology;
     long downForMs;
@@ -70,10 +72,11 @@ final class FakeCluster {
                 reports.put(
                         group,
                         new GroupReport(group, leader, 1, members, others, 0, 0, 0, 0)
-                                .withMoved(placement.isDoneWith(members)));
+                                .withMoved(placement.isDoneWith(members))
+                                .withTrouble(true, List.copyOf(unreached)));
             }
         });
-        return new Health(upForMs, silentForMs, reports);
+        return new Health(upForMs, silentForMs, reports, capacities);
     }
 
     long workersOn(int node) {
@@ -83,6 +86,10 @@ final class FakeCluster {
     }
 
     private List<Integer> members(Placement placement) {
-        return placement.joining().stream().anyMatch(down::contains) ? placement.replicas() : placement.target();
+        return placement.joining().stream()
+                        .anyMatch(
+                                node -> down.contains(node) || unreached.contains(node) || capacities.containsKey(node))
+                ? placement.replicas()
+                : placement.target();
     }
 }

@@ -151,6 +151,58 @@ final class PlacementTest {
         assertThat(next.target()).hasSize(3).doesNotContain(5);
     }
 
+    @ParameterizedTest
+    @CsvSource({"full", "failing", "unreached"})
+    void aNewcomerThatTakesNoCopiesHoldsUpNoRepair(String trouble) {
+        var cluster = new FakeCluster(4, 1);
+        ask(cluster, new Request.Join(cluster.member(5), 4));
+        cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY);
+        assertThat(cluster.topology.groupsOn(5)).isNotEmpty();
+
+        switch (trouble) {
+            case "full" -> cluster.capacities.put(5, new Capacity(false, List.of()));
+            case "failing" ->
+                cluster.capacities.put(
+                        5,
+                        new Capacity(true, List.copyOf(cluster.topology.groups().keySet())));
+            default -> cluster.unreached.add(5);
+        }
+        cluster.settle();
+
+        assertThat(cluster.topology.members()).containsOnlyKeys(1, 2, 3, 5);
+        assertThat(cluster.topology.groupsOn(5)).isEmpty();
+    }
+
+    @Test
+    void aFullFifthNodeGetsNoShardAndHoldsUpNoRebuilding() {
+        var cluster = new FakeCluster(4, 1);
+        cluster.capacities.put(5, new Capacity(false, List.of()));
+        ask(cluster, new Request.Join(cluster.member(5), 0));
+        cluster.down.add(1);
+        cluster.downForMs = FakeCluster.REBUILD_AFTER_MS;
+        cluster.settle();
+
+        assertThat(cluster.topology.groups().values())
+                .allSatisfy(placement -> assertThat(placement.replicas()).containsExactlyInAnyOrder(2, 3, 4));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 60000", "false, 60000"})
+    void aNodeIsRemovedThoughAnotherIsDead(boolean deadToo, long downForMs) {
+        var cluster = new FakeCluster(6, 3);
+        cluster.down.addAll(deadToo ? List.of(5, 6) : List.of(5));
+        cluster.downForMs = downForMs;
+        ask(cluster, new Request.SetStanding(6, Standing.LEAVING));
+        cluster.settle();
+        assertThat(cluster.topology.members()).containsOnlyKeys(1, 2, 3, 4, 5);
+        assertThat(cluster.topology.groups().values())
+                .allSatisfy(placement -> assertThat(placement.replicas()).contains(1, 2, 3, 4));
+
+        cluster.down.clear();
+        cluster.settle();
+        assertWellPlaced(cluster);
+    }
+
     @Test
     void theThirdNodeCannotBeDrained() {
         var cluster = new FakeCluster(3, 1);

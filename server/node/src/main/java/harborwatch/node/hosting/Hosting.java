@@ -1,6 +1,7 @@
 package harborwatch.node.hosting;
 
 import harborwatch.control.LocalReplicas;
+import harborwatch.control.plan.Capacity;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.gossip.Heartbeat.Condition;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs this node's {@link LocalReplicas} on its log server, and says how they are. */
@@ -28,7 +30,17 @@ public final class Hosting {
         Optional<Long> termOf(int group);
     }
 
-    private record Hosted(Replica<?> replica) implements LocalReplicas.Replica {
+    private static final long FAILING_COPY_TOLERATED_MS = 15_000;
+
+    private static final class Hosted implements LocalReplicas.Replica {
+        final Replica<?> replica;
+        final Setbacks unreached = new Setbacks(0, Hosting::nowMs);
+        private volatile List<Integer> wanted = List.of();
+
+        Hosted(Replica<?> replica) {
+            this.replica = replica;
+        }
+
         @Override
         public Optional<LocalReplicas.Lead> lead() {
             return leadOf(replica.status());
@@ -36,7 +48,15 @@ public final class Hosting {
 
         @Override
         public CompletableFuture<Void> setMembers(List<Integer> nodes) {
-            return replica.setMembers(nodes);
+            wanted = nodes;
+            return replica.setMembers(nodes).whenComplete((_, failure) -> {
+                ReplicaStatus status = replica.status();
+                if (failure != null && status.leads() && wanted.equals(nodes)) {
+                    nodes.stream()
+                            .filter(node -> !status.members().contains(node))
+                            .forEach(unreached::onFailing);
+                }
+            });
         }
 
         @Override
@@ -46,11 +66,15 @@ public final class Hosting {
     }
 
     private final int self;
+    private final LogServer logs;
+    private final Setbacks failedCopies = new Setbacks(FAILING_COPY_TOLERATED_MS, Hosting::nowMs);
+    private volatile boolean hasRoom = true;
     private final HostedShards shards;
     private final LocalReplicas<Hosted> replicas;
 
     public Hosting(int self, LogServer logs, Machines machines, HostedShards shards) throws IOException {
         this.self = self;
+        this.logs = logs;
         this.shards = shards;
         var host = new LocalReplicas.Host<Hosted>() {
             private long term;
@@ -84,6 +108,18 @@ public final class Hosting {
     /** Starts the replicas that belong here. Blocks on the disk, so it has a thread of its own. */
     public void startMissing(Topology topology) {
         replicas.startMissing(topology);
+        hasRoom = logs.hasRoom();
+        for (int group : topology.groupsOn(self)) {
+            Hosted hosted = replicas.running().get(group);
+            if (topology.placement(group).joining().contains(self)
+                    && (hosted == null || hosted.replica.status().failing())) {
+                failedCopies.onFailing(group);
+            }
+        }
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     /** See {@link LocalReplicas#follow}. */
@@ -100,10 +136,25 @@ public final class Hosting {
             if (!status.gate().isEmpty()) {
                 waiting.add(nameOf(group) + ": " + status.gate());
             }
-            leadOf(status)
-                    .ifPresent(lead -> reports.add(report(group, status, shards.lastReport(group))
-                            .withMoved(replicas.hasFinishedMove(group, lead))));
+            leadOf(status).ifPresent(lead -> {
+                List<Integer> unreached = hosted.unreached.recent().stream()
+                        .filter(node -> !lead.members().contains(node))
+                        .toList();
+                if (!unreached.isEmpty()) {
+                    waiting.add(nameOf(group) + ": a move was called off, since nodes " + unreached
+                            + " took no entries from here");
+                }
+                reports.add(report(group, status, shards.lastReport(group))
+                        .withMoved(replicas.hasFinishedMove(group, lead))
+                        .withTrouble(status.hasRoom(), unreached));
+            });
         });
+        var capacity = new Capacity(hasRoom, failedCopies.recent());
+        if (!capacity.hasRoom() && waiting.isEmpty()) {
+            waiting.add("its disk is nearly full, so it is given no copies");
+        }
+        capacity.failedGroups()
+                .forEach(group -> waiting.add(nameOf(group) + ": it could not be copied here; see this node's log"));
         String more = waiting.size() > 1 ? " (and " + (waiting.size() - 1) + " more)" : "";
         return new Condition(standingBy, waiting.isEmpty() ? "" : waiting.getFirst() + more, reports);
     }
@@ -135,7 +186,9 @@ public final class Hosting {
                 Math.round(load.observationsPerSecond()),
                 load.lagMs(),
                 load.strained(),
-                false);
+                false,
+                true,
+                List.of());
     }
 
     private static String nameOf(int group) {
