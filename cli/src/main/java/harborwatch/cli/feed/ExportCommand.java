@@ -1,13 +1,22 @@
 package harborwatch.cli.feed;
 
+import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
 import harborwatch.client.ObservationPages;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.ObservationJson;
+import harborwatch.node.hosting.AbandonedObservations;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,8 +68,38 @@ final class ExportCommand implements Callable<Integer> {
         query.put("bbox", box);
     }
 
+    @Option(
+            names = "--abandoned",
+            paramLabel = "FOLDER",
+            description =
+                    "Read one shard's logs/group_N/abandoned folder, with no cluster. All of it is printed, unsorted.")
+    private @Nullable Path abandoned;
+
+    private int exportAbandoned(Path folder) throws IOException {
+        if (!query.isEmpty()) {
+            throw new UserError("--abandoned prints the whole folder, and takes no filter");
+        }
+        if (!Files.isDirectory(folder)
+                || !folder.toRealPath().getFileName().toString().matches("(abandoned|damaged).*")) {
+            throw new UserError(folder + " is not a folder named abandoned or damaged");
+        }
+        if (folder.toRealPath().resolveSibling(".").normalize().endsWith("group_" + Topology.CONTROLLER)) {
+            throw new UserError(folder + " is the controller's, which holds no observations");
+        }
+        List<String> problems = AbandonedObservations.read(folder.toRealPath(), found -> {
+            var lines = new ByteArrayOutputStream();
+            ObservationJson.write(found, lines);
+            StandardOutput.write(lines.toByteArray(), lines.size());
+        });
+        problems.forEach(problem -> System.err.println("Not read: " + problem));
+        return problems.isEmpty() ? 0 : 1;
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (abandoned != null) {
+            return exportAbandoned(abandoned);
+        }
         query.putIfAbsent("to", Long.toString(System.currentTimeMillis()));
         try (HarborClient client = cluster.connect()) {
             long oldest = ObservationPages.read(client, query, StandardOutput::write);

@@ -11,6 +11,7 @@ import harborwatch.client.Sender;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.node.config.ClusterFolder;
+import harborwatch.node.hosting.AbandonedObservations;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
@@ -19,9 +20,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +57,35 @@ final class ReleasedDataTest {
             } finally {
                 folder.delete();
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.5.0", "0.6.0"})
+    void whatAReplicaHasAbandonedIsReadWithNoCluster(String release) throws IOException {
+        ClusterFolder folder = unpack(release);
+        try {
+            var ofOneSensor = new ArrayList<Long>();
+            for (Path group : DurableFiles.list(folder.config(1).data().resolve("logs"))) {
+                if (group.getFileName().toString().matches("group_\\d+")) {
+                    assertThat(AbandonedObservations.read(
+                                    group,
+                                    found -> IntStream.range(0, found.size())
+                                            .filter(row ->
+                                                    found.rows().sensor[row].equals("ais-03"))
+                                            .forEach(row -> ofOneSensor.add(found.rows().seq[row]))))
+                            .isEmpty();
+
+                    Path log = Files.createFile(group.resolve("log_999999-1000000"));
+                    assertThat(AbandonedObservations.read(group, _ -> {}))
+                            .singleElement()
+                            .asString()
+                            .contains(log + ": it is damaged");
+                }
+            }
+            assertThat(ofOneSensor).hasSize(116).doesNotHaveDuplicates();
+        } finally {
+            DurableFiles.delete(folder.path());
         }
     }
 

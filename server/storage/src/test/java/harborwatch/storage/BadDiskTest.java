@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.storage.disk.KeptFiles;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.stream.log.LogReader;
 import java.io.IOException;
@@ -12,10 +13,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -509,6 +512,38 @@ class BadDiskTest extends LogFixture {
         }
         start(1, List.of(1));
         awaitComplete(1);
+    }
+
+    @Test
+    void aLogFileThatIsAbandonedKeepsTheFilesThatLedUpToIt() throws Exception {
+        nodes.retention = new Retention(Duration.ofHours(1), 1 << 30, Duration.ofDays(1000));
+        start(1, List.of(1));
+        write(15, 400_000);
+        stop(1);
+        Path file = lastLogFile(1);
+        int position = writtenSize(file) / 2;
+        flipByte(file, position);
+        start(1, List.of(1));
+        await("a leader", () -> {
+            nodes.server(1).vouch();
+            return currentLeader().isPresent();
+        });
+
+        Path abandoned = nodes.data(1).resolve("group_0/abandoned");
+        flipByte(abandoned.resolve(file.getFileName()), position);
+        List<Long> read = new ArrayList<>();
+        new KeptFiles(abandoned, Assertions::fail).readLog(new KeptFiles.LogVisitor() {
+            @Override
+            public void onStart(long index) {
+                assertThat(index).isZero();
+            }
+
+            @Override
+            public void onEntry(LogReader.Entry entry) {
+                read.add(entry.bytes().getLong(0));
+            }
+        });
+        assertThat(read).isEqualTo(written);
     }
 
     @Test

@@ -299,11 +299,15 @@ public final class ObservationStore {
         }
     }
 
+    static long numberBegunBy(Commit commit) {
+        return 2 * commit.position().sequence() + 1;
+    }
+
     private synchronized void begin(Commit commit) {
         if (!open.span().isEmpty()) {
             append(open);
         }
-        open = new Segment(2 * commit.position().sequence() + 1, commit.logTime(), runningMs, Span.EMPTY, 0, 0);
+        open = new Segment(numberBegunBy(commit), commit.logTime(), runningMs, Span.EMPTY, 0, 0);
         Arrays.setAll(openLanes, lane -> new ByteWriter(openLanes[lane].size() * 9 / 8));
     }
 

@@ -106,6 +106,11 @@ final class SegmentShelf {
         return found.isEmpty() ? null : found.getFirst();
     }
 
+    /** Negative if the key is not a lane's. */
+    static int laneOf(byte[] key) {
+        return key.length == Long.BYTES + 1 && key[0] >= 0 ? key[Long.BYTES] - 1 : -1;
+    }
+
     private static byte[] key(long segment, int lane) {
         return ByteBuffer.allocate(Long.BYTES + 1)
                 .putLong(segment)

@@ -21,6 +21,10 @@ public record Checkpoint(
         LogEnd end, Entry.@Nullable Members members, List<LogEnd> forks, long storeWrites, ByteBuffer state) {
     private static final int VERSION = 3;
 
+    public long index() {
+        return end.index();
+    }
+
     /** Whether a replica whose log ends there loses nothing that was ever committed, if this takes its place. */
     boolean covers(LogEnd own) {
         return own.equals(LogEnd.EMPTY)

@@ -33,8 +33,8 @@ final class RaftFiles {
 
     /** What the replica does about entries that a repair takes out of the log. */
     interface Losses {
-        /** Comes before anything is taken out that may have been acknowledged. */
-        void note(String what) throws IOException;
+        /** Comes before anything is taken out that may have been acknowledged, with the whole files that lead up to that from the checkpoint. */
+        void note(String what, List<Segment> before) throws IOException;
 
         /** A new name under which to keep this file. */
         Path aside(Path file) throws IOException;
@@ -79,7 +79,11 @@ final class RaftFiles {
         for (Segment segment : all) {
             boolean holdsLater = !isEmpty(segment) && segment.nextIndex() - 1 > end.index();
             if (holdsLater || (segment.isCutShort() && segment.nextIndex() > end.index())) {
-                losses.note(DAMAGED_AFTER + end.index());
+                losses.note(
+                        DAMAGED_AFTER + end.index(),
+                        run.stream()
+                                .filter(file -> file.nextIndex() > checkpoint.index() + 1 && !torn.contains(file))
+                                .toList());
                 break;
             }
         }

@@ -177,16 +177,15 @@ public final class ReplicaFolder implements Closeable {
     public Contents inspect(boolean shortOfRoom, int fileBytes) throws IOException {
         if (raft.putBackMended(setAside.damaged, checkpointEnd)) {
             log.warn("log files that were set aside are sound, and are put back folder={}", folder);
-            if (DurableFiles.list(setAside.damaged).isEmpty()
-                    && Files.exists(note)
-                    && reason().startsWith(RaftFiles.DAMAGED_AFTER)) {
+            if (setAside.isEmpty() && Files.exists(note) && reason().startsWith(RaftFiles.DAMAGED_AFTER)) {
                 markComplete();
             }
         }
         RaftFiles.Repaired entries = raft.repair(checkpointEnd, shortOfRoom, fileBytes, new RaftFiles.Losses() {
             @Override
-            public void note(String what) throws IOException {
+            public void note(String what, List<Segment> before) throws IOException {
                 markIncomplete(what);
+                setAside.copyWhatLedUpTo(checkpointFile, before);
             }
 
             @Override

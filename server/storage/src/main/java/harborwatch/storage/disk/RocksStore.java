@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -241,6 +242,27 @@ public final class RocksStore implements KeyValueStore, Closeable {
                 db.verifyChecksum();
                 return db;
             });
+        }
+    }
+
+    /** Visits what can be read of the series of a store that is not in use, without changing a file. */
+    static void readSeries(Path folder, long leastWrites, BiConsumer<byte[], byte[]> visitor) throws IOException {
+        List<ColumnFamilyHandle> present = new ArrayList<>();
+        try (RocksDB db =
+                RocksDB.openReadOnly(OPTIONS, folder.toString(), new RocksStore(folder).familiesPresent(), present)) {
+            if (present.size() > SERIES) {
+                try (RocksIterator keys = db.newIterator(present.get(SERIES))) {
+                    for (keys.seekToFirst(); keys.isValid(); keys.next()) {
+                        visitor.accept(keys.key(), keys.value());
+                    }
+                    keys.status();
+                }
+            }
+            if (writesShown(db, present) < leastWrites) {
+                throw new DamageException("the store is older than the checkpoint");
+            }
+        } catch (RocksDBException e) {
+            throw translate(e);
         }
     }
 

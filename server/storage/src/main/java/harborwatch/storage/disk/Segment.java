@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * index, and once it is closed, the last. One thread changes it, and any may read.
  */
 final class Segment {
-    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
+    private static final Pattern NAME =
+            Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))((?:\\.\\d+)?)");
     private static final long OPEN = -1;
     private static final int LARGEST_FILE = 64 << 20;
     private static final int SECTOR = 512;
@@ -32,6 +35,7 @@ final class Segment {
     final long start;
 
     private final Path folder;
+    private final String suffix;
     // Held across a rename, which a stalled disk can draw out. The segment's own lock never waits for the disk.
     private final Object naming = new Object();
     private volatile long namedEnd;
@@ -40,7 +44,8 @@ final class Segment {
     private volatile boolean scanned;
     private volatile boolean damaged;
 
-    private Segment(Path folder, long start, long namedEnd) {
+    private Segment(Path folder, long start, long namedEnd, String suffix) {
+        this.suffix = suffix;
         this.folder = folder;
         this.start = start;
         this.namedEnd = namedEnd;
@@ -48,7 +53,7 @@ final class Segment {
 
     /** For a file that is about to be made. */
     static Segment empty(Path folder, long start) {
-        Segment segment = new Segment(folder, start, OPEN);
+        Segment segment = new Segment(folder, start, OPEN, "");
         segment.scanned = true;
         return segment;
     }
@@ -57,16 +62,24 @@ final class Segment {
     static List<Segment> list(Path folder) throws IOException {
         List<Segment> segments = new ArrayList<>();
         for (Path file : DurableFiles.list(folder)) {
-            Matcher name = NAME.matcher(file.getFileName().toString());
-            if (name.matches()) {
-                segments.add(
-                        name.group(1) != null
-                                ? new Segment(folder, Long.parseLong(name.group(1)), OPEN)
-                                : new Segment(folder, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
-            }
+            keptAt(file).filter(segment -> segment.suffix.isEmpty()).ifPresent(segments::add);
         }
         segments.sort(Comparator.comparingLong(segment -> segment.start));
         return segments;
+    }
+
+    /** A file that was set aside may have a number after its name. */
+    static Optional<Segment> keptAt(Path file) {
+        Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
+        if (!name.matches()) {
+            return Optional.empty();
+        }
+        Path folder = Objects.requireNonNull(file.getParent());
+        return Optional.of(
+                name.group(1) != null
+                        ? new Segment(folder, Long.parseLong(name.group(1)), OPEN, name.group(4))
+                        : new Segment(
+                                folder, Long.parseLong(name.group(2)), Long.parseLong(name.group(3)), name.group(4)));
     }
 
     Path file() {
@@ -74,7 +87,7 @@ final class Segment {
     }
 
     private Path file(long end) {
-        return folder.resolve(end == OPEN ? "log_inprogress_" + start : "log_" + start + "-" + end);
+        return folder.resolve((end == OPEN ? "log_inprogress_" + start : "log_" + start + "-" + end) + suffix);
     }
 
     boolean isClosed() {

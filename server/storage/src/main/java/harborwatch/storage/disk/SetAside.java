@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +25,14 @@ final class SetAside {
     final Path damaged;
 
     private final Path folder;
+    private final Path before;
     private final Path eraNote;
     private long era = -1;
 
     SetAside(Path folder) {
         this.folder = folder;
         damaged = folder.resolve("damaged");
+        before = damaged.resolve("before");
         eraNote = folder.resolve("era");
     }
 
@@ -38,6 +42,26 @@ final class SetAside {
 
     boolean exists() {
         return Files.exists(damaged);
+    }
+
+    boolean isEmpty() throws IOException {
+        return !exists() || DurableFiles.list(damaged).stream().allMatch(before::equals);
+    }
+
+    /** A log file cannot be read without what came before it, and the replica will not keep that for long. */
+    void copyWhatLedUpTo(Path checkpoint, List<Segment> files) throws IOException {
+        DurableFiles.createFolder(before);
+        for (Path file : Stream.concat(Stream.of(checkpoint), files.stream().map(Segment::file))
+                .toList()) {
+            Path copy = before.resolve(file.getFileName());
+            if (Files.exists(file) && !Files.exists(copy)) {
+                try {
+                    DurableFiles.write(copy, DurableFiles.read(file));
+                } catch (IOException e) {
+                    log.warn("no copy is kept file={} cause=\"{}\"", file, e.getMessage());
+                }
+            }
+        }
     }
 
     /** A new name under which to keep this file. */
@@ -61,7 +85,7 @@ final class SetAside {
     }
 
     synchronized void abandon() throws IOException {
-        if (exists() && !DurableFiles.list(damaged).isEmpty()) {
+        if (!isEmpty()) {
             Path kept = unused(folder.resolve(ABANDONED));
             DurableFiles.move(damaged, kept);
             log.warn("files that may hold what no other replica has are kept folder={}", kept);

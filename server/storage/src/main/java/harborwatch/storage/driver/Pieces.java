@@ -40,7 +40,7 @@ public final class Pieces {
     }
 
     /** The entry that this piece completes, if any. An entry that lacks a piece is lost as a whole. */
-    LogReader.@Nullable Entry add(Entry.Data piece) {
+    public LogReader.@Nullable Entry add(Entry.Data piece) {
         if (isFirst(piece)) {
             begun.clear();
         } else if (!awaitsMoreIn(piece.term()) || piece.tag() != begun.getLast().tag() + 1) {

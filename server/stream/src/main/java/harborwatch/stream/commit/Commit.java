@@ -123,6 +123,14 @@ public record Commit(
                 whole);
     }
 
+    /** For a reader that begins amid a log: the sequence of the commit that an entry claims to follow. */
+    public static long previousOf(ByteBuffer entry) {
+        var in = new ByteReader(entry);
+        in.getVersion("a record", VERSION);
+        in.getVarint();
+        return in.getVarint() - 1;
+    }
+
     /** Unpacks the rows, and keeps them with the commit. What reads every commit uses {@link PackedRows#unpackInto}. */
     public TrackRows tracks() {
         return rows.unpacked();
