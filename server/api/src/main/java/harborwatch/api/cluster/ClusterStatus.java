@@ -22,7 +22,7 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
     /**
      * One node.
      *
-     * @param waiting why some of its replicas may not vote yet
+     * @param waiting why some of its replicas may not vote yet, or what ails them
      * @param standingBy true while it is warming up or stopping; else absent
      */
     public record Node(
@@ -101,12 +101,17 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
             return Optional.of("this node has not joined the cluster");
         }
         return status.shards().stream()
-                .filter(shard -> shard.worker() == 0)
-                .map(shard -> "shard " + shard.id() + " has no worker" + whyNoWorker(cluster, shard))
+                .filter(shard -> shard.worker() == 0
+                        || !cluster.lastReport(shard.id())
+                                .map(GroupReport::hasRoom)
+                                .orElse(true))
+                .map(shard ->
+                        "shard " + shard.id() + (shard.worker() == 0 ? " has no worker" : " has no room on its disks")
+                                + troubles(cluster, shard))
                 .findFirst();
     }
 
-    private static String whyNoWorker(Cluster cluster, Shard shard) {
+    private static String troubles(Cluster cluster, Shard shard) {
         return shard.replicas().stream()
                 .flatMap(node -> cluster.isUp(node)
                         ? cluster.waiting(node).map(why -> "; node " + node + " is waiting: " + why).stream()

@@ -1,5 +1,6 @@
 package harborwatch.node.gossip;
 
+import harborwatch.control.plan.Capacity;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
 import harborwatch.control.state.StateCopy;
@@ -204,12 +205,14 @@ public final class Gossip {
         var topology = copy.get().topology();
         var upForMs = new HashMap<Integer, Long>();
         var downForMs = new HashMap<Integer, Long>();
+        var capacities = new HashMap<Integer, Capacity>();
         for (int node : topology.members().keySet()) {
             Heard last = heard.get(node);
             if (last == null || !isUp(node)) {
                 downForMs.put(node, nowMs - Math.max(startedAtMs, liveness.heardAtMs(node)));
             } else if (!last.heartbeat().condition().standingBy()) {
                 upForMs.put(node, nowMs - Math.max(last.willingSinceMs(), liveness.upSinceMs(node)));
+                capacities.put(node, last.heartbeat().condition().capacity());
             }
         }
         Set<Integer> slowNodes = heard.keySet().stream().filter(this::isSlow).collect(Collectors.toSet());
@@ -217,7 +220,7 @@ public final class Gossip {
         for (int group : topology.groups().keySet()) {
             currentReport(group).ifPresent(now -> reports.put(group, now.withoutSuccessors(slowNodes)));
         }
-        return new Health(upForMs, downForMs, reports);
+        return new Health(upForMs, downForMs, reports, capacities);
     }
 
     private void followMembers() {

@@ -1,5 +1,6 @@
 package harborwatch.node.gossip;
 
+import harborwatch.control.plan.Capacity;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
@@ -28,14 +29,19 @@ public record Heartbeat(
      * How a node's replicas are doing.
      *
      * @param standingBy it wants no work, because it is starting or stopping
-     * @param waiting why some may not vote yet, or empty
+     * @param waiting why some may not vote yet, or what ails them, or empty
      * @param reports of the groups that it leads
      */
-    public record Condition(boolean standingBy, String waiting, List<GroupReport> reports) {
+    public record Condition(boolean standingBy, String waiting, List<GroupReport> reports, Capacity capacity) {
         public static final Condition STARTING = new Condition(true, "", List.of());
 
+        /** Of a node that could take any copy. */
+        public Condition(boolean standingBy, String waiting, List<GroupReport> reports) {
+            this(standingBy, waiting, reports, Capacity.AMPLE);
+        }
+
         public Condition waitingFor(String reason) {
-            return new Condition(standingBy, reason, reports);
+            return new Condition(standingBy, reason, reports, capacity);
         }
     }
 
@@ -44,9 +50,11 @@ public record Heartbeat(
         return List.of(
                 claims,
                 condition.standingBy(),
+                condition.capacity(),
                 followers.slow(),
                 condition.reports().stream()
-                        .map(report -> List.of(report.group(), report.epoch(), report.members(), report.moved()))
+                        .map(report -> List.of(
+                                report.group(), report.epoch(), report.members(), report.moved(), report.hasRoom()))
                         .toList());
     }
 
@@ -55,6 +63,7 @@ public record Heartbeat(
         Lists.write(out, claims, Claim::write);
         out.putVarint(stateVersion).putByte(condition.standingBy() ? 1 : 0).putString(condition.waiting());
         Lists.write(out, condition.reports(), GroupReport::write);
+        condition.capacity().write(out);
         Lists.writeInts(out, followers.slow());
         Lists.writeInts(out, followers.prompt());
         return out.putString(release).toBytes();
@@ -65,7 +74,7 @@ public record Heartbeat(
         return new Heartbeat(
                 Lists.read(in, Claim::read),
                 in.getVarint(),
-                new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read)),
+                new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read), Capacity.read(in)),
                 new FollowerPace.Verdicts(Lists.readInts(in), Lists.readInts(in)),
                 in.getString());
     }

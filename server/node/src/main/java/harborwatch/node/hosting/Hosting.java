@@ -156,7 +156,7 @@ public final class Hosting {
         capacity.failedGroups()
                 .forEach(group -> waiting.add(nameOf(group) + ": it could not be copied here; see this node's log"));
         String more = waiting.size() > 1 ? " (and " + (waiting.size() - 1) + " more)" : "";
-        return new Condition(standingBy, waiting.isEmpty() ? "" : waiting.getFirst() + more, reports);
+        return new Condition(standingBy, waiting.isEmpty() ? "" : waiting.getFirst() + more, reports, capacity);
     }
 
     private static Optional<LocalReplicas.Lead> leadOf(ReplicaStatus status) {
