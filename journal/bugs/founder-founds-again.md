@@ -23,4 +23,4 @@ the copies of the state unguarded.
 If node 1 loses its note, is given a file from before the cluster grew, and hears only blank nodes, nothing that it can see differs from a first start.
 It then founds, and the third guard keeps both histories whole and apart.
 
-**Cost.** A first start listens for 1.5 s. A cluster whose data folders are all emptied no longer starts afresh: it needs `init`.
+**Cost.** `add` rewrites node 1's file in the cluster's folder, which drops any comments in it. A first start listens for 1.5 s. A cluster whose data folders are all emptied no longer starts afresh: it needs `init`.

@@ -73,7 +73,8 @@ public final class ControllerClient implements Registry {
     public synchronized CompletableFuture<Void> sync() {
         CompletableFuture<Void> shared = unsentSync;
         if (shared == null) {
-            shared = maySync.thenComposeAsync(_ -> sendSync()).orTimeout(SYNC_WITHIN_MS, TimeUnit.MILLISECONDS);
+            // A copy times out, since a stage that had would never run, and every later caller would share its failure.
+            shared = maySync.thenComposeAsync(_ -> sendSync()).copy().orTimeout(SYNC_WITHIN_MS, TimeUnit.MILLISECONDS);
             unsentSync = shared;
         }
         return shared.copy();

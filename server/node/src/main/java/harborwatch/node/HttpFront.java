@@ -65,6 +65,7 @@ final class HttpFront implements AutoCloseable {
             DataPath data,
             PrometheusRegistry metrics,
             Contact contact,
+            FoundingToken foundingToken,
             InstantSource clock,
             WarmUp warmUp)
             throws IOException {
@@ -73,7 +74,7 @@ final class HttpFront implements AutoCloseable {
         limits = Limits.forNode(runtime.maxMemory(), (double) runtime.availableProcessors() / config.nodesOnThisHost());
         this.config = config;
         this.cluster = cluster;
-        foundingToken = new FoundingToken(config.id(), config.adminTokenSha256(), cluster.controller());
+        this.foundingToken = foundingToken;
         tokens = new Tokens(foundingToken, contact, clock);
         var ledger = new SensorLedger(limits.sensors(), clock);
         sensors = new SensorEndpoints(

@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.api.access.FoundingToken;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.Controller;
@@ -111,7 +112,8 @@ public final class Node implements Closeable {
         var controller = new ControllerClient(peers, copy, this::controllerLeader, contact::mayAskForChanges);
         logs = startLogs(onFatal);
         Set<Integer> groupsOnDisk = logs.groupsOnDisk();
-        provenance = new Provenance(config, saved.version() > 0 || !groupsOnDisk.isEmpty(), Timers.monotonicMs());
+        boolean hasData = saved.version() > 0 || !groupsOnDisk.isEmpty();
+        provenance = new Provenance(config, hasData, Timers.monotonicMs());
         links.setOrigin(provenance.origin());
         membership = new Membership(config, links, copy, gossip, ownRequests, provenance, groupsOnDisk);
 
@@ -152,6 +154,7 @@ public final class Node implements Closeable {
                 data,
                 metrics,
                 contact,
+                new FoundingToken(config.id(), config.adminTokenSha256(), hasData, controller),
                 clock,
                 warmUp);
     }

@@ -11,17 +11,18 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The admin token whose hash is in the nodes' files. The cluster has one at a time, and changes it when a node that it
- * knows comes back with a new hash. So a file that is merely old, on a new node or a new disk, brings no token back.
+ * knows comes back with its data and a new hash. So a file that is merely old, on a new node or a new disk, brings no token back.
  *
  * @param ownHash the one in this node's file
+ * @param hadData whether the node started with data. Else its file may have been installed anew from an old copy.
  */
-public record FoundingToken(int node, String ownHash, Registry registry) {
+public record FoundingToken(int node, String ownHash, boolean hadData, Registry registry) {
     private static final String CURRENT = "current";
     private static final String REPLACED = "replaced-";
 
     String hash() {
         Map<String, String> table = registry.table(FOUNDING_TOKEN);
-        boolean isNewHere = !table.getOrDefault(ownKey(), ownHash).equals(ownHash) && !wasReplaced(ownHash);
+        boolean isNewHere = hadData && !table.getOrDefault(ownKey(), ownHash).equals(ownHash) && !wasReplaced(ownHash);
         return isNewHere ? ownHash : table.getOrDefault(CURRENT, ownHash);
     }
 

@@ -54,7 +54,7 @@ public final class Tokens {
 
     /** For a server that is alone, and so goes by its own clock. */
     public Tokens(String foundingAdminHash, Registry registry, Freshness freshness) {
-        this(new FoundingToken(1, foundingAdminHash, registry), freshness, InstantSource.system());
+        this(new FoundingToken(1, foundingAdminHash, true, registry), freshness, InstantSource.system());
     }
 
     public static String mint() {

@@ -15,6 +15,7 @@ final class TokensTest {
     private static final String NEW = Tokens.hash("new");
 
     private final FakeNode cluster = new FakeNode();
+    private boolean hadData = true;
     private long clusterTimeMs;
 
     @Test
@@ -35,6 +36,16 @@ final class TokensTest {
         Tokens added = start(4, LOST);
 
         assertThat(added.all()).map(Grant::hash).containsExactly(NEW);
+    }
+
+    /** The token was replaced under an earlier release, so the cluster never knew the lost one. */
+    @Test
+    void anOldFileOnANewDiskDoesNotChangeTheFoundingToken() {
+        start(1, NEW);
+        hadData = false;
+        assertThat(start(1, LOST).all()).map(Grant::hash).containsExactly(NEW);
+        hadData = true;
+        assertThat(start(1, LOST).all()).map(Grant::hash).containsExactly(NEW);
     }
 
     @Test
@@ -101,7 +112,7 @@ final class TokensTest {
     }
 
     private Tokens start(int node, String hashInFile) {
-        var founding = new FoundingToken(node, hashInFile, cluster);
+        var founding = new FoundingToken(node, hashInFile, hadData, cluster);
         founding.record().join();
         return new Tokens(founding, cluster, () -> Instant.ofEpochMilli(clusterTimeMs));
     }

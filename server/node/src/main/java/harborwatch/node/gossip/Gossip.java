@@ -3,6 +3,7 @@ package harborwatch.node.gossip;
 import harborwatch.control.plan.Capacity;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
+import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.node.Release;
 import harborwatch.node.gossip.Digest.Entry;
@@ -120,7 +121,10 @@ public final class Gossip {
         int[] beats = liveness.beats(nowMs);
         logChanges(beats);
 
-        ClockNews time = clock.review(nodes.size() + 1);
+        // A node's file may list nodes that have never joined.
+        ClusterState state = copy.get();
+        ClockNews time =
+                clock.review(state.version() > 0 ? state.topology().members().size() : nodes.size() + 1);
         var recipients = new TreeSet<>(heartbeat.essentials().equals(announced) ? neighbours : nodes);
         announced = heartbeat.essentials();
         List<Integer> askers = List.copyOf(owedReply);

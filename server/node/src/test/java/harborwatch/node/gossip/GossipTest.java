@@ -13,8 +13,10 @@ import harborwatch.stream.cluster.Directory.Leader;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class GossipTest {
@@ -131,6 +133,26 @@ final class GossipTest {
 
     private Gossip node(int id) {
         return Objects.requireNonNull(running.get(id));
+    }
+
+    @Test
+    void aListedNodeThatNeverJoinedIsNotWaitedForToTellTheTime() {
+        var own = new FakeNetwork((_, _) -> true);
+        var members =
+                Stream.of(1, 2, 3).map(node -> new Member(node, "", "", "")).toList();
+        var state = new ClusterState(1, Placer.found(members, 9, new Placer.Policy(2, 5, 60_000)), Map.of());
+        List<Gossip> up = Stream.of(1, 2)
+                .map(id -> new Gossip(
+                        own.peersOf(id),
+                        () -> Set.of(3 - id, 3, 4),
+                        new StateCopy(state, own.peersOf(id), Runnable::run),
+                        () -> trueTimeMs,
+                        () -> 0))
+                .toList();
+        up.forEach(Gossip::beat);
+        up.forEach(Gossip::beat);
+
+        assertThat(up).allMatch(node -> node.clock().nowMs() == trueTimeMs);
     }
 
     private void pass(long ms) {
