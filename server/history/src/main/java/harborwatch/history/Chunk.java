@@ -88,6 +88,14 @@ public record Chunk(
                         phase.since(points.getLast().time() + 1));
     }
 
+    /** Once time has stepped back, a reader can find a minute both in memory and in the store. */
+    boolean isCopyOf(Chunk other) {
+        return id() == other.id()
+                && version() == other.version()
+                && points.equals(other.points)
+                && sensors.equals(other.sensors);
+    }
+
     boolean hasEmergency() {
         return Condition.emergency(last.condition(0)) != Emergency.NONE
                 || phases.stream().anyMatch(phase -> phase.emergency() != Emergency.NONE);

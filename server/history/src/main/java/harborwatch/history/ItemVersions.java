@@ -24,6 +24,8 @@ public final class ItemVersions {
             versions.merge(chunk.id(), chunk.version(), Math::max);
             NavigableSet<Long> ofTrack = times.computeIfAbsent(chunk.id(), _ -> new TreeSet<>());
             chunk.points().forEach(point -> ofTrack.add(point.time()));
+            // A track that goes on in the next minute has no point for its last position in this one.
+            ofTrack.add(chunk.last().time(0));
         }
         return chunksOf(earlier).stream()
                 .allMatch(chunk -> versions.getOrDefault(chunk.id(), -1L) >= chunk.version()

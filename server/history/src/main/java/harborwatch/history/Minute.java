@@ -11,6 +11,7 @@ import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -64,6 +65,8 @@ final class Minute {
     // For a summary: the slots that have changed, and where the new points begin.
     private final BitSet changed = new BitSet();
     private int newPointsFrom;
+    /** And those that have been joined to another minute's. */
+    private final BitSet joined = new BitSet();
 
     private volatile boolean isClosed;
 
@@ -203,6 +206,39 @@ final class Minute {
         return slot;
     }
 
+    /**
+     * Gives a slot to a track that goes on from the minute before, so that its next point is due as if there were no turn
+     * of the minute. Its last position in that minute is then no point, unless it was due or a silence followed.
+     *
+     * @return the slot, in which the row is yet to be recorded, or {@link TrackTable#ABSENT}
+     */
+    int continueFrom(Minute before, TrackRows updates, int row) {
+        int from = before.slotOf(updates.id(row));
+        if (from == TrackTable.ABSENT
+                || !isMeasured(updates, row)
+                || !before.isMeasured(before.rows(), from)
+                || updates.time(row) - before.rows().time(from) >= LONGEST_GAP_MS) {
+            return TrackTable.ABSENT;
+        }
+        int slot = addSlot(updates, row);
+        if (Phase.lookOf(updates, row) != Phase.lookOf(before.rows(), from)) {
+            phases.begin(slot, new Phase(Phase.lookOf(updates, row), updates.time(row), updates.version(row)));
+        }
+        int[] its = before.slots.elements();
+        int at = from * EMPTY_SLOT.length;
+        noteKept(slot, its[at + KEPT_OFFSET] - (int) LENGTH_MS, its[at + KEPT_LAT], its[at + KEPT_LON]);
+        before.noteKept(from, before.offset(before.rows().time(from)), its[at + KEPT_LAT], its[at + KEPT_LON]);
+        return slot;
+    }
+
+    /** Has the track's next row recorded whole. */
+    void stopSkimming(long id) {
+        int slot = slotOf(id);
+        if (slot != TrackTable.ABSENT) {
+            slots.set(slot * EMPTY_SLOT.length + USUAL_IDENTITY, UNUSUAL);
+        }
+    }
+
     /** Takes a point that late reports have added or corrected. It replaces those near it, when the chunk is made. */
     void revise(TrackRows updates, int row, Commit commit, Point point) {
         int slot = slotOf(updates.id(row));
@@ -215,6 +251,7 @@ final class Minute {
 
     void forgetChanges() {
         changed.clear();
+        joined.clear();
         newPointsFrom = points.size();
     }
 
@@ -249,6 +286,13 @@ final class Minute {
             formerIdentities.writeSlot(out, slot);
         }
         phases.writeChanges(out, changedSlots);
+        out.putVarint(joined.cardinality());
+        joined.stream().forEach(slot -> {
+            int at = slot * EMPTY_SLOT.length;
+            out.putVarint(Arrays.binarySearch(changedSlots, slot)).putSignedVarint(slots.getInt(at + KEPT_OFFSET));
+            out.putSignedVarint(slots.getInt(at + KEPT_LAT) - rows().latE7(slot) / 10);
+            out.putSignedVarint(slots.getInt(at + KEPT_LON) - rows().lonE7(slot) / 10);
+        });
     }
 
     /** Some of the points may be here already. A revision that is here twice counts once. */
@@ -285,6 +329,14 @@ final class Minute {
         // The summaries of releases before 0.7.0 end here.
         if (in.remaining() > 0) {
             phases.read(in, row -> slotOf(changes.id(row)));
+            for (int left = in.getCount(); left > 0; left--) {
+                int row = in.getVarintAsInt();
+                noteKept(
+                        slotOf(changes.id(row)),
+                        (int) in.getSignedVarint(),
+                        (int) in.getSignedVarint() + changes.latE7(row) / 10,
+                        (int) in.getSignedVarint() + changes.lonE7(row) / 10);
+            }
         }
     }
 
@@ -432,6 +484,18 @@ final class Minute {
         state[at + KEPT_LAT] = point.latE6();
         state[at + KEPT_LON] = point.lonE6();
         append(at, offset(point.time()), point);
+    }
+
+    /** The next point is due as if one had been kept then, unless a later one has been. */
+    private void noteKept(int slot, int offset, int latE6, int lonE6) {
+        int at = slot * EMPTY_SLOT.length;
+        if (offset > slots.getInt(at + KEPT_OFFSET)) {
+            slots.set(at + KEPT_OFFSET, offset);
+            slots.set(at + KEPT_LAT, latE6);
+            slots.set(at + KEPT_LON, lonE6);
+        }
+        changed.set(slot);
+        joined.set(slot);
     }
 
     private void append(int at, int offset, Point point) {

@@ -38,6 +38,11 @@ final class Recorder {
         long newerFrom() {
             return newer.number * Minute.LENGTH_MS;
         }
+
+        /** Earlier releases began each minute with a point, and a replay must give the minutes that they stored. */
+        boolean joinsMinutes() {
+            return older.number + 1 == newer.number && commit.isCurrent();
+        }
     }
 
     /** {@code minutes} opens a minute if need be. */
@@ -98,6 +103,9 @@ final class Recorder {
                 if (replaced != Minute.NONE) {
                     picker.drop(replaced);
                 }
+            } else if ((slot & 1) == 0 && filing.joinsMinutes()) {
+                // This row may be joined to the older minute as that is now.
+                filing.older.stopSkimming(ids[i]);
             }
         }
     }
@@ -127,6 +135,9 @@ final class Recorder {
         Minute minute = isOlder ? filing.older : filing.newer;
         int known = skimmed >= 0 ? skimmed >> 1 : minute.slotOf(updates.id(row));
         boolean mayBeNew = known == TrackTable.ABSENT || !minute.rows().wasEverShown(known);
+        if (known == TrackTable.ABSENT && !isOlder && filing.joinsMinutes()) {
+            known = minute.continueFrom(filing.older, updates, row);
+        }
         int slot = minute.record(known, updates, row, filing.commit);
         if (mayBeNew) {
             for (Contribution early : unshown.forget(updates.id(row))) {

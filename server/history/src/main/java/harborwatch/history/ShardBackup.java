@@ -8,8 +8,10 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** Lists and reads what one replica holds, for a backup. It blocks on the disk. */
 final class ShardBackup {
@@ -98,7 +100,12 @@ final class ShardBackup {
         }
         for (Minute minute : view.minutes()) {
             if (minute.number == number) {
-                history.forEachChunk(minute, slot -> wanted.test(minute.rows().id(slot)), chunks::add);
+                Map<Long, List<Chunk>> stored = chunks.stream().collect(Collectors.groupingBy(Chunk::id));
+                history.forEachChunk(minute, slot -> wanted.test(minute.rows().id(slot)), chunk -> {
+                    if (stored.getOrDefault(chunk.id(), List.of()).stream().noneMatch(chunk::isCopyOf)) {
+                        chunks.add(chunk);
+                    }
+                });
             }
         }
         return chunks;

@@ -54,7 +54,10 @@ final class ShardReader {
             if (chunks.isEmpty() && seeksNewest && timeSteppedBack) {
                 chunks.addAll(history.archive.lastWrittenChunksOf(id, question.chunksEach()));
             } else if (chunks.size() < question.chunksEach()) {
-                chunks.addAll(history.archive.chunksOf(id, first, last, question.chunksEach() - chunks.size()));
+                List<Chunk> recent = List.copyOf(chunks);
+                history.archive.chunksOf(id, first, last, question.chunksEach() - chunks.size()).stream()
+                        .filter(stored -> recent.stream().noneMatch(stored::isCopyOf))
+                        .forEach(chunks::add);
             }
             chunks.forEach(chunk -> paths.add(within(question.from(), question.to(), chunk)));
         }

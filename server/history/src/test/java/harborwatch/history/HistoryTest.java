@@ -15,6 +15,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.SearchText.Match;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,6 +66,68 @@ class HistoryTest {
             assertThat(point.altM()).isEqualTo(Point.NO_ALTITUDE);
         });
         assertThat(node.shards.get(1).store.entries).isNotEmpty();
+    }
+
+    @Test
+    void pointsAreAsFarApartAtTheTurnOfAMinuteAsWithinIt() {
+        run(1, now -> {});
+        run(300, now -> {
+            sail(0, 7, now);
+            update(0, 8, Status.LIVE, now, 23, 0);
+            if (now % 50 == 13) {
+                node.shards.get(0).restartFrom(node.shards.get(0).machine.checkpoint());
+            }
+        });
+
+        assertThat(seconds(trail(7).orElseThrow().track()))
+                .containsExactly(IntStream.concat(IntStream.iterate(1, at -> at < 300, at -> at + 3), IntStream.of(300))
+                        .toArray());
+        assertThat(seconds(trail(8).orElseThrow().track()))
+                .containsExactly(
+                        IntStream.concat(IntStream.iterate(1, at -> at < 300, at -> at + 20), IntStream.of(300))
+                                .toArray());
+    }
+
+    @Test
+    void aReportCountsOnceWhileItsMinuteIsStoredAfterTimeHasSteppedBack() {
+        node.commit(START + 3_600_000);
+        run(
+                1,
+                now -> IntStream.range(0, 900)
+                        .forEach(id -> node.shards.get(0).lineage.add(sail(0, id, now), "ais", id)));
+        run(
+                120,
+                now -> assertThat(trail(7).orElseThrow().track().sensors())
+                        .extracting(Contribution::reports)
+                        .containsExactly(1));
+    }
+
+    @Test
+    @KnownBug("b8-trail-changes-when-cell-moves")
+    void aTrailDoesNotChangeWhenItsSilentTrackIsHandedOver() {
+        run(10, now -> sail(0, 7, now));
+        run(
+                1,
+                now -> node.shards
+                        .get(0)
+                        .revisions
+                        .add(sail(0, 7, 9), START + 8_000, 39_000_000, 23_000_800, 86, 0, Float.NaN));
+        List<Point> before = trail(7).orElseThrow().track().points();
+        run(1, now -> sail(1, 7, 9));
+
+        assertThat(trail(7).orElseThrow().track().points()).isEqualTo(before);
+    }
+
+    @Test
+    @KnownBug("b7-old-hidden-track-goes-back-in-version")
+    void aTrackWhoseLastUpdatesAnOldReleaseDidNotStoreDoesNotGoBackInVersion() {
+        run(3, now -> sail(0, 7, now));
+        run(1, now -> update(0, 7, Status.TENTATIVE, 2, 23, 0));
+        // Before 0.5.0, a shard that took a hidden track over could not tell it from clutter.
+        shown.clear();
+        run(1, now -> update(1, 7, Status.ENDED, 2, 23, 0));
+
+        assertThat(trail(7).stream()).allMatch(trail -> trail.track().version() >= 5);
     }
 
     @Test

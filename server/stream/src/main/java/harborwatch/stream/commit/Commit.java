@@ -37,7 +37,9 @@ public record Commit(
         ByteBuffer summaryPiece,
         ByteBuffer encodedLedger,
         ByteBuffer entry) {
-    private static final int VERSION = 3;
+    /** Version 3 has the same layout. */
+    private static final int VERSION = 4;
+
     private static final int BEFORE_SUMMARIES = 2;
     private static final int FIRST_VERSION = 1;
 
@@ -165,6 +167,11 @@ public record Commit(
     /** True if a release before 0.5.0 wrote the record. */
     public boolean isOld() {
         return entry.hasRemaining() && entry.get(entry.position()) == FIRST_VERSION;
+    }
+
+    /** False if a release before 0.7.0 wrote the record. */
+    public boolean isCurrent() {
+        return !entry.hasRemaining() || entry.get(entry.position()) >= VERSION;
     }
 
     public Revisions revisions() {

@@ -1,0 +1,13 @@
+# A trail's last point can move, or gain a neighbour, when its track goes to another shard
+
+- State: open
+- Kind: reads
+- Found by: a comparison of trails while cells moved, and after a restore
+- Test: `HistoryTest.aTrailDoesNotChangeWhenItsSilentTrackIsHandedOver`
+
+The shard that takes a track over publishes its last update again, and history takes that for a new point. Mostly the old shard has the same point.
+If a late report had corrected or replaced it, the trail changes by that one point, within about 2 s of the last report. That would also explain the one
+trail of 200 that had an extra last point after a restore, which is not proven.
+
+The fix is to give no point to an update that only hands a track over. A record does not say which those are. Guessing it from an update without
+reports would also drop the only point of some ships that are shown just after a handoff, which is worse. The record needs a mark for it.
