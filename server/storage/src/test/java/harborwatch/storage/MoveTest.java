@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.raft.Entry;
 import harborwatch.raft.Message;
+import harborwatch.storage.disk.DurableFiles;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -121,5 +122,22 @@ class MoveTest extends LogFixture {
         write(2, 100);
         start(absent);
         awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void aReplicaThatCopiesACheckpointGetsTheNewestOfTheLogToo() throws Exception {
+        start(1, 2, 3);
+        writeUntilCut();
+        long cursor = replica(leader()).status().commitIndex();
+        write(3, 100);
+        stop(3);
+        DurableFiles.delete(nodes.data(3));
+        start(3);
+        awaitComplete(3);
+
+        assertThat(this.<Integer>ask(3, ledger -> ledger.restores)).isPositive();
+        assertThat(replica(3).read(cursor + 1, Integer.MAX_VALUE))
+                .extracting(entry -> entry.bytes().getLong(0))
+                .contains(21L, 22L, 23L);
     }
 }

@@ -4,6 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.stream.cluster.Peers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -109,6 +110,9 @@ public final class Copies {
                 throw new IOException("node " + node + " offered a file named " + name);
             }
             queue.add(new Wanted(number, into.resolve(name), files.getLong()));
+        }
+        if (queue.stream().mapToLong(Wanted::size).sum() > room.spareBytes() / 2) {
+            queue.removeIf(file -> ReplicaFolder.isDispensable(file.path));
         }
         long total = queue.stream().mapToLong(Wanted::size).sum();
         if (total > room.spareBytes()) {

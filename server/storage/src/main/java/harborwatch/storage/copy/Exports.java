@@ -49,12 +49,17 @@ public final class Exports {
             throw new IOException("the copy has expired");
         }
         lastUsedNs.put(id, System.nanoTime());
-        try (RandomAccessFile file =
-                new RandomAccessFile(export.files().get(fileNumber).toFile(), "r")) {
-            byte[] bytes = new byte[(int) Math.min(maxBytes, file.length() - offset)];
+        Path path = export.files().get(fileNumber);
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            byte[] bytes = new byte[Math.clamp(file.length() - offset, 0, maxBytes)];
             file.seek(offset);
             file.readFully(bytes);
             return bytes;
+        } catch (IOException e) {
+            if (ReplicaFolder.isDispensable(path)) {
+                return new byte[0];
+            }
+            throw e;
         }
     }
 

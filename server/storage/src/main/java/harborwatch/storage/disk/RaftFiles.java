@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -27,6 +29,7 @@ import java.util.regex.Pattern;
 /** One log's folder: its term, and the repair of its entries at each start. */
 final class RaftFiles {
     private static final Pattern TERM = Pattern.compile("^term=(\\d{1,15})$", Pattern.MULTILINE);
+    private static final Duration COPIED_WITH_A_CHECKPOINT = Duration.ofSeconds(90);
     private static final String CHECKSUM = "crc32c=";
 
     static final String DAMAGED_AFTER = "its log is damaged after entry ";
@@ -109,6 +112,49 @@ final class RaftFiles {
         }
         DurableFiles.sync(folder);
         return describe(run, checkpoint, new LogFiles(folder, run, fileBytes, writeBuffer));
+    }
+
+    /** Links the files of the last while into a copy for a peer, so that readers' cursors outlive this replica. */
+    void linkRecentInto(Path copy) throws IOException {
+        Instant since = Instant.now().minus(COPIED_WITH_A_CHECKPOINT);
+        for (Path file : files().reversed()) {
+            try {
+                if (Files.getLastModifiedTime(file).toInstant().isBefore(since)) {
+                    return;
+                }
+                Files.createLink(copy.resolve(file.getFileName()), file);
+            } catch (NoSuchFileException e) {
+                // It has just been closed or cut. The copy is whole without any of these.
+                return;
+            }
+        }
+    }
+
+    /** Leaves of a peer's files only the sound entries that its checkpoint covers. The rest may not be committed. */
+    static void trim(Path copy, LogEnd checkpoint) throws IOException {
+        for (Segment segment : Segment.list(copy)) {
+            segment.scan();
+            if (isEmpty(segment) || segment.start > checkpoint.index()) {
+                Files.delete(segment.file());
+                continue;
+            }
+            segment.forgetFrom(Math.min(segment.nextIndex(), checkpoint.index() + 1));
+            segment.rename(true);
+            try (FileChannel channel = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
+                channel.truncate(segment.soundBytes()).force(true);
+            }
+        }
+    }
+
+    /** Replaces a log that a new checkpoint covers with the trimmed files that came with it. */
+    void replaceWith(Path copy) throws IOException {
+        for (Path file : files()) {
+            Files.delete(file);
+        }
+        DurableFiles.sync(folder);
+        for (Segment segment : Segment.list(copy)) {
+            DurableFiles.move(segment.file(), folder.resolve(segment.file().getFileName()));
+        }
     }
 
     List<Path> files() throws IOException {

@@ -267,18 +267,25 @@ public final class ReplicaFolder implements Closeable {
         remember(checkpoint);
     }
 
-    /** Fills a folder under {@link #outgoing} with a checkpoint and its store, for a peer to copy. */
+    /** Fills a folder under {@link #outgoing} with a checkpoint, its store and the newest of the log, for a peer to copy. */
     public void export(Checkpoint checkpoint, Path copy) throws IOException {
         Files.createDirectories(outgoing());
         store.linkInto(copy);
+        raft.linkRecentInto(copy);
         DurableFiles.write(
                 copy.resolve("checkpoint"), checkpoint.encode(), DirectFile.newBuffer(CHECKPOINT_CHUNK_BYTES));
+    }
+
+    /** Whether a copy can do without this file of it. */
+    public static boolean isDispensable(Path file) {
+        return Segment.keptAt(file).isPresent();
     }
 
     /** Checks every byte of the copy in {@link #incoming}. */
     public Checkpoint verifyIncoming() throws IOException {
         Checkpoint checkpoint = Checkpoint.decode(Files.readAllBytes(incoming().resolve("checkpoint")));
         RocksStore.verify(incoming(), checkpoint.storeWrites());
+        RaftFiles.trim(incoming(), checkpoint.end());
         return checkpoint;
     }
 
@@ -287,7 +294,8 @@ public final class ReplicaFolder implements Closeable {
         boolean wasComplete = !Files.exists(note);
         markIncomplete("it was being rebuilt from a peer's checkpoint");
         store.close();
-        if (!checkpoint.covers(own)) {
+        boolean covered = checkpoint.covers(own);
+        if (!covered) {
             markDiverged();
             abandonEverything();
         }
@@ -295,10 +303,20 @@ public final class ReplicaFolder implements Closeable {
         Files.deleteIfExists(checkpointFile);
         DurableFiles.sync(folder);
         DurableFiles.delete(storeFolder);
+        Path copiedLog = outgoing().resolve("log");
+        DurableFiles.delete(copiedLog);
+        Files.createDirectories(copiedLog);
+        for (Segment segment : Segment.list(incoming())) {
+            Files.move(segment.file(), copiedLog.resolve(segment.file().getFileName()));
+        }
         DurableFiles.move(incoming(), storeFolder);
         store.open(checkpoint.storeWrites());
         DurableFiles.move(storeFolder.resolve("checkpoint"), checkpointFile);
         remember(checkpoint);
+        if (!covered || own.index() < checkpoint.index()) {
+            raft.replaceWith(copiedLog);
+        }
+        DurableFiles.delete(copiedLog);
         if (wasComplete) {
             markComplete();
         }
