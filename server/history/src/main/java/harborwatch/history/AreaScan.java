@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one replica's part of a playback. It blocks on the disk. */
@@ -158,11 +159,11 @@ final class AreaScan {
         noted -= presence.size();
         List<Phase> phases = chunk.phasesIn(minute);
         phases.forEach(presence::add);
+        Predicate<Point> isInside = point -> isIn(question.box(), point);
         var inside = new ArrayList<Point>();
         for (Point point : chunk.points()) {
-            boolean isInside = isIn(question.box(), point);
             presence.add(point, isInside);
-            if (isInside) {
+            if (isInside.test(point)) {
                 inside.add(point);
             }
         }

@@ -75,6 +75,13 @@ public record Point(
         return new Point(otherTime, latE6, lonE6, eastDmps, northDmps, altM, identity);
     }
 
+    /** Across the antimeridian, it stays at this longitude. */
+    Point halfwayTo(Point other) {
+        int halfwayE6 = Math.abs(other.lonE6 - lonE6) > 180_000_000 ? lonE6 : (lonE6 + other.lonE6) / 2;
+        return new Point(
+                (time + other.time) / 2, (latE6 + other.latE6) / 2, halfwayE6, eastDmps, northDmps, altM, identity);
+    }
+
     Point withIdentity(@Nullable String other) {
         return new Point(time, latE6, lonE6, eastDmps, northDmps, altM, other);
     }

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** When one track was on the screens, and when in an area, as far as some minutes and shards tell. */
 final class Presence {
@@ -33,6 +35,7 @@ final class Presence {
 
     private final List<Phase> phases = new ArrayList<>(1);
     private final List<Stay> stays = new ArrayList<>(1);
+    private @Nullable Point latest;
 
     /** Takes a minute's phases before its points. */
     void add(Phase phase) {
@@ -45,10 +48,31 @@ final class Presence {
         }
     }
 
-    void add(Point point, boolean isInside) {
-        boolean goesOn = goesOnAt(point.time()) && stays.getLast().isInside == isInside;
-        long first = goesOn ? stays.removeLast().first : point.time();
+    void add(Point point, Predicate<Point> area) {
+        boolean isInside = area.test(point);
+        long first = point.time();
+        if (latest != null && goesOnAt(first)) {
+            if (stays.getLast().isInside == isInside) {
+                first = stays.removeLast().first;
+            } else if (!isInside && first - latest.time() < Minute.LONGEST_GAP_MS) {
+                first = crossing(latest, point, area);
+            }
+        }
         stays.add(new Stay(isInside, first, point.time(), point.speedMps() > FLIGHT_MPS));
+        latest = point;
+    }
+
+    /** Screens had the reports between two points that are so close in time, and saw the track leave on its way. */
+    private static long crossing(Point inside, Point outside, Predicate<Point> area) {
+        while (outside.time() - inside.time() > 1) {
+            Point middle = inside.halfwayTo(outside);
+            if (area.test(middle)) {
+                inside = middle;
+            } else {
+                outside = middle;
+            }
+        }
+        return outside.time();
     }
 
     /** How many things it notes, each of which takes about as much room as a point. */

@@ -171,6 +171,21 @@ final class PlaybackTest {
     }
 
     @Test
+    void aShipLeavesTheBoxBetweenTwoOfItsPoints() {
+        var ship = new Ship(1);
+        while (second < 30) {
+            ship.lon = 23 + second * 0.00003;
+            ship.report();
+            tick();
+        }
+        // Its points are 8 s apart, and it crosses this edge after 10 s.
+        Bbox box = Bbox.ofDegrees(22.9, 38.9, 23.0003, 39.1);
+
+        assertThat(play(box, 9, 20, 1).tracks()).hasSize(1);
+        assertThat(play(box, 11, 20, 1).tracks()).isEmpty();
+    }
+
+    @Test
     void aPageThatWasCutIsThePlainReplyForItsSpan() {
         List<Ship> ships = IntStream.range(0, 2_000).mapToObj(Ship::new).toList();
         ships.getFirst().shard = 1;
