@@ -182,6 +182,24 @@ class AlarmLifeTest {
     }
 
     @Test
+    void aRelayThatRepeatsACasualtysOldFixesRaisesNoSecondAlarm() {
+        desk.play(0, 200, second -> {
+            if (second % 6 == 0) {
+                desk.fix("ais", SHIP, 8 * second, 0, 8, 90);
+                desk.stateError(5);
+                desk.signal(Emergency.DISTRESS);
+            }
+            if (second % 6 == 3 && second > 100) {
+                desk.fix("relay", SHIP, 8 * (second - 99), 0, 8, 90);
+                desk.stateError(5);
+                desk.signal(Emergency.DISTRESS);
+                desk.backdate(second == 105 ? 12_000 : 0);
+            }
+            assertThat(desk.alarms()).as("second %d", second).hasSize(second == 0 ? 0 : 1);
+        });
+    }
+
+    @Test
     void aRoughRadarsSquawkGoesOnTheFlightThatItFits() {
         desk.play(0, 60, second -> {
             desk.fix("adsb", "icao:4600aa", 120 * second, 0, 120, 90);

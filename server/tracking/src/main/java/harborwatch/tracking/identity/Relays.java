@@ -82,10 +82,13 @@ public final class Relays {
     /** True for a call that gives a place where the track's ship has been, or one that is rounded or typed in. */
     boolean mayBeCallOf(Track holder, Report call) {
         offset.between(holder.latE7, holder.lonE7, call.position.latE7, call.position.lonE7);
-        return !call.hasVelocity()
+        // A fix with a velocity may be a second ship's, which needs an alarm unless the one that it follows has one.
+        boolean fits = call.hasVelocity()
+                ? holder.isInDistress() && liesInTheWakeOf(holder, call)
+                : offset.length() < CALL_M + call.reachM() || liesInTheWakeOf(holder, call);
+        return (fits || wasTakenBy(holder, call))
                 && holder.isOnScreen()
-                && Identities.isBeingHeard(holder, call.timeMs)
-                && (offset.length() < CALL_M + call.reachM() || liesInTheWakeOf(holder, call));
+                && Identities.isBeingHeard(holder, call.timeMs);
     }
 
     private boolean liesInTheWakeOf(Track track, Report fix) {
