@@ -10,24 +10,19 @@ import java.util.List;
  *
  * @param failedGroups the logs that it has lately been unable to start or copy
  */
-public record Capacity(Space space, List<Integer> failedGroups) {
- /** The ordinals are sent. */
- public enum Space { FULL,
- /** It gets a copy only in place of one that must move, and has nowhere else to go. */
- TIGHT, AMPLE }
-
- public static final Capacity AMPLE = new Capacity(Space.AMPLE, List.of());
+public record Capacity(boolean hasRoom, List<Integer> failedGroups) {
+    public static final Capacity AMPLE = new Capacity(true, List.of());
 
     boolean takes(int group) {
-        return space != Space.FULL && !failedGroups.contains(group);
+        return hasRoom && !failedGroups.contains(group);
     }
 
     public void write(ByteWriter out) {
-        out.putByte(space.ordinal());
+        out.putByte(hasRoom ? 1 : 0);
         Lists.write(out, failedGroups, (group, _) -> out.putSignedVarint(group));
     }
 
     public static Capacity read(ByteReader in) {
-        return new Capacity(Space.values()[in.getByte()], Lists.read(in, _ -> (int) in.getSignedVarint()));
+        return new Capacity(in.getByte() == 1, Lists.read(in, _ -> (int) in.getSignedVarint()));
     }
 }
