@@ -82,6 +82,7 @@ public final class Tracker implements Tracking {
         enter(nowMs);
         TrackerSnapshot snapshot = TrackerSnapshot.of(sensorModels);
         SensorSnapshot.read(snapshot.sensors(), sensors, clock.awakeMs());
+        tracks.radarCover.read(snapshot.cover());
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = snapshot.outage();
         Long2ObjectMap<Patch> watched = sensors.radarPatches();
@@ -183,7 +184,7 @@ public final class Tracker implements Tracking {
         }
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = clock.outage();
-        return new TrackerSnapshot(snapshotOutage, SensorSnapshot.write(sensors, clock.awakeMs())).toBytes();
+        return new TrackerSnapshot(snapshotOutage, SensorSnapshot.write(sensors, clock.awakeMs()), tracks.radarCover.write()).toBytes();
     }
 
     private void reviewWhatIsDue() {

@@ -1,5 +1,6 @@
 package harborwatch.tracking.association;
 
+import harborwatch.model.Correction.Target;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Casualties;
@@ -74,6 +75,7 @@ public final class Associator {
     private final Columns columns;
     private final Straddles straddles;
     private final Wins wins;
+    private final Copies copies;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
     private final IntArrayList strays = new IntArrayList();
@@ -96,6 +98,7 @@ public final class Associator {
         gate = new Gate(tracks);
         columns = new Columns(tracks.filters);
         wins = new Wins(tracks);
+        copies = new Copies(tracks.clock);
         recovery = new Recovery(tracks);
         straddles = new Straddles(tracks, assignment, columns);
         coarsePlots = new CoarsePlots(tracks, edges);
@@ -111,6 +114,7 @@ public final class Associator {
         for (int from = 0; from < scan.size(); from += REPORTS_AT_ONCE) {
             takeFixes(scan, from, Math.min(from + REPORTS_AT_ONCE, scan.size()), all);
         }
+        List<Report> repeated = takeOutCopies(all);
         assignment.clear();
         columns.open(all.size());
         for (int from = 0; from < all.size(); from += REPORTS_AT_ONCE) {
@@ -119,6 +123,41 @@ public final class Associator {
         }
         if (!plots.isEmpty()) {
             assignPlots();
+        }
+        all.forEach(copies::settle);
+        if (!repeated.isEmpty()) {
+            repeated.forEach(this::listCopy);
+            changes.writeRows();
+        }
+    }
+
+    /** Leaves the first receptions among some plots, and returns the rest. */
+    private List<Report> takeOutCopies(List<Report> all) {
+        copies.age();
+        var repeated = new ArrayList<Report>(0);
+        all.removeIf(plot -> isCopy(plot) && repeated.add(plot));
+        return repeated;
+    }
+
+    private boolean isCopy(Report plot) {
+        long id = copies.hear(plot);
+        // One that we sent on can come back.
+        return id != Copies.NO_COPY && (id == Copies.UNDECIDED || !edges.wasForwarded(plot) || isOurs(id));
+    }
+
+    private boolean isOurs(long id) {
+        Track track = tracks.withId(id);
+        return track != null && !track.isGhost();
+    }
+
+    /** A copy is listed with its first reception, and is evidence of nothing. */
+    private void listCopy(Report copy) {
+        long id = copies.hear(copy);
+        Track track = tracks.withId(tracks.heirs.follow(new Target(id, edges.self()), edges.self()).id());
+        if (track != null && edges.mayTake(track, copy)) {
+            updater.list(track, copy);
+        } else {
+            var _ = births.startAndEnd(copy);
         }
     }
 

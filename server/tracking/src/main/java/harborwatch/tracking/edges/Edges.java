@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Edges {
-    /** A log of 0.5.0 can hold parcels of format 1, whose notes are only the detections. */
-    private static final int FORMAT = 2;
+    /** A log can hold parcels of format 1, whose notes are only the detections, and of 2, which have no radar cover. */
+    private static final int FORMAT = 3;
 
     private static final int MOST_HOPS = 2;
     private static final long BLIND_MS = 1_800;
@@ -72,6 +72,7 @@ public final class Edges {
         final ByteWriter hops = new ByteWriter(0);
         final LongSet movedTiles = new LongOpenHashSet(0);
         byte[] sensorModels = SensorSnapshot.NONE;
+        byte[] cover = {};
     }
 
     public Edges(
@@ -97,6 +98,11 @@ public final class Edges {
 
     public boolean wasForwarded(Report report) {
         return queue.hops(report) > 0;
+    }
+
+    public void forward(Report report, Track ghost) {
+        report.takerId = ghost.id;
+        forward(report, ghost.ghostOf);
     }
 
     public void forward(Report report, int neighbour) {
@@ -189,6 +195,7 @@ public final class Edges {
         });
         if (!parcel.movedTiles.isEmpty()) {
             parcel.sensorModels = SensorSnapshot.writeFor(parcel.movedTiles, sensors, clock.awakeMs());
+            parcel.cover = tracks.radarCover.write();
         }
     }
 
@@ -209,6 +216,9 @@ public final class Edges {
             if (twin != null && !twin.isGhost()) {
                 changes.merge(track, twin);
             }
+        }
+        if (format >= 3) {
+            tracks.radarCover.read(in.getBlob());
         }
         SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
     }
@@ -231,7 +241,7 @@ public final class Edges {
             var out = new ByteWriter().putByte(FORMAT);
             ObservationCodec.write(out, parcel.observations);
             out.putBlob(parcel.hops.toBytes()).putBytes(parcel.notes.toBytes(), parcel.notes.size());
-            out.putLastBlob(parcel.sensorModels);
+            out.putBlob(parcel.cover).putLastBlob(parcel.sensorModels);
             taken.put(neighbour, new Parcel(parcel.rows, out.toBytes()));
         });
         parcels.clear();

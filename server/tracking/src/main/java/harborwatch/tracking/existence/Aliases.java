@@ -6,12 +6,15 @@ import com.google.common.base.CharMatcher;
 import harborwatch.model.Kind;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import java.util.regex.Pattern;
 
 /** Tells whether two named tracks are one flight's, heard in two ways. */
 final class Aliases {
     private static final double ALIAS_SQUARED = 16;
     /** Barometric and satellite heights differ by less, and so do those above the sea and above the ellipsoid. */
     private static final double ALIAS_HEIGHT_M = 150;
+
+    private static final Pattern RADIO_ADDRESS = Pattern.compile(".*\\p{XDigit}{2}([:-]\\p{XDigit}{2}){5}.*");
 
     private final Pair pair;
 
@@ -40,8 +43,13 @@ final class Aliases {
         }
         return track.kind == Kind.DRONE
                 && other.kind == Kind.DRONE
-                && (track.fixSensors & other.fixSensors) == 0
+                && ((track.fixSensors & other.fixSensors) == 0 || isRadioAddress(track) != isRadioAddress(other))
                 && !family(track).equals(family(other));
+    }
+
+    /** A gateway that has not heard a drone's serial number names it so, and two gateways can share one feed. */
+    private static boolean isRadioAddress(Track track) {
+        return track.identityText != null && RADIO_ADDRESS.matcher(track.identityText).matches();
     }
 
     private static String family(Track track) {

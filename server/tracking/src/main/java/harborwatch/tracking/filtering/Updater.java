@@ -78,7 +78,7 @@ public final class Updater {
         }
         int intervalMs = report.hasIdentity() ? 0 : tracks.detections.recordHit(track, report);
         if (track.isGhost()) {
-            edges.forward(report, track.ghostOf);
+            edges.forward(report, track);
             return;
         }
         changes.apply(track, report);
@@ -217,7 +217,7 @@ public final class Updater {
     /** Lists a report in a track's lineage, and leaves the track as it is. */
     public void list(Track track, Report report) {
         if (track.isGhost()) {
-            edges.forward(report, track.ghostOf);
+            edges.forward(report, track);
         } else {
             changes.apply(track, report);
         }

@@ -1,5 +1,7 @@
 package harborwatch.tracking.sensor;
 
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.tracking.geometry.Tiling;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
@@ -17,8 +19,10 @@ public final class RadarCover {
     private static final double MARGIN_M = 6_000;
 
     private static final long MEMORY_MS = 75_000;
+    private static final long SCANS_RETURN_MS = 15_000;
     private static final long RENEWAL_MS = 5_000;
     private static final int MOST_AREAS = 200_000;
+    private static final int MOST_WRITTEN = 10_000;
     private static final int REMEMBERED_TRANSPONDERS = 100;
     /** An area with fewer fixes than this goes by the next one's. */
     private static final int ENOUGH_TRANSPONDERS = 20;
@@ -57,7 +61,10 @@ public final class RadarCover {
 
     public void noteTransponder(Track track, boolean alsoSeen) {
         Area area = around(track);
-        if (area != null) {
+        // A takeover leaves no record of the scans that saw a track.
+        long watchedMs = track.watchedFor((int) clock.nowMs());
+        boolean isKnown = alsoSeen || watchedMs > SCANS_RETURN_MS || watchedMs >= clock.nowMs() - track.birthMs;
+        if (area != null && isKnown) {
             area.transponders = Math.min(area.transponders + 1, REMEMBERED_TRANSPONDERS);
             area.seenShare += ((alsoSeen ? 1 : 0) - area.seenShare) / area.transponders;
         }
@@ -71,6 +78,37 @@ public final class RadarCover {
     public boolean seesNearlyAll(Track track) {
         Area area = around(track);
         return area != null && area.seenShare > NEARLY_ALL;
+    }
+
+    /** For the tracker that takes over. To one that knew nothing, a wild fix would be a ship where no radar watches. */
+    public byte[] write() {
+        var out = new ByteWriter();
+        areas.long2ObjectEntrySet().stream()
+                .filter(entry -> !hasLapsed(entry.getValue()))
+                .limit(MOST_WRITTEN)
+                .forEach(entry -> {
+                    Area area = entry.getValue();
+                    out.putLong(entry.getLongKey())
+                            .putVarint(clock.awakeMs() - area.plottedAwakeMs)
+                            .putFloat((float) area.seenShare)
+                            .putByte(area.transponders);
+                });
+        return out.toBytes();
+    }
+
+    /** Takes in each area of which the writer knew more than we do. */
+    public void read(byte[] written) {
+        for (var in = new ByteReader(written); in.remaining() > 0; ) {
+            long tile = in.getLong();
+            var theirs = new Area();
+            theirs.plottedAwakeMs = clock.awakeMs() - in.getVarint();
+            theirs.seenShare = in.getFloat();
+            theirs.transponders = in.getByte();
+            Area ours = areas.get(tile);
+            if (ours == null || hasLapsed(ours) || ours.transponders < theirs.transponders) {
+                areas.put(tile, theirs);
+            }
+        }
     }
 
     private @Nullable Area around(Track track) {

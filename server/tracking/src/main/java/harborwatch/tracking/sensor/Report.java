@@ -78,6 +78,9 @@ public final class Report {
     /** True for a plot of one end of a hull, which is applied together with the other. */
     public boolean isFused;
 
+    /** The id of the track that it was applied or forwarded to, once it has been. */
+    public long takerId;
+
     public final Fit fit = new Fit();
     /** Its variance is zero if none was measured. */
     public final Measurement velocity = new Measurement();

@@ -107,6 +107,7 @@ public final class Changes {
     public void apply(Track track, Report report) {
         openRow(track);
         applied.add((long) rowOf(track) << Integer.SIZE | report.row);
+        report.takerId = track.id;
         if (Distress.hear(track, report)) {
             noteAlarm(track);
         }
