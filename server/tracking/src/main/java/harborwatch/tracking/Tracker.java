@@ -184,7 +184,9 @@ public final class Tracker implements Tracking {
         }
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = clock.outage();
-        return new TrackerSnapshot(snapshotOutage, SensorSnapshot.write(sensors, clock.awakeMs()), tracks.radarCover.write()).toBytes();
+        return new TrackerSnapshot(
+                        snapshotOutage, SensorSnapshot.write(sensors, clock.awakeMs()), tracks.radarCover.write())
+                .toBytes();
     }
 
     private void reviewWhatIsDue() {

@@ -153,7 +153,8 @@ public final class Associator {
     /** A copy is listed with its first reception, and is evidence of nothing. */
     private void listCopy(Report copy) {
         long id = copies.hear(copy);
-        Track track = tracks.withId(tracks.heirs.follow(new Target(id, edges.self()), edges.self()).id());
+        Track track = tracks.withId(
+                tracks.heirs.follow(new Target(id, edges.self()), edges.self()).id());
         if (track != null && edges.mayTake(track, copy)) {
             updater.list(track, copy);
         } else {

@@ -49,7 +49,8 @@ final class Aliases {
 
     /** A gateway that has not heard a drone's serial number names it so, and two gateways can share one feed. */
     private static boolean isRadioAddress(Track track) {
-        return track.identityText != null && RADIO_ADDRESS.matcher(track.identityText).matches();
+        return track.identityText != null
+                && RADIO_ADDRESS.matcher(track.identityText).matches();
     }
 
     private static String family(Track track) {

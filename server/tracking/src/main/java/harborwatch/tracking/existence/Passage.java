@@ -82,9 +82,15 @@ public final class Passage {
             long knownMs = Math.min(TRAIL_MS, Math.min(track.watchedFor((int) timeMs), ship.watchedFor((int) timeMs)));
             Station first = track.wasEverLive && knownMs > 0 ? Station.of(track, ship, timeMs - knownMs, pair) : now;
             passage = track.passage = new Passage(ship.id, first, track.passage);
-            if (first.rangeM() > Hull.reachM(ship) && first.rangeM() - now.rangeM() > MARGIN_M && isAtRest(ship)) {
+            boolean cameFromBeyond = first.rangeM() > Hull.reachM(ship) && first.rangeM() - now.rangeM() > MARGIN_M;
+            if (cameFromBeyond && isAtRest(ship) && !tracks.detections.hasSeenSince(ship, first.timeMs)) {
                 passage.drewOnMs = timeMs;
             }
+        }
+        if (!mayDrawOn && Double.isNaN(passage.station.courseRad)) {
+            // The ship has weighed anchor, and it was its own echo that drew away from its last fix.
+            passage.station = now;
+            passage.drewOnMs = Long.MIN_VALUE;
         }
         // Plots draw a ship's track from its antenna towards its middle.
         boolean mayHaveSlid = tracks.detections.hasSeenSince(ship, passage.station.timeMs - TRAIL_MS);

@@ -20,7 +20,6 @@ final class Tracing {
     private static final long UNSEEN_MS = 50_000;
 
     private static final long DOWNTIME_MS = 30_000;
-    private static final int UNSEEN_GAPS = 3;
     private static final double ERRORS = 3;
 
     private final Tracks tracks;
@@ -40,7 +39,7 @@ final class Tracing {
         long unseenMs = nowMs - track.timeMs;
         boolean wasDown = clock.downtimeSince(track.heardAwakeMs) > DOWNTIME_MS;
         if (!(wasDown || unseenMs > UNSEEN_MS)
-                || unseenMs < UNSEEN_GAPS * track.usualGapMs
+                || unseenMs < Blindness.UNSEEN_GAPS * track.usualGapMs
                 || track.hasIdentity()
                 || track.label != null
                 || track.isRelic()

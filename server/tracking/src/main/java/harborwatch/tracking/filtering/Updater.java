@@ -6,6 +6,7 @@ import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Contest;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Blindness;
 import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.existence.Pace;
@@ -142,6 +143,7 @@ public final class Updater {
         double allowedM = report.hasIdentity()
                 ? Tuning.OFF_COURSE_SHARE * track.speedMps() * (report.timeMs - track.timeMs) * 1e-3
                 : 0;
+        Blindness.note(track, report, clock.nowMs());
         filter(track, report, contest);
         if (wasLost) {
             lifecycle.noteFoundAgain(track, gate.residual.length() - allowedM);

@@ -2,6 +2,7 @@ package harborwatch.tracking.gating;
 
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.existence.Blindness;
 import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.LateReports;
@@ -31,6 +32,7 @@ public final class Gate {
     private static final double DRIFT_GAPS = 1.5;
     private static final double FOUND_AGAIN_M = 80;
     private static final double FOUND_SIGMAS = 2.5;
+    private static final double BLIND_SIGMAS = 1.2;
     public static final double LONG_SILENCE_S = 15;
     private static final double WRONG_KIND_COST = 6;
     private static final double WRONG_HEIGHT_COST = 8;
@@ -92,7 +94,7 @@ public final class Gate {
             return NO_FIT;
         }
         compare(track, report);
-        if (isDriftedOutOfReach(track, report)) {
+        if (isDriftedOutOfReach(track, report) || isBeyondBlindReach(track, report)) {
             return NO_FIT;
         }
         double cost = costWithin(track, report, widestSquared);
@@ -136,6 +138,16 @@ public final class Gate {
                 && report.timeMs - track.timeMs > BLIND_DRIFT_MS + DRIFT_GAPS * track.usualGapMs
                 && residual.length() > FOUND_AGAIN_M + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn)
                 && !(track.isShownUnproven() && report.signals());
+    }
+
+    private boolean isBeyondBlindReach(Track track, Report report) {
+        return Blindness.holds(track, report.timeMs)
+                && track.wasEverLive
+                && !(report.hasIdentity() && track.hasIdentity())
+                && !track.isInDistress()
+                && residual.length()
+                        > Blindness.reachM(track, report.timeMs)
+                                + BLIND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn);
     }
 
     private double costWithin(Track track, Report report, double widestSquared) {

@@ -5,6 +5,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.existence.Blindness;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Course;
@@ -47,9 +48,6 @@ public final class Identities {
     private static final double RESOLUTION_M = 60;
     /** Loggers stamp a fix when it reaches them, which can be seconds after it was taken. */
     static final double MISTIMING_S = 4;
-
-    /** A backlog can still bridge a shorter gap. */
-    private static final double UNSEEN_S = 32;
 
     private static final double UNSEEN_M = 30;
 
@@ -201,18 +199,17 @@ public final class Identities {
     public static boolean awaitsFix(Track track, long timeMs) {
         double seconds = (timeMs - track.timeMs) * 1e-3;
         return track.hasIdentity()
-                && seconds > UNSEEN_S
-                && !track.isFlying()
+                && Blindness.holds(track, timeMs)
                 && Tuning.OFF_COURSE_SHARE * track.speedMps() * seconds > UNSEEN_M;
     }
 
     /** True if identity does not forbid that a track has carried on from one that fell silent. */
     public static boolean mayCarryOn(Track track, Track silent) {
-        if (track.hasIdentity() || !silent.hasIdentity() || track.timeMs - silent.timeMs < 1000 * UNSEEN_S) {
+        if ((track.hasIdentity() && silent.hasIdentity()) || !Blindness.holds(silent, track.timeMs)) {
             return !conflict(track, silent);
         }
-        return !awaitsFix(silent, track.timeMs)
-                && (silent.isFlying() || Course.of(silent).distanceTo(track) < FIX_TOLERANCE_M);
+        double reachM = Math.max(FIX_TOLERANCE_M, Blindness.reachM(silent, track.timeMs));
+        return !awaitsFix(silent, track.timeMs) && Course.of(silent).distanceTo(track) < reachM;
     }
 
     /** True if plots have just begun to take a track away from where its last fix had it at rest. */

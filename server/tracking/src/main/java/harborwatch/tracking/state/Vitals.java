@@ -65,6 +65,9 @@ public abstract sealed class Vitals extends Estimate permits Track {
 
     public boolean lastFixWasFarOff;
 
+    /** It had long gone unseen, and the fixes since were old when they came; see {@code Blindness}. */
+    public boolean hadOnlyStaleFixes;
+
     /** How well it has foretold its plots in flight. */
     public int foresight = Foresight.UNTRIED;
 

@@ -1,0 +1,43 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Track;
+
+/**
+ * Keeps one invariant: <b>a ship's id that has long gone unseen carries on by place alone only within one reach.</b> That
+ * lies within the one in which {@link Tracing} rules out rivals. It binds plots, other ships' fixes and merges alike. Beyond it, the
+ * ship gets a new id, unless its own transponder says where it is.
+ */
+public final class Blindness {
+    /** A backlog can still bridge a shorter gap. */
+    private static final long UNSEEN_MS = 32_000;
+    /** A fix that is older than this when it comes does not say where its ship is now. */
+    private static final long STALE_MS = 5_000;
+
+    static final int UNSEEN_GAPS = 3;
+    private static final double ERRORS = 3;
+    private static final double NAMED_REACH_M = 30;
+
+    private Blindness() {}
+
+    /** True if, at a time, a neighbour could be where a ship's track is expected without our having seen it come. */
+    public static boolean holds(Track track, long timeMs) {
+        long unseenMs = timeMs - track.timeMs;
+        return unseenMs > (track.hadOnlyStaleFixes ? STALE_MS : UNSEEN_MS)
+                && !track.isFlying()
+                && (track.hasIdentity() || unseenMs >= UNSEEN_GAPS * track.usualGapMs);
+    }
+
+    /** Call it before a report moves a track on. */
+    public static void note(Track track, Report report, long nowMs) {
+        track.hadOnlyStaleFixes = report.hasIdentity() && nowMs - report.timeMs > STALE_MS && holds(track, nowMs);
+    }
+
+    /** How far from where its course leads a track may be found again. A named one can wait for its fix. */
+    public static double reachM(Track track, long timeMs) {
+        double seconds = track.speedMps() < Tuning.AT_REST_MPS ? 0 : (timeMs - track.timeMs) * 1e-3;
+        double reachM = ERRORS * track.errM + (track.errMps + Tuning.OFF_COURSE_SHARE * track.speedMps()) * seconds;
+        return track.hasIdentity() ? Math.min(reachM, NAMED_REACH_M) : reachM;
+    }
+}

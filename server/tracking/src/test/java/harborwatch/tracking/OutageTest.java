@@ -1,0 +1,160 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.DoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After an outage, an id carries on with its own ship, or not at all. */
+class OutageTest {
+    private static final int DOWN_S = 40;
+    private static final int UP_S = 134;
+    private static final int END_S = 180;
+    private static final String NAME = "mmsi:240000001";
+
+    private record Place(double eastM, double northM) {}
+
+    /** It has no place while the radar does not see it. */
+    private record Ship(DoubleFunction<@Nullable Place> way) {}
+
+    private interface Transponders {
+        void report(Desk desk, int second);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 3, 9})
+    void aNamelessShipsIdDoesNotPassToANewcomer(double speedMps) {
+        var gone = new Ship(second -> second < UP_S ? new Place(speedMps * second, 0) : null);
+        var newcomer = new Ship(second -> second < UP_S ? null : new Place(speedMps * UP_S, 700 + second - UP_S));
+
+        assertNoIdPasses(List.of(gone, newcomer), (_, _) -> {});
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,60", "true,90", "false,60", "false,90"})
+    void aShipAtRestDoesNotBecomeTheNeighbourThatHasDriftedNear(boolean isNamed, double gapM) {
+        var left = new Ship(second -> second < UP_S ? new Place(0, 0) : null);
+        var neighbour = new Ship(second -> new Place(second < UP_S ? 170 : gapM, 0));
+
+        assertNoIdPasses(List.of(left, neighbour), (desk, second) -> {
+            if (isNamed && (second == 0 || second == 10)) {
+                fix(desk, 0, 0);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9,25", "9,15", "4,28", "2,20"})
+    void aLateFixDoesNotSayWhereItsShipIsNow(float speedMps, int lateS) {
+        var named = new Ship(second -> second < UP_S || second > UP_S + 6 ? new Place(speedMps * second, 0) : null);
+        var other = new Ship(second -> second < UP_S ? null : new Place(speedMps * UP_S, 85 + 3 * (second - UP_S)));
+
+        assertNoIdPasses(List.of(named, other), (desk, second) -> {
+            if (second == UP_S) {
+                fix(desk, speedMps * (second - lateS), speedMps);
+                desk.backdate(1000L * lateS);
+            } else if (second % 10 == 0 && (second < DOWN_S || second > UP_S + 10)) {
+                fix(desk, speedMps * second, speedMps);
+            }
+        });
+    }
+
+    @Test
+    void shipsThatAreWhereTheyShouldBeKeepTheirIds() {
+        var ships = List.of(
+                new Ship(_ -> new Place(0, 0)),
+                new Ship(_ -> new Place(0, 300)),
+                new Ship(second -> new Place(5 * second, 3_000)));
+        for (int seed = 0; seed < 10; seed++) {
+            Desk desk = play(seed, ships, (each, second) -> {
+                if (second == 0 || second == 10) {
+                    fix(each, 0, 0);
+                }
+            });
+
+            assertThat(desk.liveRows())
+                    .hasSize(7)
+                    .allMatch(row -> desk.picture.rows().id(row) <= 7);
+        }
+    }
+
+    private static void assertNoIdPasses(List<Ship> ships, Transponders transponders) {
+        for (int seed = 0; seed < 10; seed++) {
+            var _ = play(seed, ships, transponders);
+        }
+    }
+
+    private static Desk play(int seed, List<Ship> near, Transponders transponders) {
+        var desk = new Desk();
+        var random = new SplittableRandom(seed);
+        var ships = new ArrayList<>(near);
+        for (int far = 0; far < 4; far++) {
+            double northM = 9_000 + 2_000 * far;
+            ships.add(new Ship(second -> new Place(4 * second, northM)));
+        }
+        Map<Long, Ship> shipOf = new HashMap<>();
+        for (int second = 0; second < END_S; second++) {
+            if (second == DOWN_S) {
+                desk.failOver(1000L * (UP_S - DOWN_S));
+                second = UP_S;
+            }
+            transponders.report(desk, second);
+            for (Ship ship : ships) {
+                Place place = ship.way.apply(second);
+                if (place != null && second % 2 == 0) {
+                    desk.report(
+                            "radar",
+                            place.eastM + 10 * random.nextGaussian(),
+                            place.northM + 10 * random.nextGaussian());
+                    desk.stateError(10);
+                }
+            }
+            desk.play(0, 1, _ -> {});
+            TrackRows rows = desk.picture.rows();
+            for (int row = 0; row < rows.size(); row++) {
+                Ship ship = rows.isOnScreen(row) ? shipUnder(desk, row, ships) : null;
+                if (ship != null) {
+                    assertThat(shipOf.computeIfAbsent(rows.id(row), _ -> ship))
+                            .as("the ship of track %d at second %d of seed %d", rows.id(row), second, seed)
+                            .isSameAs(ship);
+                }
+            }
+        }
+        return desk;
+    }
+
+    private static @Nullable Ship shipUnder(Desk desk, int row, List<Ship> ships) {
+        double second = (desk.picture.rows().time(row) - Desk.START_MS) * 1e-3;
+        return ships.stream()
+                .filter(ship -> missM(desk, row, ship.way.apply(second)) < 25)
+                .min(Comparator.comparingDouble(ship -> missM(desk, row, ship.way.apply(second))))
+                .orElse(null);
+    }
+
+    private static double missM(Desk desk, int row, @Nullable Place place) {
+        return place == null ? Double.MAX_VALUE : desk.missM(row, place.eastM, place.northM);
+    }
+
+    private static void fix(Desk desk, double eastM, float speedMps) {
+        Observations rows = desk.report("ais", eastM, 0);
+        int row = rows.size() - 1;
+        rows.setIdentity(row, NAME);
+        rows.kind[row] = Kind.VESSEL.code();
+        rows.speedMps[row] = speedMps;
+        rows.courseDeg[row] = 90;
+        rows.errM[row] = 4;
+    }
+}
