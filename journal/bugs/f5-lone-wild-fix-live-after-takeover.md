@@ -15,4 +15,4 @@ not lower the share.
 
 Doubting every lone fix in a new worker's first 75 s also cures it. That was not done, because a takeover would then turn ships at anchor unconfirmed.
 
-It costs about 16 bytes for each 6 km square of watched water, in each snapshot. Snapshots and parcels have new formats, and the old ones are still read.
+It costs about 16 bytes for each 6 km square of watched water, in each snapshot. Snapshots and parcels carry it at their ends, and those without it are still read.

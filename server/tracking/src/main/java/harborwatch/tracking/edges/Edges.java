@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Edges {
-    /** A log can hold parcels of format 1, whose notes are only the detections, and of 2, which have no radar cover. */
-    private static final int FORMAT = 3;
+    /** A log of 0.5.0 can hold parcels of format 1, whose notes are only the detections. */
+    private static final int FORMAT = 2;
 
     private static final int MOST_HOPS = 2;
     private static final long BLIND_MS = 1_800;
@@ -217,10 +217,8 @@ public final class Edges {
                 changes.merge(track, twin);
             }
         }
-        if (format >= 3) {
-            tracks.radarCover.read(in.getBlob());
-        }
         SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
+        tracks.radarCover.read(in.getLastBlob());
     }
 
     /** Returns the track that this one was sent to be merged with. */
@@ -241,7 +239,11 @@ public final class Edges {
             var out = new ByteWriter().putByte(FORMAT);
             ObservationCodec.write(out, parcel.observations);
             out.putBlob(parcel.hops.toBytes()).putBytes(parcel.notes.toBytes(), parcel.notes.size());
-            out.putBlob(parcel.cover).putLastBlob(parcel.sensorModels);
+            if (parcel.cover.length == 0) {
+                out.putLastBlob(parcel.sensorModels);
+            } else {
+                out.putBlob(parcel.sensorModels).putBlob(parcel.cover);
+            }
             taken.put(neighbour, new Parcel(parcel.rows, out.toBytes()));
         });
         parcels.clear();

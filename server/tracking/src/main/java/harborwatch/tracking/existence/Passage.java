@@ -69,7 +69,8 @@ public final class Passage {
 
     /** Whether a track has lately moved along a ship, as no point of its hull can. It changes the pair. */
     static Finding judge(Track track, Track ship, Tracks tracks, Pair pair) {
-        if (track.hits < Tuning.CONVERGED_HITS || ship.errMps > SURE_OF_COURSE_MPS) {
+        // A nameless ship is one that scans see, and they then see a boat beside it too.
+        if (!ship.hasIdentity() || track.hits < Tuning.CONVERGED_HITS || ship.errMps > SURE_OF_COURSE_MPS) {
             return Finding.KEEPS_STATION;
         }
         // Between its reports, a ship under way may have turned.
@@ -83,7 +84,7 @@ public final class Passage {
             Station first = track.wasEverLive && knownMs > 0 ? Station.of(track, ship, timeMs - knownMs, pair) : now;
             passage = track.passage = new Passage(ship.id, first, track.passage);
             boolean cameFromBeyond = first.rangeM() > Hull.reachM(ship) && first.rangeM() - now.rangeM() > MARGIN_M;
-            if (cameFromBeyond && isAtRest(ship) && !tracks.detections.hasSeenSince(ship, first.timeMs)) {
+            if (cameFromBeyond && isAtRest(ship) && !hadPlotsSince(ship, first.timeMs, tracks)) {
                 passage.drewOnMs = timeMs;
             }
         }
@@ -93,7 +94,7 @@ public final class Passage {
             passage.drewOnMs = Long.MIN_VALUE;
         }
         // Plots draw a ship's track from its antenna towards its middle.
-        boolean mayHaveSlid = tracks.detections.hasSeenSince(ship, passage.station.timeMs - TRAIL_MS);
+        boolean mayHaveSlid = hadPlotsSince(ship, passage.station.timeMs - TRAIL_MS, tracks);
         double slackM = MARGIN_M
                 + ERRORS * track.errM
                 + MISTIMING_S * ship.speedMps()
@@ -126,6 +127,11 @@ public final class Passage {
             }
         }
         return null;
+    }
+
+    private static boolean hadPlotsSince(Track ship, long timeMs, Tracks tracks) {
+        return tracks.detections.hasSeenSince(ship, timeMs)
+                || (ship.plots > 0 && tracks.clock.awakeMs() - ship.plotAwakeMs < tracks.clock.nowMs() - timeMs);
     }
 
     private static boolean isAtRest(Track ship) {
