@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
@@ -65,6 +66,21 @@ class CensusTest {
         }
         assertThat(missingOrDoubled).isLessThanOrEqualTo(layouts * SHIPS / 200);
         assertThat(notLiveOnce).isLessThanOrEqualTo(3 * layouts * SHIPS / 100);
+    }
+
+    @KnownBug("g8-vanished-ship-lingers")
+    @Test
+    void aShipThatVanishesAlwaysLosesItsTrackWithinTenSeconds() {
+        for (int seed = 1; seed <= 24; seed++) {
+            var layout = new CensusTest();
+            layout.anchor(seed);
+            layout.watch(0, 40, _ -> {});
+            Ship gone = layout.ships.removeFirst();
+
+            layout.watch(40, 50, _ -> {});
+
+            assertThat(layout.isOnScreen(gone, 20)).isFalse();
+        }
     }
 
     /** In one layout of four it takes longer, and any change of the tracker draws anew which those are. */

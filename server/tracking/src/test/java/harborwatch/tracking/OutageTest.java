@@ -10,8 +10,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.DoubleFunction;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +91,28 @@ class OutageTest {
                     .hasSize(7)
                     .allMatch(row -> desk.picture.rows().id(row) <= 7);
         }
+    }
+
+    @Test
+    void afterTenMinutesShipsTwoKilometresApartAreShownOnceUnderNewIds() {
+        var desk = new Desk();
+        var random = new SplittableRandom(1);
+        IntConsumer traffic = _ -> {
+            for (int ship = 0; ship < 10; ship++) {
+                double eastM = 6e-3 * (desk.nowMs - Desk.START_MS);
+                desk.report("radar", eastM + 5 * random.nextGaussian(), 2_000 * ship + 5 * random.nextGaussian());
+            }
+        };
+        desk.play(0, 40, traffic);
+        Set<Long> before = Set.copyOf(desk.everLive);
+
+        desk.failOver(600_000);
+        desk.play(0, 30, traffic);
+
+        assertThat(desk.liveRows())
+                .hasSize(10)
+                .noneMatch(row -> before.contains(desk.picture.rows().id(row)));
+        assertThat(desk.unconfirmedRows()).isEmpty();
     }
 
     private static void assertNoIdPasses(List<Ship> ships, Transponders transponders) {

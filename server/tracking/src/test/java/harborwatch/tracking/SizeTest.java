@@ -6,6 +6,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,26 @@ class SizeTest {
                 .singleElement()
                 .matches(row -> desk.picture.rows().identity(row) == Identity.keyOf(SHIP));
         desk.assertAllApplied();
+    }
+
+    @KnownBug("b9-echo-plots-on-hidden-track")
+    @Test
+    void thePlotsOfAShipsEchoAreListedOnItsTrack() {
+        IntConsumer traffic = second -> {
+            if (second % 10 == 0) {
+                ship(7 * second, 7, LONG_HULL);
+            }
+            plot(second, 7 * second + 130, 0);
+        };
+        desk.play(0, 40, traffic);
+
+        desk.onlooker = step -> {
+            for (int entry = 0; entry < step.lineage().size(); entry++) {
+                assertThat(step.changes().identity(step.lineage().trackRow(entry)))
+                        .isEqualTo(Identity.keyOf(SHIP));
+            }
+        };
+        desk.play(40, 60, traffic);
     }
 
     @Test

@@ -1,0 +1,13 @@
+# A few small worlds look different in a cluster, and the tests allow for that and for broken worlds
+
+- State: open
+- Kind: tests
+- Found by: a review of the tests
+- Test: `BrokenWorldsTest.aWorldLooksTheSameInACluster`
+
+`SmallWorldsTest` allowed 27 broken worlds of 300, and 2 of 40 to differ when a far coast is added. It now allows 19 and none.
+
+0.6.0 broke 18. The other is seed 219, in which a ship of 314 m weighs anchor while its transponder states a wrong velocity. Its echo draws away from the fix
+as a [passing boat](passing-boat-hidden-as-part-of-anchored-ship.md) would, and is shown.
+
+The test still allows 2 and 3 of 40 to differ when moved or clustered, because other tiles and steps tip close calls. None of those 40 does now, but 4 of the first 200 do in a cluster.

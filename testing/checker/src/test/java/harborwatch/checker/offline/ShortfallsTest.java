@@ -1,0 +1,56 @@
+package harborwatch.checker.offline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Suppliers;
+import harborwatch.checker.score.Score;
+import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.testing.KnownBug;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Scenarios in which the picture falls short of its aims. Each shows an open bug. */
+class ShortfallsTest {
+    private static final Supplier<Score> STORM = Suppliers.memoize(() -> play("tessaly-storm", 4_000, 120));
+
+    @KnownBug("f2-storm-doubles")
+    @Test
+    void aStormPutsNoObjectOnTheScreenTwiceForLong() {
+        assertThat(STORM.get().screen().spells()).noneMatch(spell -> spell.seconds() > 10);
+    }
+
+    @KnownBug("fewer-live-tracks-than-before")
+    @Test
+    void asManyObjectsAreLiveInAStormAsBeforeTracksCouldBeUnconfirmed() {
+        assertThat(STORM.get().completeness()).isGreaterThan(0.997);
+    }
+
+    @KnownBug("f7-nameless-drones-off-screen")
+    @Test
+    void namelessDronesAreOnTheScreen() {
+        Score.Figure drones = STORM.get().onScreenByClass().stream()
+                .filter(figure -> figure.name().contains("nameless drones"))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(drones.value()).isGreaterThan(99);
+    }
+
+    @KnownBug("f9-crowds-incomplete")
+    @Test
+    void aHarborUnderOneRadarIsComplete() {
+        assertThat(play("one-radar", 300, 90).screen().completeness()).isGreaterThan(0.99);
+    }
+
+    @KnownBug("b10-name-passes-between-ships")
+    @Test
+    void noNameIsShownOnAnotherShipAfterAnOutage() {
+        assertThat(play("outage", 1_000, 120).names().wrong()).isZero();
+    }
+
+    private static Score play(String scenario, int objects, int seconds) {
+        return new OfflineRun(Scenarios.named(scenario, objects).withSeed(21), new Partitioning(4, 12))
+                .play(seconds)
+                .score();
+    }
+}

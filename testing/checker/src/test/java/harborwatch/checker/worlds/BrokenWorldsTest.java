@@ -1,0 +1,66 @@
+package harborwatch.checker.worlds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.checker.worlds.Verdict.Symptom;
+import harborwatch.simulator.small.Recipe;
+import harborwatch.testing.KnownBug;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shrunk worlds that show open bugs. {@code harbor-watch worlds --seed N --only NAMES --trace} plays one. */
+class BrokenWorldsTest {
+    @KnownBug("f3-long-doubles-by-cause")
+    @ParameterizedTest
+    @CsvSource({
+        "7300102,antenna-offset comes-and-goes craft-0 no-heading radar-0 receiver-0 split-plots",
+        "7300306,craft-0 radar-0 split-plots"
+    })
+    void aLongShipIsLiveOnce(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
+    @KnownBug("f4-small-worlds-break")
+    @ParameterizedTest
+    @CsvSource({
+        "ABSENT,7300268,company craft-1 craft-1b merged-plots radar-0 radar-1 stragglers",
+        "MISPLACED,7300148,craft-20 receiver-1 receiver-2 whole-seconds",
+        "TWICE,7300262,craft-4 receiver-0 receiver-1 whole-seconds wild-fixes"
+    })
+    void aSteadilyReportedCraftIsShownOnceAndInItsPlace(Symptom symptom, long seed, String names) {
+        assertFreeOf(symptom, seed, names);
+    }
+
+    @KnownBug("nameless-aircraft")
+    @ParameterizedTest
+    @CsvSource({
+        "7300208,craft-1 craft-4 radar-0 stragglers turns",
+        "7300304,comes-and-goes craft-0 craft-2 radar-0 speed-changes turns"
+    })
+    void aNamelessAircraftIsFollowedThroughItsTurns(long seed, String names) {
+        assertFreeOf(Symptom.ABSENT, seed, names);
+    }
+
+    @KnownBug("b13-late-relay-shows-ship-again")
+    @Test
+    void aLateRelayDoesNotMoveAShipBack() {
+        assertFreeOf(Symptom.MISPLACED, 7_300_230, "craft-0 late-relay lost-fixes receiver-0 relay");
+    }
+
+    @KnownBug("g7-small-worlds-bounds")
+    @Test
+    void aWorldLooksTheSameInACluster() {
+        assertThat(LongStream.of(108, 159, 177, 178))
+                .noneMatch(seed ->
+                        new WorldRun(Recipe.of(seed), Variant.CLUSTER).judge().shows(Symptom.DIFFERS));
+    }
+
+    private static void assertFreeOf(Symptom symptom, long seed, String names) {
+        Verdict verdict = new WorldRun(Recipe.only(seed, Set.of(names.split(" "))), Variant.PLAIN).judge();
+
+        assertThat(verdict.shows(symptom)).as("%s", verdict).isFalse();
+    }
+}
