@@ -42,6 +42,18 @@ class ShortfallsTest {
         assertThat(play("one-radar", 300, 90).screen().completeness()).isGreaterThan(0.99);
     }
 
+    @KnownBug(value = "f10-rough-input", intermittent = true)
+    @Test
+    void heavyRainPutsNoShipOnTheScreenTwiceForLong() {
+        assertThat(play("heavy-rain", 1_000, 120).screen().spells()).noneMatch(spell -> spell.seconds() > 10);
+    }
+
+    @KnownBug(value = "f11-doubles-when-a-hot-spot-jumps", intermittent = true)
+    @Test
+    void aHotSpotThatJumpsPutsNoShipOnTheScreenTwiceForLong() {
+        assertThat(play("hot-spot-jumps", 2_000, 120).screen().spells()).noneMatch(spell -> spell.seconds() > 10);
+    }
+
     @KnownBug("b10-name-passes-between-ships")
     @Test
     void noNameIsShownOnAnotherShipAfterAnOutage() {
