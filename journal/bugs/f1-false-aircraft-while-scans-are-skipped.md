@@ -15,7 +15,14 @@ prediction, or if its sensor has seen the flight in six scans running. Any other
 balance of two plots. With none, a plot far from the prediction lowers its score, so that the false track also leaves the screen.
 
 Counting a far plot for half as much as a near one left three false aircraft in three scenes, since a fifth of the strays in a gate are near by chance.
-Four scans running were too few as well: with scans skipped, a radar's period is misjudged.
+Four scans running were too few as well: with scans skipped, a radar's period is misjudged. A takeover forgets the scans, which at first left real aircraft
+unconfirmed, so for a live flight an unbroken run since the takeover will do.
 
-It costs a real aircraft some seconds as unconfirmed in a hard turn under a slow radar. The figures are in [the passing boat's entry](passing-boat-hidden-as-part-of-anchored-ship.md),
-since the two changes were measured together.
+It costs a real aircraft some seconds as unconfirmed in a hard turn under a slow radar. It was measured together with the rule for
+[passing boats](passing-boat-hidden-as-part-of-anchored-ship.md), against 0.6.0 on the same seeds:
+
+| 0.6.0, and then with both | on the screen, % | live, % | long doubles | with unconfirmed tracks |
+| --- | --- | --- | --- | --- |
+| `real-coast`, 8,000 objects, mean of 4 | 99.90, 99.91 | 99.43, 99.44 | 0.25, 0.25 | 76, 76 |
+| `tessaly-storm`, the same | 99.86, 99.86 | 99.00, 99.02 | 0, 0 | 5.0, 4.5 |
+| 1,000 small worlds | 99.84, 99.84 | 97.23, 97.12 | in 20 worlds, 20 | 2.33%, 2.40% second tracks |

@@ -22,7 +22,7 @@ public final class Foresight {
     /** Two sensors that see one stray at once say nothing of a course. */
     private static final long SAME_MOMENT_MS = 1_000;
     /** An aircraft that turns is off its course, but clutter does not follow it through every scan of a sensor. */
-    private static final int UNBROKEN_SCANS = 0b111111;
+    private static final int UNBROKEN_SCANS = 6;
 
     /** What a plot that was not foretold says of a flight that is in doubt, as log odds. */
     private static final double AGAINST = -3;
@@ -44,11 +44,19 @@ public final class Foresight {
             return Double.POSITIVE_INFINITY;
         }
         boolean isBorneOut = missM < MARGIN_M + ERRORS * Math.sqrt(plot.error.ee + plot.error.nn)
-                || (seenScans & UNBROKEN_SCANS) == UNBROKEN_SCANS;
+                || isUnbroken(track, plot, seenScans);
         if (plot.timeMs - track.timeMs >= SAME_MOMENT_MS || track.lastSensorKey == plot.sensor.key) {
             track.foresight = Math.clamp(track.foresight + (isBorneOut ? PER_PLOT : -PER_PLOT), 0, MOST);
         }
         return !isBorneOut && track.wasEverLive && track.foresight == 0 ? AGAINST : Double.POSITIVE_INFINITY;
+    }
+
+    /** A takeover forgets the scans before it. For a flight that was live, those since will do. */
+    private static boolean isUnbroken(Track track, Report plot, int seenScans) {
+        int run = Integer.numberOfTrailingZeros(~seenScans);
+        int watchedMs = track.watchedFor((int) plot.timeMs);
+        boolean isInherited = track.isPublishedLive() && watchedMs < track.spanMs();
+        return run >= UNBROKEN_SCANS || (isInherited && watchedMs < (run + 1) * plot.sensor.rhythm.periodMs());
     }
 
     /** For a track whose course a run of reports has borne out. */

@@ -48,6 +48,13 @@ class SmallWorldsTest {
         assertThat(survey.worldsThatShow(Symptom.DIFFERS)).as("%s", survey).isLessThanOrEqualTo(mostThatDiffer);
     }
 
+    @ParameterizedTest
+    @CsvSource({"64", "466"})
+    void aTakeoverLeavesANamelessAircraftAsItWas(long seed) {
+        assertThat(new WorldRun(Recipe.of(seed), Variant.TAKEOVER).judge().shows(Symptom.DIFFERS))
+                .isFalse();
+    }
+
     @Test
     void leavingOutOneCraftChangesNoReportOfAnother() {
         var whole = new WorldRun(Recipe.without(1, List.of("merged-plots")), Variant.PLAIN);
