@@ -2,6 +2,7 @@ package harborwatch.storage;
 
 import harborwatch.raft.Mark;
 import harborwatch.raft.Progress;
+import harborwatch.raft.Room;
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
@@ -182,6 +183,11 @@ public final class LogServer implements Closeable {
     /** Whether the disk could take another replica. May block. */
     public boolean hasRoom() {
         return services.room().level().takesLoad();
+    }
+
+    /** Whether it takes no entries at all. May block. */
+    public boolean isFull() {
+        return services.room().level() == Room.FULL;
     }
 
     public Set<Integer> groupsOnDisk() throws IOException {

@@ -10,19 +10,27 @@ import java.util.List;
  *
  * @param failedGroups the logs that it has lately been unable to start or copy
  */
-public record Capacity(boolean hasRoom, List<Integer> failedGroups) {
-    public static final Capacity AMPLE = new Capacity(true, List.of());
+public record Capacity(Space space, List<Integer> failedGroups) {
+    /** The ordinals are sent. */
+    public enum Space {
+        FULL,
+        /** It gets a copy only in place of one that must move, and has nowhere else to go. */
+        TIGHT,
+        AMPLE
+    }
+
+    public static final Capacity AMPLE = new Capacity(Space.AMPLE, List.of());
 
     boolean takes(int group) {
-        return hasRoom && !failedGroups.contains(group);
+        return space != Space.FULL && !failedGroups.contains(group);
     }
 
     public void write(ByteWriter out) {
-        out.putByte(hasRoom ? 1 : 0);
+        out.putByte(space.ordinal());
         Lists.write(out, failedGroups, (group, _) -> out.putSignedVarint(group));
     }
 
     public static Capacity read(ByteReader in) {
-        return new Capacity(in.getByte() == 1, Lists.read(in, _ -> (int) in.getSignedVarint()));
+        return new Capacity(Space.values()[in.getByte()], Lists.read(in, _ -> (int) in.getSignedVarint()));
     }
 }

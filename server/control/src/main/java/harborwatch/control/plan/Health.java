@@ -30,6 +30,10 @@ public record Health(
                 && (report == null || !report.unreached().contains(node));
     }
 
+    boolean isTight(int node) {
+        return capacities.getOrDefault(node, Capacity.AMPLE).space() != Capacity.Space.AMPLE;
+    }
+
     public boolean isWarm(int node) {
         return upForMs.getOrDefault(node, 0L) >= WARM_UP_MS;
     }

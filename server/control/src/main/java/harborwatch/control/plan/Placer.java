@@ -1,7 +1,5 @@
 package harborwatch.control.plan;
 
-import static java.util.Comparator.comparingLong;
-
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Standing;
@@ -118,13 +116,13 @@ public final class Placer {
                 || active.stream().filter(health::isUp).count() < wanted(Topology.CONTROLLER)
                 || !firsts.keySet().stream()
                         .allMatch(group -> active.stream()
-                                        .filter(node -> takesCopy(node, group))
+                                        .filter(node -> welcomes(node, group))
                                         .count()
                                 >= wanted(group))) {
             return;
         }
         firsts.replaceAll((group, node) ->
-                takesCopy(node, group) ? node : best(List.of(), group).orElseThrow());
+                welcomes(node, group) ? node : best(List.of(), group, false).orElseThrow());
         firsts.forEach((group, node) -> set(group, Placement.on(List.of(node))));
         firsts.forEach((group, node) -> set(group, Placement.on(filled(List.of(node), group, wanted(group)))));
     }
@@ -199,7 +197,7 @@ public final class Placer {
     private boolean swap(int group, List<Integer> replicas, Integer from) {
         var others = new ArrayList<>(replicas);
         others.remove(/* element */ from);
-        Optional<Integer> better = best(others, group).filter(to -> {
+        Optional<Integer> better = best(others, group, false).filter(to -> {
             long zoneGain = zoneMates(from, others) - zoneMates(to, others);
             return zoneGain > 0 || (zoneGain == 0 && copiesOn(from) - copiesOn(to) >= 2);
         });
@@ -229,17 +227,21 @@ public final class Placer {
 
     private List<Integer> filled(List<Integer> start, int group, int size) {
         var nodes = new ArrayList<>(start);
+        boolean replacing = size <= topology.placement(group).replicas().size();
         for (int missing = size - start.size(); missing > 0; missing--) {
-            best(nodes, group).ifPresent(nodes::add);
+            best(nodes, group, replacing).ifPresent(nodes::add);
         }
         return nodes;
     }
 
     /** Ties are broken differently for each group, so that a dead node's load falls on many others. */
-    private Optional<Integer> best(List<Integer> beside, int group) {
+    private Optional<Integer> best(List<Integer> beside, int group, boolean evenIfTight) {
         return topology.members().keySet().stream()
-                .filter(node -> (takesCopy(node, group) || isUsableHolder(node, group)) && !beside.contains(node))
-                .min(comparingLong((Integer node) -> zoneMates(node, beside))
+                .filter(node ->
+                        ((evenIfTight ? takesCopy(node, group) : welcomes(node, group)) || isUsableHolder(node, group))
+                                && !beside.contains(node))
+                .min(Comparator.comparing((Integer node) -> health.isTight(node) && !isUsableHolder(node, group))
+                        .thenComparingLong(node -> zoneMates(node, beside))
                         .thenComparingInt(this::copiesOn)
                         .thenComparingInt(node -> HashCommon.murmurHash3(group * 65_599 + node)));
     }
@@ -269,6 +271,10 @@ public final class Placer {
 
     private boolean takesCopy(int node, int group) {
         return isUsable(node) && health.takesCopy(node, group);
+    }
+
+    private boolean welcomes(int node, int group) {
+        return takesCopy(node, group) && !health.isTight(node);
     }
 
     private boolean isUsableHolder(int node, int group) {

@@ -63,7 +63,7 @@ final class FakeCluster {
         }
         var reports = new HashMap<Integer, GroupReport>();
         topology.groups().forEach((group, placement) -> {
-            List<Integer> members = members(placement);
+            List<Integer> members = members(group, placement);
             List<Integer> up = members.stream().filter(upForMs::containsKey).toList();
             if (up.size() > members.size() / 2) {
                 int leader = leaders.compute(group, (_, old) -> old != null && up.contains(old) ? old : up.getFirst());
@@ -85,10 +85,13 @@ final class FakeCluster {
                 .count();
     }
 
-    private List<Integer> members(Placement placement) {
+    private List<Integer> members(int group, Placement placement) {
         return placement.joining().stream()
-                        .anyMatch(
-                                node -> down.contains(node) || unreached.contains(node) || capacities.containsKey(node))
+                        .anyMatch(node -> down.contains(node)
+                                || unreached.contains(node)
+                                || !capacities
+                                        .getOrDefault(node, Capacity.AMPLE)
+                                        .takes(group))
                 ? placement.replicas()
                 : placement.target();
     }

@@ -160,11 +160,13 @@ final class PlacementTest {
         assertThat(cluster.topology.groupsOn(5)).isNotEmpty();
 
         switch (trouble) {
-            case "full" -> cluster.capacities.put(5, new Capacity(false, List.of()));
+            case "full" -> cluster.capacities.put(5, new Capacity(Capacity.Space.FULL, List.of()));
             case "failing" ->
                 cluster.capacities.put(
                         5,
-                        new Capacity(true, List.copyOf(cluster.topology.groups().keySet())));
+                        new Capacity(
+                                Capacity.Space.AMPLE,
+                                List.copyOf(cluster.topology.groups().keySet())));
             default -> cluster.unreached.add(5);
         }
         cluster.settle();
@@ -176,7 +178,7 @@ final class PlacementTest {
     @Test
     void aFullFifthNodeGetsNoShardAndHoldsUpNoRebuilding() {
         var cluster = new FakeCluster(4, 1);
-        cluster.capacities.put(5, new Capacity(false, List.of()));
+        cluster.capacities.put(5, new Capacity(Capacity.Space.FULL, List.of()));
         ask(cluster, new Request.Join(cluster.member(5), 0));
         cluster.down.add(1);
         cluster.downForMs = FakeCluster.REBUILD_AFTER_MS;
@@ -201,6 +203,19 @@ final class PlacementTest {
         cluster.down.clear();
         cluster.settle();
         assertWellPlaced(cluster);
+    }
+
+    @Test
+    void aNearlyFullNodeGetsOnlyTheCopiesThatHaveNowhereElseToGo() {
+        var cluster = new FakeCluster(3, 1);
+        cluster.capacities.put(4, new Capacity(Capacity.Space.TIGHT, List.of()));
+        ask(cluster, new Request.Join(cluster.member(4), 0));
+        cluster.settle();
+        assertThat(cluster.topology.groupsOn(4)).isEmpty();
+
+        ask(cluster, new Request.SetStanding(1, Standing.DRAINING));
+        cluster.settle();
+        assertThat(cluster.topology.groupsOn(1)).isEmpty();
     }
 
     @Test

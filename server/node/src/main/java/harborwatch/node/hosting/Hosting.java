@@ -68,7 +68,7 @@ public final class Hosting {
     private final int self;
     private final LogServer logs;
     private final Setbacks failedCopies = new Setbacks(FAILING_COPY_TOLERATED_MS, Hosting::nowMs);
-    private volatile boolean hasRoom = true;
+    private volatile Capacity.Space space = Capacity.Space.AMPLE;
     private final HostedShards shards;
     private final LocalReplicas<Hosted> replicas;
 
@@ -108,7 +108,7 @@ public final class Hosting {
     /** Starts the replicas that belong here. Blocks on the disk, so it has a thread of its own. */
     public void startMissing(Topology topology) {
         replicas.startMissing(topology);
-        hasRoom = logs.hasRoom();
+        space = logs.hasRoom() ? Capacity.Space.AMPLE : logs.isFull() ? Capacity.Space.FULL : Capacity.Space.TIGHT;
         for (int group : topology.groupsOn(self)) {
             Hosted hosted = replicas.running().get(group);
             if (topology.placement(group).joining().contains(self)
@@ -149,9 +149,9 @@ public final class Hosting {
                         .withTrouble(status.hasRoom(), unreached));
             });
         });
-        var capacity = new Capacity(hasRoom, failedCopies.recent());
-        if (!capacity.hasRoom() && waiting.isEmpty()) {
-            waiting.add("its disk is nearly full, so it is given no copies");
+        var capacity = new Capacity(space, failedCopies.recent());
+        if (capacity.space() != Capacity.Space.AMPLE && waiting.isEmpty()) {
+            waiting.add("its disk is too full to be given its share of copies");
         }
         capacity.failedGroups()
                 .forEach(group -> waiting.add(nameOf(group) + ": it could not be copied here; see this node's log"));
