@@ -1,6 +1,6 @@
 # `harbor-watch faults overload` fails, with 32% of the first coast's timely reports refused
 
-- State: fixed
+- State: open
 - Kind: tests
 - Found by: the release's fault suite
 - Test: `harbor-watch faults overload overload-both`
@@ -10,3 +10,6 @@ over an equal share, which is all that is promised. The case was written with `-
 
 It now has at most 12,000 objects, and keeps the bound of 1%. The full load is `overload-both`, which expects refusals, and fails if the first
 coast is refused while it gets under 40% of what is saved. Each takes minutes, on cores of its own.
+
+It stays open until the case has passed. Its one run since had `--flood 200000 --warm-up 15 --hold 6`, on four cores of a busy machine that also ran the checker and a build.
+That run failed: 5% of the first coast's timely reports were refused, and over 1% of the saved took more than 3 s. Only a real flood shows it, so it has no quick test.
