@@ -7,6 +7,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -179,6 +180,42 @@ class AlarmLifeTest {
         });
 
         assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 0, 0) < 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,60", "false,25"})
+    void theAlarmOfABoatThatSinksUnderWayDoesNotGoOnWithItsCompanion(boolean named, double abeamM) {
+        assertThat(alarmsThatGoOnWithACompanion(named, abeamM)).isZero();
+    }
+
+    @Test
+    @KnownBug(value = "alarm-goes-on-with-close-companion", intermittent = true)
+    void norWithOneThatRadarCanHardlyTellFromIt() {
+        assertThat(alarmsThatGoOnWithACompanion(true, 25)).isZero();
+    }
+
+    /** Of a hundred. */
+    private int alarmsThatGoOnWithACompanion(boolean named, double abeamM) {
+        int strayed = 0;
+        for (int seed = 0; seed < 100; seed++) {
+            desk = new Desk();
+            random = new Random(seed * 7919L);
+            desk.play(0, 200, second -> {
+                if (second % 2 == 0 && random.nextInt(10) > 0) {
+                    plot(6 * second, abeamM);
+                }
+                if (second % 2 == 0 && second < 60) {
+                    plot(6 * second, 0);
+                    if (named) {
+                        desk.fix("ais", SHIP, 6 * second, 0, 6, 90);
+                        desk.stateError(5);
+                    }
+                    desk.signal(second > 40 ? Emergency.DISTRESS : Emergency.NONE);
+                }
+            });
+            strayed += desk.alarms().stream().anyMatch(row -> desk.missM(row, 348, 0) > 200) ? 1 : 0;
+        }
+        return strayed;
     }
 
     @Test

@@ -259,7 +259,13 @@ public final class Associator {
         tracks.census.note(plot, winner);
         if (winner != null) {
             int chosen = winner.isInDistress() ? sparingTheCasualty(row, winner) : assignment.chosenEdge(row);
-            applyChoice(row, chosen, columns.track(assignment.column(chosen)));
+            Track taker = columns.track(assignment.column(chosen));
+            if (assignment.cost(chosen) > assignment.cost(assignment.chosenEdge(row)) + COVER_MARGIN) {
+                // It is more likely the casualty's after all, and would drag the neighbour off. So it moves neither.
+                updater.list(taker, plot);
+            } else {
+                applyChoice(row, chosen, taker);
+            }
         } else if (plot.explainedBy != null) {
             updater.list(plot.explainedBy, plot);
         } else {

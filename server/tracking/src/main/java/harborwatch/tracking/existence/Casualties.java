@@ -85,7 +85,8 @@ public final class Casualties {
     public static boolean yieldsPlot(Track track, Report plot, Track neighbour) {
         return track.isInDistress()
                 && !plot.signals()
-                && neighbour.isLive()
+                && neighbour.isOnScreen()
+                && neighbour.wasEverLive
                 && !neighbour.isInDistress()
                 && neighbour.spanMs() > SOONEST_LOST_MS;
     }
