@@ -2,6 +2,7 @@ package harborwatch.api.cluster;
 
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.Cluster;
@@ -15,6 +16,10 @@ public final class ClusterEndpoints implements Endpoints {
     /** {@code workers} holds a node for each shard, or 0. */
     private record ClientRoutes(byte[] cellMap, List<Address> nodes, List<Integer> workers) {}
 
+    /** Each asks every worker. */
+    private static final int SURVEYS_AT_ONCE = 64;
+
+    private final Permits surveys = new Permits(SURVEYS_AT_ONCE);
     private final Cluster cluster;
 
     public ClusterEndpoints(Cluster cluster) {
@@ -28,7 +33,11 @@ public final class ClusterEndpoints implements Endpoints {
         routes.get(
                 "/v1/cells",
                 Access.STATUS,
-                request -> Replies.when(request, CellLoads.survey(cluster), cells -> Replies.json(request, cells)));
+                request -> Replies.bounded(
+                        request,
+                        surveys,
+                        "application/json",
+                        () -> CellLoads.survey(cluster).thenApplyAsync(Replies.JSON::writeValueAsBytes)));
     }
 
     private ClientRoutes clientRoutes() {

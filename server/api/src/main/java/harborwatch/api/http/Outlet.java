@@ -45,8 +45,13 @@ public final class Outlet {
         if (!tokens.isValid(caller.hash()) || tokens.hasExpired(caller)) {
             fail(new ApiException(401, "the token has expired, or has been revoked"));
         } else if (!isStale) {
-            while (!held.isEmpty()) {
-                held.remove().run();
+            try {
+                while (!held.isEmpty()) {
+                    held.remove().run();
+                }
+            } catch (RuntimeException e) {
+                // A timer would only log it, and leave the stream open and silent.
+                fail(e);
             }
         } else if (waitedMs >= TokenCheck.LONGEST_WAIT_MS) {
             fail(new ApiException(503, "this node is out of touch with the others; use another"));
@@ -55,7 +60,7 @@ public final class Outlet {
         }
     }
 
-    private void fail(ApiException reason) {
+    private void fail(RuntimeException reason) {
         shut();
         request.fail(reason);
     }

@@ -3,6 +3,7 @@ package harborwatch.api.monitoring;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -19,6 +20,9 @@ import java.util.function.Supplier;
 
 /** Metrics, and the probes for supervisors and load balancers. */
 public final class MonitoringEndpoints implements Endpoints {
+    private static final int SCRAPES_AT_ONCE = 64;
+
+    private final Permits scrapes = new Permits(SCRAPES_AT_ONCE);
     private final PrometheusRegistry metrics;
     private final Supplier<Optional<String>> whyNotReady;
 
@@ -46,10 +50,14 @@ public final class MonitoringEndpoints implements Endpoints {
     }
 
     private void metrics(RoutingContext request) {
-        Replies.when(
+        Replies.bounded(
                 request,
-                request.vertx().executeBlocking(this::scrape, false).toCompletionStage(),
-                text -> Replies.bytes(request, PrometheusTextFormatWriter.CONTENT_TYPE, text));
+                scrapes,
+                PrometheusTextFormatWriter.CONTENT_TYPE,
+                () -> request.vertx()
+                        .executeBlocking(this::scrape, false)
+                        .toCompletionStage()
+                        .toCompletableFuture());
     }
 
     private byte[] scrape() throws IOException {

@@ -119,8 +119,12 @@ public final class SensorEndpoints implements Endpoints {
                 Access.STATUS,
                 request -> Replies.when(
                         request,
-                        shared().thenApplyAsync(Replies.JSON::writeValueAsBytes),
-                        json -> Replies.bytes(request, "application/json", json)));
+                        shared(),
+                        reply -> Replies.after(
+                                request,
+                                Replies.IN_TURN,
+                                () -> Replies.JSON.writeValueAsBytes(reply),
+                                json -> Replies.bytes(request, "application/json", json))));
         routes.post("/v1/sensors", Access.MANAGE, this::change);
     }
 
