@@ -1,16 +1,13 @@
-# A busy node refuses a repeat of a saved report as `overload`, or says that nothing was saved
+# A busy node can refuse a repeat of a saved report as `overload`
 
-- State: fixed
+- State: open
 - Kind: overload
 - Found by: the outside audit
-- Test: `BusyGatewayTest`
+- Test: `BusyGatewayTest.whatMayBeARepeatIsNotRefusedUnread`
 
-The audit's flood on two cores had repeats of saved reports refused. A gateway that was behind answered 429, or took a body's distress
-alone and refused the other lines unread. Only a cell's worker knows what is saved.
+A gateway that is behind answers 429, or takes a body's distress alone and refuses the other lines unread. Only a cell's worker knows what is saved,
+and the first attempt may have gone through another node. The reply now says only that this attempt saved nothing, which is true.
 
-Every 429 of `POST /v1/observations` is now a 503, an unknown outcome, including those for connections and memory. So is the reply to a body whose
-distress was taken alone. A sender that asks for `Harbor-Thinning` is answered as before: see [the Java client](b2-java-client-refuses-a-repeat.md).
-
-The gateway cannot keep its own list of saved ids, since the first attempt may have gone through another node.
-
-It costs verdicts. What a plain sender was refused unread now has none, and is sent again, which adds to the flood and to [E2](e2-flood-goes-unanswered.md).
+One fix was tried and undone: 503, an unknown outcome, for all that a gateway sheds. It left a plain sender with no explicit refusal in a flood,
+against the third promise, and had it send the same rows again into that flood. That was worse than this bug. What remains to try is to read a shed
+body's ids alone, and ask the workers.

@@ -5,7 +5,6 @@
 - Found by: the outside audit
 - Test: `PYTHONPATH=testing python3 -m audit local DIR --storm 3000 --node-cores 0-1 --faults calm flood`
 
-At 450,000 rows a second on two cores, 2.5% of requests had none. The cause is [C4](c4-json-swamps-event-loops.md). Since [B2](b2-repeat-refused-as-overload.md), a body that a
-gateway sheds gets 503 and not 429, so the audit will count more. To give those a true verdict, the gateway must at least read their ids and ask the workers.
+At 450,000 rows a second on two cores, 2.5% of requests had none. The cause is [C4](c4-json-swamps-event-loops.md).
 
 No fix was tried. Only a real flood on cores of its own shows it, so it has no quick test.

@@ -19,6 +19,6 @@ These runs are of the flood above, on a busy machine whose other work swamps any
 
 One run of `--objects 3000 --times 95` on one core confirmed all 737. The flood with `--times 40` was not run again.
 
-It was not traced whether the 14 were lost or only unconfirmed. When a gateway takes a body's distress alone, it saves that, but must answer 503 for the
-[other lines](b2-repeat-refused-as-overload.md), and the reply has no way to confirm one line. `BusyGatewayTest` shows this. A request can also time out on a starved
+It was not traced whether the 14 were lost or only unconfirmed. Those runs had the [attempt at answering 503](b2-repeat-refused-as-overload.md), since
+undone, under which a reply could not confirm one line. A request can also time out on a starved
 event loop ([C4](c4-json-swamps-event-loops.md)), or be turned away at the limit of connections or memory. Distress in a request of its own is confirmed more surely.

@@ -27,23 +27,21 @@ class BusyGatewayTest {
     BusyGatewayTest() throws IOException {}
 
     @Test
-    void aBodyThatNoWorkerSawHasAnUnknownOutcome() {
-        for (int lines : new int[] {1, 10_000}) {
-            HttpResponse<String> reply = server.send(
-                    post(line("r", 1).replace("}", " ".repeat(99) + "}").repeat(lines)));
-
-            assertThat(reply.statusCode()).isEqualTo(503);
-            assertThat(reply.body()).contains("overloaded").doesNotContainIgnoringCase("nothing was saved");
-        }
-        assertThat(server.submitted).isEmpty();
+    @KnownBug("b2-repeat-refused-as-overload")
+    void whatMayBeARepeatIsNotRefusedUnread() {
+        assertThat(server.send(post(line("r", 1))).statusCode()).isNotEqualTo(429);
     }
 
     @Test
-    void distressIsSavedAndTheLinesBesideItAreNotRefused() {
+    void aRefusalSpeaksOnlyOfThisAttempt() {
+        assertThat(server.send(post(line("r", 1))).body()).contains("this attempt saved nothing");
+    }
+
+    @Test
+    void distressIsSavedThoughTheLinesBesideItAreRefused() {
         HttpResponse<String> reply = server.send(post(line("r", 1) + DISTRESS + line("r", 3)));
 
-        assertThat(reply.statusCode()).isEqualTo(503);
-        assertThat(reply.body()).contains("saved 1 reports of distress");
+        assertThat(reply.body()).startsWith("{\"saved\":1,\"refused\":[{\"line\":1,\"reason\":\"overload\"");
         Observations saved = server.submitted.remove();
         assertThat(saved.size()).isEqualTo(1);
         assertThat(saved.seq[0]).isEqualTo(2);
@@ -52,13 +50,6 @@ class BusyGatewayTest {
     @Test
     void distressAloneIsConfirmed() {
         assertThat(server.send(post(DISTRESS)).body()).isEqualTo("{\"saved\":1,\"refused\":[]}");
-    }
-
-    @Test
-    void aSenderThatShedsRowsItselfIsToldWhatThisAttemptSaved() {
-        assertThat(server.send(post(line("r", 1) + DISTRESS).header(Thinning.HEADER, "?"))
-                        .body())
-                .startsWith("{\"saved\":1,\"refused\":[{\"line\":1,\"reason\":\"overload\"");
     }
 
     @Test

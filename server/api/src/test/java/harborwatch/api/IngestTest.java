@@ -174,10 +174,8 @@ class IngestTest {
         }
 
         HttpResponse<String> refusal = server.send(request);
-        assertThat(refusal.statusCode()).isEqualTo(503);
+        assertThat(refusal.statusCode()).isEqualTo(429);
         assertThat(refusal.headers().firstValue("Retry-After")).contains("1");
-        assertThat(server.send(request.copy().header(Thinning.HEADER, "?")).statusCode())
-                .isEqualTo(429);
         assertThat(server.submitted).isEmpty();
 
         held.complete(new Outcome(List.of()));
@@ -201,8 +199,8 @@ class IngestTest {
             server.submitted.take();
         }
         assertThat(post(line("r", 1).replace("}", ",\"emergency\":null}")).statusCode())
-                .isEqualTo(503);
-        assertThat(postBinary(encode(batchOf(3))).statusCode()).isEqualTo(503);
+                .isEqualTo(429);
+        assertThat(postBinary(encode(batchOf(3))).statusCode()).isEqualTo(429);
 
         for (String sign : List.of(
                 "\"identity\":\"mmsi:972000001\"",

@@ -1,7 +1,6 @@
 package harborwatch.api.http;
 
 import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
@@ -13,7 +12,6 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -85,20 +83,6 @@ public final class Routes {
         router.post(path).handler(request -> {
             request.addHeadersEndHandler(_ -> listener.accept(request.response().getStatusCode()));
             request.next();
-        });
-    }
-
-    /** Lets a POST reword its failures, also those that its handler never sees. */
-    public void onPostFailure(String path, BiFunction<RoutingContext, ApiException, ApiException> reword) {
-        router.post(path).order(-1).failureHandler(request -> {
-            if (request.failure() != null
-                    && Throwables.getRootCause(request.failure()) instanceof ApiException error
-                    && !request.response().closed()
-                    && !request.response().headWritten()) {
-                Replies.error(request.response(), reword.apply(request, error));
-            } else {
-                request.next();
-            }
         });
     }
 

@@ -139,6 +139,7 @@ final class Upload {
     }
 
     private static ApiException noRoom() {
-        return new ApiException(429, "this node holds all the bodies and replies that it can; nothing was saved");
+        return new ApiException(
+                429, "this node holds all the bodies and replies that it can; this attempt saved nothing");
     }
 }

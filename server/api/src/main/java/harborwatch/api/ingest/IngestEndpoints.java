@@ -76,23 +76,7 @@ public final class IngestEndpoints implements Endpoints {
     @Override
     public void addTo(Routes routes) {
         routes.onPostStatus(PATH, metrics::onStatus);
-        routes.onPostFailure(PATH, IngestEndpoints::truthfully);
         routes.post(PATH, Access.WRITE, Limits.MAX_OBSERVATION_BODY_BYTES, this::post);
-    }
-
-    /** Only a worker can tell a repeat of a saved report, so what was turned away before it has an unknown outcome. */
-    private static ApiException truthfully(RoutingContext request, ApiException error) {
-        return error.status() == 429 && !sheds(request)
-                ? new ApiException(
-                        503,
-                        "this node is overloaded, and cannot tell whether these observations were saved before;"
-                                + " send them again, to any node")
-                : error;
-    }
-
-    /** A sender that asks for thinning refuses rows itself, and so keeps its own account of earlier attempts. */
-    private static boolean sheds(RoutingContext request) {
-        return request.request().headers().contains(Thinning.HEADER);
     }
 
     private void post(RoutingContext request) {
@@ -175,26 +159,19 @@ public final class IngestEndpoints implements Endpoints {
             }
         }
         if (submission == null || submission.saved() == 0) {
-            throw new ApiException(429, "this node is receiving more than it can publish in time");
+            throw new ApiException(
+                    429, "this node is receiving more than it can publish in time; this attempt saved nothing");
         }
         return submission;
     }
 
     private Future<byte[]> reply(RoutingContext request, Submitted submitted, Outcome outcome, Context eventLoop) {
-        if (submitted.submission().hasUnjudgedLines() && !sheds(request)) {
-            int distress = submitted.submission().saved() - outcome.refusals().size();
-            throw new ApiException(
-                    503,
-                    "this node is overloaded; it saved " + distress
-                            + " reports of distress, and cannot tell whether the"
-                            + " other lines were saved before; send them again, to any node");
-        }
         Supplier<byte[]> answer = () -> {
             account(submitted.submission(), outcome);
             metrics.onAnswered(submitted.submission(), monotonicMs() - submitted.arrivedAtMs());
             return submitted.submission().toReply();
         };
-        if (!outcome.thinningByShard().isEmpty() && sheds(request)) {
+        if (!outcome.thinningByShard().isEmpty() && request.request().headers().contains(Thinning.HEADER)) {
             request.response().putHeader(Thinning.HEADER, Thinning.toHeader(outcome.thinningByShard()));
         }
         return outcome.refusals().size() < MANY_REFUSALS

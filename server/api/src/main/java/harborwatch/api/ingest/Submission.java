@@ -44,11 +44,6 @@ final class Submission {
         return batch.size() - refusedRows.cardinality();
     }
 
-    /** Until the workers' verdicts are added: whether lines were shed that may be repeats of saved reports. */
-    boolean hasUnjudgedLines() {
-        return refusals.stream().anyMatch(refusal -> refusal.reason() == Verdict.OVERLOAD);
-    }
-
     /** Refuses the rows {@code [from, to)}. */
     void refuse(int from, int to, Verdict reason, String detail) {
         refusedRows.set(from, to);

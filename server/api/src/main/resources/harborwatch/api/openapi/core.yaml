@@ -67,7 +67,7 @@ paths:
                         reason: {type: string, enum: [late, future, invalid, forbidden, overload, muted]}
                         detail: {type: string}
         '413': {$ref: '#/components/responses/Error', description: Too large. Nothing was saved.}
-        '429': {$ref: '#/components/responses/Error', description: 'Overload, for a sender that sets Harbor-Thinning. This attempt saved nothing.'}
+        '429': {$ref: '#/components/responses/Error', description: 'Overload. This attempt saved nothing.'}
         '503': {$ref: '#/components/responses/Error', description: 'The outcome is unknown: send it again.'}
         default: {$ref: '#/components/responses/Error'}
   /v1/tracks/{id}:
