@@ -32,6 +32,9 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
         /** Empty unless it leads. */
         Optional<Lead> lead();
 
+        /** The nodes that hold the log now, in place of those that it was started with. */
+        default void onPlaced(List<Integer> nodes) {}
+
         /** Completes once those members are committed. */
         CompletableFuture<Void> setMembers(List<Integer> nodes);
 
@@ -117,6 +120,7 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
                     drop(group);
                 }
             } else if (replica != null) {
+                replica.onPlaced(placement.replicas());
                 replica.lead().ifPresent(lead -> steer(group, replica, lead, placement));
             }
         });

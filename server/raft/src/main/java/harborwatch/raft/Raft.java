@@ -110,6 +110,11 @@ public final class Raft {
         }
     }
 
+    /** The log is now said to be on these nodes, in place of the members that were given at the start. */
+    public void onPlaced(List<Integer> members) {
+        gate.onPlaced(members);
+    }
+
     /** A link to that node has closed, as a killed process's do. What was sent on it may be lost. */
     public void onLinkClosed(int peer) {
         readClock();

@@ -21,7 +21,7 @@ final class RaftLog {
     private static final long MOST_DURABLE_BYTES_KEPT = 16 << 20;
     private static final int BYTES_PER_ENTRY = 1024;
 
-    private final List<Integer> firstVoters;
+    private List<Integer> firstVoters;
     /** The term from each index on. The first key is the earliest entry whose term is known. */
     private final NavigableMap<Long, Long> terms = new TreeMap<>();
 
@@ -66,6 +66,10 @@ final class RaftLog {
 
     long commitIndex() {
         return commitIndex;
+    }
+
+    void setFirstVoters(List<Integer> nodes) {
+        firstVoters = nodes.stream().sorted().toList();
     }
 
     List<Integer> voters() {

@@ -49,7 +49,7 @@ final class VoteGate {
     private final Raft raft;
     private final RaftLog log;
     private final long run;
-    private final List<Integer> placed;
+    private List<Integer> placed;
     private final Set<Integer> nodesToAsk;
     private final Map<Integer, Long> calledMs = new TreeMap<>();
     private final Map<Integer, Heard> heard = new TreeMap<>();
@@ -96,6 +96,15 @@ final class VoteGate {
     boolean vouch() {
         vouched = !open;
         return vouched;
+    }
+
+    /** As if the replica had started now. It would otherwise wait for nodes that the log has left. */
+    void onPlaced(List<Integer> members) {
+        if (!open && !members.equals(placed)) {
+            placed = List.copyOf(members);
+            nodesToAsk.addAll(members);
+            log.setFirstVoters(members);
+        }
     }
 
     /** Another node holds a replica of this log, whatever this disk says of the members. */

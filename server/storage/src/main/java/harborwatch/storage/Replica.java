@@ -79,6 +79,14 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return keeper.status();
     }
 
+    /** Says where the log is now, for a replica that is still waiting to hear from its peers. To be repeated. */
+    public void onPlaced(List<Integer> members) {
+        RunningLog run = keeper.current();
+        if (run != null) {
+            run.onPlaced(members);
+        }
+    }
+
     /** On the leader. Newcomers must be hosting the log; they vote only once they have caught up. */
     public CompletableFuture<Void> setMembers(List<Integer> nodes) {
         return asLeader(run -> run.setMembers(nodes));

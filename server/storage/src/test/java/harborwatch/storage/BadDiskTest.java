@@ -7,6 +7,7 @@ import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.KeptFiles;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.stream.log.LogReader;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -380,6 +381,19 @@ class BadDiskTest extends LogFixture {
 
         awaitComplete(1);
         awaitAbandoned();
+    }
+
+    @Test
+    @KnownBug("a5-lost-sector-taken-for-torn-write")
+    void theOnlyReplicaNoticesThatItsLastConfirmedWriteIsLost() throws Exception {
+        writeAloneWithoutACheckpointAndReboot();
+        blankSector(1000);
+        start(1, List.of(1));
+        await(
+                "the reason or a leader",
+                () -> replica(1).status().gate().contains("vouch")
+                        || currentLeader().isPresent());
+        assertThat(currentLeader()).isEmpty();
     }
 
     private void awaitAbandoned() throws Exception {

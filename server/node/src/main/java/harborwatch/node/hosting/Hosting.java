@@ -60,6 +60,11 @@ public final class Hosting {
         }
 
         @Override
+        public void onPlaced(List<Integer> nodes) {
+            replica.onPlaced(nodes);
+        }
+
+        @Override
         public CompletableFuture<Void> transferLeader(int node) {
             return replica.transferLeader(node);
         }

@@ -200,6 +200,10 @@ public final class RunningLog implements Closeable {
         step(core -> core.resign(term, why));
     }
 
+    public void onPlaced(List<Integer> members) {
+        step(core -> core.onPlaced(members));
+    }
+
     /** False if the vote gate was open. */
     public boolean vouch() {
         var waited = new CompletableFuture<Boolean>();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harborwatch.raft.DivergedException;
 import harborwatch.raft.Raft;
 import harborwatch.raft.Status;
+import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,20 @@ class CalmLogTest {
     @ValueSource(ints = {3, 5})
     void aFrozenLeaderIsReplacedAfterHalfASecond(int members) {
         assertThat(longestTakeoverMs(members, (_, leader) -> leader.pause())).isLessThan(560);
+    }
+
+    @Test
+    @KnownBug("g4-slow-takeover-after-false-alarms")
+    void aFrozenLeaderIsReplacedAfterHalfASecondAlsoAfterFalseAlarms() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        Server stuttering = Objects.requireNonNull(log.leader());
+        stuttering.pause();
+        log.scheduler.runFor(1000);
+        stuttering.resume();
+        log.scheduler.runFor(2000);
+
+        Objects.requireNonNull(log.leader()).pause();
+        assertThat(log.runUntil(() -> log.leader() != null, 560)).isTrue();
     }
 
     @Test

@@ -184,6 +184,7 @@ public final class Driver implements Effects {
     }
 
     private void flush() {
+        raft.onPlaced(process.members());
         long dueMs = raft.flush();
         Invariants.require(dueMs > process.clockMs(), Rule.RESTS, "node %d wants a flush at once", node);
         flushAt(dueMs);

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dseed=N -Dseeds=1} replays one seed, and {@code -Dtrace=true} prints it. A larger count searches further. */
 class RaftSimulationTest {
@@ -48,6 +49,13 @@ class RaftSimulationTest {
         assertThat(LongStream.range(bug.firstSeed, bug.firstSeed + MOST_SEEDS_FOR_A_BUG)
                         .anyMatch(seed -> mutant.failure(seed).startsWith(bug.broken.name())))
                 .isTrue();
+    }
+
+    /** In each, the log moves on while a blank replica, which was told of its old place, is still waiting. */
+    @ParameterizedTest
+    @ValueSource(longs = {1492, 5182, 6897})
+    void aBlankReplicaDoesNotWaitForNodesThatTheLogHasLeft(long seed) {
+        assertThat(RaftSimulation.run(seed).commits()).isPositive();
     }
 
     @Test
