@@ -98,6 +98,18 @@ class AlarmLifeTest {
         assertThat(desk.alarms()).hasSize(1);
     }
 
+    @Test
+    void aCancellationEndsASignalThatAFastClockHasDated() {
+        call(SHIP, 0);
+        desk.backdate(-2_000);
+        desk.step();
+
+        cancel(SHIP, 0);
+        desk.step();
+
+        assertThat(desk.alarms()).isEmpty();
+    }
+
     /** The boat comes from the west along the casualty's parallel, waits abeam of it, and goes on. */
     @ParameterizedTest
     @CsvSource({

@@ -22,6 +22,9 @@ public final class Calls {
     private final Map<Long, Call> calls = new Recent<>(10_000);
     private final Map<Long, Sighting> sightings = new Recent<>(200_000);
 
+    /** Where each craft's last call put it. A position that is old or typed in gets a track of its own, on any shard. */
+    private final Map<Long, Sighting> placesOfCalls = new Recent<>(10_000);
+
     /** Marks the craft's positions for a while, so that the alarm is raised even if the cluster misses the call itself. */
     synchronized void open(long identity, Emergency emergency, long timeMs, long untilMs) {
         calls.put(identity, new Call(emergency, timeMs - LIFE_MS, untilMs));
@@ -40,6 +43,10 @@ public final class Calls {
         return sightings.get(identity);
     }
 
+    synchronized @Nullable Sighting takePlaceOfCall(long identity) {
+        return placesOfCalls.remove(identity);
+    }
+
     /** Notes where a craft is, and marks the report if the craft has a call open. */
     synchronized void onPosition(Observations rows, int row) {
         long identity = rows.identity[row];
@@ -53,6 +60,9 @@ public final class Calls {
         }
         Call call = calls.isEmpty() ? null : at(identity, rows.time[row]);
         char condition = rows.condition[row];
+        if (call != null && Condition.emergency(condition) != Emergency.NONE && Float.isNaN(rows.speedMps[row])) {
+            placesOfCalls.put(identity, Sighting.of(rows, row));
+        }
         if (call != null && call.emergency != Emergency.NONE && Condition.emergency(condition) == Emergency.NONE) {
             boolean test = Condition.navStatus(condition) == NavStatus.BEACON_TEST;
             rows.condition[row] =

@@ -20,6 +20,9 @@ public final class Signals {
     private static final Skip UNPLACED =
             Skip.noPosition("a distress call or its end, from a craft whose position is not known yet");
 
+    /** The cluster refuses a report that is 5 s ahead. */
+    private static final long MOST_LEAD_MS = 3_000;
+
     private final Decoding out;
     private final Calls calls;
 
@@ -50,6 +53,10 @@ public final class Signals {
     /** {@link Emergency#NONE} cancels. */
     public void report(Sensor sensor, String identity, Emergency emergency, long timeMs, Supplier<String> place) {
         Sighting last = lastSighting(identity);
+        if (last != null && emergency == Emergency.NONE) {
+            cancel(sensor, last, timeMs, place);
+            return;
+        }
         if (last != null) {
             report(sensor, last, emergency, timeMs, place);
             return;
@@ -58,6 +65,16 @@ public final class Signals {
             out.assume(identity + " signals distress with no position, so it is shown only when one comes");
         }
         out.skip(UNPLACED, place);
+    }
+
+    /** A cancellation must follow the last marked position, even by a fast clock, and reach each track that has the alarm. */
+    private void cancel(Sensor sensor, Sighting last, long timeMs, Supplier<String> place) {
+        long laterMs = Math.clamp(last.timeMs() + 1, timeMs, timeMs + MOST_LEAD_MS);
+        report(sensor, last, Emergency.NONE, laterMs, place);
+        Sighting called = calls.takePlaceOfCall(last.identity());
+        if (called != null && (called.latE7() != last.latE7() || called.lonE7() != last.lonE7())) {
+            report(sensor, called, Emergency.NONE, laterMs, place);
+        }
     }
 
     /** {@link Emergency#NONE} cancels. */

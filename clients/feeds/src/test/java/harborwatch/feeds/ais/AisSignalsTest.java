@@ -106,6 +106,18 @@ final class AisSignalsTest {
     }
 
     @Test
+    void aCancellationGoesToTheShipAndToWhereItsCallPutIt() {
+        Heard heard = Heard.in(fix(0)
+                + dsc(1, "CDDSC,12,2400001230,12,05,00,0103002315,8888,,,S,")
+                + fix(2)
+                + text(3, 14, "CANCEL MAYDAY"));
+
+        assertThat(heard.rows.size()).isEqualTo(5);
+        assertThat(List.of(heard.lat(3), heard.lat(4))).containsExactly(heard.lat(2), heard.lat(1));
+        assertThat(List.of(3, 4)).allMatch(row -> Condition.cancels(heard.rows.condition[row]));
+    }
+
+    @Test
     void aCallWithoutAPositionIsPutWhereItsShipWasLast() {
         Bits lostFix = header(1, MMSI)
                 .append(14, 4)

@@ -14,6 +14,9 @@ final class Distress {
     /** A plot cannot say that a transponder has stopped signalling. */
     private static final long HOLD_ON_PLOTS_MS = 1_800_000;
 
+    /** A signal and its cancellation are often dated by different clocks. */
+    private static final long CLOCKS_DIFFER_MS = 5_000;
+
     private Distress() {}
 
     /** Call it for every report that is listed on the track. Returns true if that concerns its alarm. */
@@ -44,9 +47,9 @@ final class Distress {
     }
 
     static void cancel(Track track, long timeMs) {
-        if (timeMs >= track.distressMs) {
+        if (timeMs >= track.distressMs - CLOCKS_DIFFER_MS) {
             set(track, Emergency.NONE);
-            track.distressMs = timeMs;
+            track.distressMs = Math.max(timeMs, track.distressMs);
         }
     }
 
