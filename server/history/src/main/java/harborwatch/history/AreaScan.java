@@ -109,12 +109,14 @@ final class AreaScan {
         return question.to();
     }
 
-    /** The tracks that a minute before the span places. Their earlier minutes could only add to an emergency. */
+    /** The tracks that a minute before the span places in or near the box. Their earlier minutes could only add to an emergency. */
     private LongSet placedIn(long minute) {
         var placed = new LongOpenHashSet();
         for (long block : blocksFor(minute)) {
             for (Chunk chunk : history.archive.block(minute, block, _ -> true)) {
-                if (!chunk.points().isEmpty() && !chunk.hasEmergency() && !presences.containsKey(chunk.id())) {
+                if (chunk.points().stream().anyMatch(point -> isIn(surroundings, point))
+                        && !chunk.hasEmergency()
+                        && !presences.containsKey(chunk.id())) {
                     placed.add(chunk.id());
                 }
             }

@@ -186,6 +186,27 @@ final class PlaybackTest {
     }
 
     @Test
+    void aTrackThatChangedShardInTheBoxAndWentFarAwayIsNotShownThere() {
+        var leaver = new Ship(1);
+        var stayer = new Ship(2);
+        stayer.shard = 1;
+        while (second < 600) {
+            leaver.shard = second < 10 ? 0 : 1;
+            leaver.lon = 23 + second * 0.001;
+            leaver.report();
+            stayer.report();
+            tick();
+        }
+
+        for (int from = 30; from < 600; from += 30) {
+            assertThat(play(Bbox.ofDegrees(22.98, 38.9, 23.02, 39.1), from, from + 5, 1)
+                            .tracks())
+                    .extracting(Chunk::id)
+                    .containsExactly(2L);
+        }
+    }
+
+    @Test
     void aPageThatWasCutIsThePlainReplyForItsSpan() {
         List<Ship> ships = IntStream.range(0, 2_000).mapToObj(Ship::new).toList();
         ships.getFirst().shard = 1;
