@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
@@ -251,6 +252,12 @@ class IngestTest {
     @Test
     void anUnknownOutcomeIs503() {
         server.workers = batch -> CompletableFuture.failedFuture(new TimeoutException());
+        assertThat(post(line("r", 1)).statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void workThatIsCancelledIsNoInternalError() {
+        server.workers = _ -> CompletableFuture.failedFuture(new CancellationException());
         assertThat(post(line("r", 1)).statusCode()).isEqualTo(503);
     }
 

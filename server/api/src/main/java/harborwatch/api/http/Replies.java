@@ -16,6 +16,7 @@ import io.vertx.ext.web.handler.HttpException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -190,6 +191,9 @@ public final class Replies {
             case Refusal e -> new ApiException(409, String.valueOf(e.getMessage()));
             case UnavailableException e -> new ApiException(503, e.getMessage() + "; send this again, to any node");
             case PictureException e -> new ApiException(status(e.reason()), String.valueOf(e.getMessage()));
+            // A reset connection cancels its work before it counts as closed.
+            case CancellationException _ ->
+                new ApiException(503, "the request was given up; send it again, to any node");
             case RejectedExecutionException _ ->
                 new ApiException(429, "this node has too many requests waiting; ask again, on any node");
             case TimeoutException _, IOException _ ->
