@@ -44,11 +44,14 @@ public final class Controller implements LogMachine {
     /** Any later, and the caller would have given up on the reply, and sent the request again. */
     private static final long DECIDE_WITHIN_MS = 1500;
 
-    /** A version's high bits hold the term in which the controller last resumed. */
-    private static final int CHANGE_BITS = 32;
+    /** A vouch skips at least so many terms, and so begins a new era. */
+    private static final long TERMS_IN_AN_ERA = 100_000;
 
-    /** A vouch skips far more terms than this. */
-    private static final long RESUME_AFTER_TERMS = 1000;
+    /** A version's high bits hold the era, and these count the changes within it. */
+    private static final int CHANGE_BITS = 30;
+
+    /** More changes than a node that is away can be ahead by, when the log was lost with no vouch. */
+    private static final long LEAP = 1 << 24;
 
     /**
      * The world outside the log.
@@ -183,7 +186,7 @@ public final class Controller implements LogMachine {
                 return;
             }
             ClusterState known = context.copy().get();
-            boolean mayBeRewound = state.version() > 0 && term >= (state.version() >> CHANGE_BITS) + RESUME_AFTER_TERMS;
+            boolean mayBeRewound = state.version() > 0 && state.version() < firstOfEra();
             if (known.version() > state.version() || mayBeRewound) {
                 resume(known, nowMs);
                 return;
@@ -236,10 +239,14 @@ public final class Controller implements LogMachine {
          * behind only because it was deposed cannot commit this.
          */
         private void resume(ClusterState known, long nowMs) {
-            long version = Math.max(term, (known.version() >> CHANGE_BITS) + 1) << CHANGE_BITS;
+            long version = Math.max(firstOfEra(), known.version() + LEAP);
             logger.warn("controller-resuming log_version={} known_version={}", state.version(), known.version());
             var whole = new ClusterState(version, known.topology(), known.tables());
             append(new Change.Resume(whole), new CompletableFuture<>(), nowMs);
+        }
+
+        private long firstOfEra() {
+            return (term / TERMS_IN_AN_ERA) << CHANGE_BITS;
         }
 
         boolean awaits(ByteBuffer entry) {

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 1 holds the controller's only replica, on a log that commits when the test says so. */
 final class ControllerTest implements ReplicatedLog, Workers {
@@ -117,11 +117,11 @@ final class ControllerTest implements ReplicatedLog, Workers {
 
     /** Whether it returns with a higher version than the controller had reached, or a lower one. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 60})
-    void aNodeThatReturnsAfterAVouchWithWhatWasLostTakesTheControllersStateWhole(int version) {
+    @CsvSource({"2, 100001", "60, 100001", "4294967300, 500000000000001"})
+    void aNodeThatReturnsAfterAVouchWithWhatWasLostTakesTheControllersStateWhole(long version, long term) {
         StateCopy returning = copyOn(2);
         returning.install(new ClusterState(version, founding, Map.of("t", Map.of("lost", ""))));
-        controller.onLeader(100_001);
+        controller.onLeader(term);
         for (String key : List.of("a", "b", "c")) {
             var _ = controller.submit(put(key, ""));
             run();

@@ -81,6 +81,9 @@ final class Provenance {
                 become(new Origin(origin.founding(), Stage.FOUNDED));
             }
             leaveNote();
+        } else if (config.id() == FOUNDER && origin.stage() == Stage.UNKNOWN && mayFound(heard, isUp, nowMs)) {
+            // It lost its disk while it founded, and has been given back the id that it drew.
+            become(new Origin(origin.founding(), Stage.UNDER_WAY));
         }
     }
 
@@ -95,14 +98,11 @@ final class Provenance {
                 .filter(theirs -> !theirs.isBlank())
                 .filter(theirs -> theirs.stage() == Stage.FOUNDED || origin.stage() != Stage.FOUNDED)
                 .max(Comparator.comparing(Origin::stage));
-        List<Integer> silent = config.nodes().stream()
-                .map(Member::id)
-                .filter(node -> node != config.id() && !isUp.test(node))
-                .toList();
+        List<Integer> silent = silent(isUp);
         if (known.isPresent()) {
-            become(new Origin(known.get().founding(), origin.stage()));
-        } else if (Stream.concat(Stream.of(origin), heard.values().stream())
-                .anyMatch(one -> one.stage() == Stage.FOUNDED)) {
+            become(new Origin(
+                    known.get().founding(), known.get().stage() == Stage.FOUNDED ? Stage.FOUNDED : Stage.UNKNOWN));
+        } else if (isKnownToBeFounded(heard)) {
             waiting = "its disk is empty, but the cluster has been founded: start a node that has data,"
                     + " or make a new cluster with harbor-watch init if none has";
         } else if (config.id() != FOUNDER) {
@@ -110,10 +110,25 @@ final class Provenance {
                     "its disk is empty: it must hear from a node that has data, or from node 1 as it founds the cluster";
         } else if (!hearsEnough(silent)) {
             waiting = "its disk is empty: it founds the cluster only if nodes " + silent + " have no data either";
-        } else if (nowMs - startedAtMs >= LISTEN_MS) {
+        } else if (mayFound(heard, isUp, nowMs)) {
             become(new Origin(UUID.randomUUID().toString(), Stage.UNDER_WAY));
             log.info("founding id={}", origin.founding());
         }
+    }
+
+    private boolean mayFound(Map<Integer, Origin> heard, IntPredicate isUp, long nowMs) {
+        return !isKnownToBeFounded(heard) && hearsEnough(silent(isUp)) && nowMs - startedAtMs >= LISTEN_MS;
+    }
+
+    private boolean isKnownToBeFounded(Map<Integer, Origin> heard) {
+        return Stream.concat(Stream.of(origin), heard.values().stream()).anyMatch(one -> one.stage() == Stage.FOUNDED);
+    }
+
+    private List<Integer> silent(IntPredicate isUp) {
+        return config.nodes().stream()
+                .map(Member::id)
+                .filter(node -> node != config.id() && !isUp.test(node))
+                .toList();
     }
 
     /** All of the controller's first replicas, and most of the nodes that there are known to have been. */

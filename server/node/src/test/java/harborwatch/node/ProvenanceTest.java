@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class ProvenanceTest {
     private static final long LATER_MS = 60_000;
@@ -85,6 +87,20 @@ final class ProvenanceTest {
         blank.step(false, Map.of(2, upgraded), _ -> true, LATER_MS);
         assertThat(blank.origin().founding()).isEqualTo(upgraded.founding());
         assertThat(blank.isFounding(Map.of(2, upgraded))).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNKNOWN", "FOUNDED"})
+    void aFounderThatLostItsDiskGoesOnFoundingOnlyIfNobodySawTheFoundingCommitted(Stage thirds) throws IOException {
+        Map<Integer, Origin> heard = Map.of(2, new Origin("drawn", Stage.UNKNOWN), 3, new Origin("drawn", thirds));
+        Provenance first = start(1, false);
+        first.step(false, Map.of(2, new Origin("drawn", Stage.UNKNOWN)), _ -> false, LATER_MS);
+        first.step(false, Map.of(2, new Origin("drawn", Stage.UNKNOWN)), node -> node == 2, LATER_MS);
+        assertThat(first.isFounding(heard)).isFalse();
+
+        first.step(false, heard, _ -> true, LATER_MS);
+        assertThat(first.origin().founding()).isEqualTo("drawn");
+        assertThat(first.isFounding(heard)).isEqualTo(thirds == Stage.UNKNOWN);
     }
 
     @Test

@@ -181,9 +181,12 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         return displaced;
     }
 
-    /** With a new founding, every link is made again, since its greeting no longer holds. */
+    /** With a new founding, or the news that one is under way, every link is made again with a new greeting. */
     public synchronized void setOrigin(Origin origin) {
-        boolean isNew = !origin.founding().equals(doorkeeper.origin().founding());
+        Origin before = doorkeeper.origin();
+        boolean isNew = origin.stage() == Origin.Stage.UNDER_WAY
+                ? !origin.equals(before)
+                : !origin.founding().equals(before.founding());
         doorkeeper.setOrigin(origin);
         if (isNew) {
             open.forEach(Connection::close);
