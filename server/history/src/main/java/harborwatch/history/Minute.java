@@ -40,11 +40,13 @@ final class Minute {
     private static final int USUAL_IDENTITY = 5;
     private static final int SKIMMED_AT = 6;
     private static final int USUAL_LOOK = 7;
+    // After a vouch, an epoch needs more than one number.
+    private static final int EPOCH_HIGH = 8;
 
     /** In place of an identity: the track's rows must be recorded whole, until one is. */
     private static final int UNUSUAL = -1;
 
-    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE, 0};
+    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE, 0, 0};
     private static final int POINT_INTS = 7;
 
     /** Minutes since 1970. */
@@ -199,7 +201,7 @@ final class Minute {
             rows().update(slot, updates, row);
         }
         int at = slot * EMPTY_SLOT.length;
-        noteRecorded(slot, Math.toIntExact(commit.epoch()), updates, row);
+        noteRecorded(slot, commit.epoch(), updates, row);
         if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
             keep(at, Point.of(updates, row));
         }
@@ -272,7 +274,7 @@ final class Minute {
             for (int p = slots.getInt(at + NEWEST_POINT); p >= newPointsFrom; p = all[p]) {
                 newPoints.add(p);
             }
-            out.putVarint(slots.getInt(at + EPOCH)).putVarint(newPoints.size());
+            out.putVarint(epochAt(at)).putVarint(newPoints.size());
             for (int i = newPoints.size() - 1; i >= 0; i--) {
                 int p = newPoints.getInt(i);
                 out.putSignedVarint(all[p + 1]);
@@ -306,7 +308,7 @@ final class Minute {
             } else {
                 rows().set(slot, changes, row);
             }
-            noteRecorded(slot, in.getVarintAsInt(), changes, row);
+            noteRecorded(slot, in.getVarint(), changes, row);
             int at = slot * EMPTY_SLOT.length;
             for (int left = in.getCount(); left > 0; left--) {
                 int offset = (int) in.getSignedVarint();
@@ -389,7 +391,7 @@ final class Minute {
         formerIdentities.label(whole, slot);
         var last = new TrackRows(1);
         addWithoutMemo(last, slot);
-        return new Chunk(shard, slots.getInt(at + EPOCH), last, whole, contributors.of(slot), phases.of(slot));
+        return new Chunk(shard, epochAt(at), last, whole, contributors.of(slot), phases.of(slot));
     }
 
     void write(ByteWriter out) {
@@ -438,10 +440,15 @@ final class Minute {
         return rows().size() - 1;
     }
 
-    private void noteRecorded(int slot, int epoch, TrackRows updates, int row) {
+    private long epochAt(int at) {
+        return (long) slots.getInt(at + EPOCH_HIGH) << Integer.SIZE | Integer.toUnsignedLong(slots.getInt(at + EPOCH));
+    }
+
+    private void noteRecorded(int slot, long epoch, TrackRows updates, int row) {
         int[] state = slots.elements();
         int at = slot * EMPTY_SLOT.length;
-        state[at + EPOCH] = epoch;
+        state[at + EPOCH] = (int) epoch;
+        state[at + EPOCH_HIGH] = (int) (epoch >> Integer.SIZE);
         state[at + USUAL_IDENTITY] = isMeasured(updates, row) ? shortened(updates.identity(row)) : UNUSUAL;
         state[at + USUAL_LOOK] = Phase.lookOf(updates, row);
         state[at + SKIMMED_AT] = NONE;

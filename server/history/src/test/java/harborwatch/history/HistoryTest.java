@@ -196,6 +196,17 @@ class HistoryTest {
     }
 
     @Test
+    void theEpochThatFollowsAVouchOutlivesACheckpointAndTheStore() {
+        OneNode.Shard shard = node.shards.get(0);
+        shard.epoch = 3_210_000_000_001L;
+        run(1, now -> sail(0, 7, 0));
+        shard.restartFrom(shard.machine.checkpoint());
+        assertThat(trail(7).orElseThrow().track().epoch()).isEqualTo(shard.epoch);
+        run(120, now -> {});
+        assertThat(trail(7).orElseThrow().track().epoch()).isEqualTo(shard.epoch);
+    }
+
+    @Test
     void playbackHasAnEmergencyThatWasOverBeforeItsEnd() {
         run(300, now -> {
             int row = sail(0, 7, now);

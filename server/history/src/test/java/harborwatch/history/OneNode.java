@@ -38,6 +38,7 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
         byte[] restored = {};
         long[] released = {};
         long sequence;
+        long epoch = 1;
         ShardHistory recorder;
         LogMachine machine;
 
@@ -73,7 +74,7 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
                     id,
                     position.sequence() - 1,
                     position,
-                    1,
+                    epoch,
                     logTime,
                     ShardCounters.ZERO,
                     PackedRows.of(updates),

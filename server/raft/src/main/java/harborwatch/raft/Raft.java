@@ -192,9 +192,9 @@ public final class Raft {
         resign(term, "it is stopping");
     }
 
-    /** Takes the operator's word that no silent or damaged disk holds more. False if the gate is open. */
-    public boolean vouch() {
-        return gate.vouch();
+    /** Takes the operator's word, given at that time, that no silent or damaged disk holds more. False if the gate is open. */
+    public boolean vouch(long epochMs) {
+        return gate.vouch(Eras.at(epochMs));
     }
 
     /** Does all that is due, and returns the time on the node's clock at which to call again if no input comes first. */

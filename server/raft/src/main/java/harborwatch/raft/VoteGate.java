@@ -58,6 +58,7 @@ final class VoteGate {
     private boolean takesPart;
     private boolean open;
     private boolean vouched;
+    private long vouchedEra;
     private long askAtMs;
     private long fenceAtMs = Raft.NEVER;
     private long fence;
@@ -93,7 +94,8 @@ final class VoteGate {
         return open || (target != null && !candidate.isBefore(target.end()));
     }
 
-    boolean vouch() {
+    boolean vouch(long leastEra) {
+        vouchedEra = leastEra;
         vouched = !open;
         return vouched;
     }
@@ -163,7 +165,7 @@ final class VoteGate {
         if (vouched && (silent(fresh).isEmpty() || raft.nowMs - raft.startedMs >= LISTEN_BEFORE_WORD_MS)) {
             vouched = false;
             Progress highest = fresh.highest();
-            lowerTarget(new Progress(Eras.termAfterVouch(highest.term()), highest.end()), true);
+            lowerTarget(new Progress(Eras.termAfterVouch(highest.term(), vouchedEra), highest.end()), true);
             return;
         }
         if (!fresh.areEnough() || mayHaveGrown(fresh) || !isLower(fresh.highest())) {

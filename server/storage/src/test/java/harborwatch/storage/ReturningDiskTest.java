@@ -72,6 +72,28 @@ class ReturningDiskTest extends LogFixture {
     }
 
     @Test
+    void aSecondVouchThatKnowsNothingOfTheFirstLosesNoMore() throws Exception {
+        nodes.retention = NO_CHECKPOINTS;
+        goOnWithoutTheHolder(0, false);
+        int first = holder;
+        int wiped = stale % 3 + 1;
+        write(3, 100);
+        awaitComplete(stale);
+        lastOnlyOnHolder = written.getLast();
+        stop(wiped, stale);
+        DurableFiles.delete(nodes.data(wiped));
+        nodes.clearMarks(wiped);
+        Thread.sleep(1000);
+        holder = stale;
+        vouchFor(first, wiped);
+        written.subList(3, written.size()).clear();
+        write(1, 100);
+
+        restartTheHolderAfterItsStop();
+        assertKept();
+    }
+
+    @Test
     void aDiskThatHoldsNothingMoreThanTheOthersIsNotKept() throws Exception {
         goOnWithoutTheHolder(0, true);
         writeUntilCut();
@@ -112,14 +134,18 @@ class ReturningDiskTest extends LogFixture {
         for (int node : THREE) {
             nodes.clearMarks(node);
         }
-        start(stale, wiped);
-        await("a leader", () -> {
-            nodes.server(stale).vouch();
-            nodes.server(wiped).vouch();
-            return currentLeader().isPresent();
-        });
+        vouchFor(stale, wiped);
         written.retainAll(kept);
         write(1, 100);
+    }
+
+    private void vouchFor(int one, int other) throws Exception {
+        start(one, other);
+        await("a leader", () -> {
+            nodes.server(one).vouch();
+            nodes.server(other).vouch();
+            return currentLeader().isPresent();
+        });
     }
 
     private void restartTheHolderAfterItsStop() throws Exception {

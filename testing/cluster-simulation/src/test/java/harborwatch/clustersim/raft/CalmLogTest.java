@@ -136,7 +136,7 @@ class CalmLogTest {
         assertThat(log.leader()).isNull();
         assertThat(Objects.requireNonNull(log.server(2).status()).waitingFor()).contains("must hear from nodes [1]");
 
-        log.server(2).tell(Raft::vouch);
+        log.server(2).tell(raft -> raft.vouch(0));
         assertThat(log.runUntil(() -> log.leader() != null, 1000)).isTrue();
     }
 
@@ -159,7 +159,7 @@ class CalmLogTest {
             server.setDisk(old.copy());
             log.network.cut(server.node, 1, false);
             server.start();
-            server.tell(Raft::vouch);
+            server.tell(raft -> raft.vouch(0));
         }
         log.scheduler.runFor(3000);
         log.forgetWhatWasApplied();
