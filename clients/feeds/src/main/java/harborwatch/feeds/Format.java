@@ -35,7 +35,7 @@ public enum Format {
     private static final int MAX_HEADER_CHARS = 4096;
     private static final Pattern AIS_LINE = Pattern.compile("[!$]..(VD[MO],\\d,\\d,|DSC,\\d\\d,)");
     /** A radio may send only its own fixes, for days, before it has an alert. */
-    private static final Pattern NMEA_LINE = Pattern.compile("^\\$[A-Z]{5},[^*]*\\*\\p{XDigit}{2}");
+    private static final Pattern NMEA_LINE = Pattern.compile("(?m)^\\$[A-Z]{5},[^*\\n]*\\*\\p{XDigit}{2}");
 
     private static final Pattern SBS_LINE = Pattern.compile("\\b(MSG|MLAT)\"?[,;\t|] ?\"?\\d\"? ?[,;\t|]");
     private static final Pattern MODE_S_LINE =
@@ -75,12 +75,12 @@ public enum Format {
         if (binary != null) {
             return binary;
         }
-        return new String(head, 0, length, ISO_8859_1)
-                .lines()
+        String text = new String(head, 0, length, ISO_8859_1);
+        return text.lines()
                 .map(Format::ofLine)
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElse(null);
+                .orElseGet(() -> NMEA_LINE.matcher(text).find() ? AIS : null);
     }
 
     /** For an input whose start is cut off or damaged: the binary format whose messages it has most of, if any. */
@@ -121,7 +121,7 @@ public enum Format {
         if (JSON_LINE.matcher(line).find()) {
             // Other JSON, such as gpsd's greeting, tells nothing of what follows.
             return OUR_FIELD.matcher(line).find() ? OBSERVATIONS : null;
-        } else if (AIS_LINE.matcher(line).find() || NMEA_LINE.matcher(line).find()) {
+        } else if (AIS_LINE.matcher(line).find()) {
             return AIS;
         } else if (COT_LINE.matcher(line).find()) {
             return COT;

@@ -43,6 +43,7 @@ final class AsSavedTest {
                 "lat,N/S,lon,E/W | 33.5,S,71.25,W | -33.5 | -71.25",
                 "lat,lon,first,second | 33.5,71.25,s,w | -33.5 | -71.25",
                 "lon dir,lat,lon | West,33.5,71.25 | 33.5 | -71.25",
+                "Latitude (°S),Longitude (°W) | 33.5,71.25 | -33.5 | -71.25",
                 "lat,lon,class | 33.5,71.25,W | 33.5 | 71.25",
                 "Lat deg,Lat min,Lon deg,Lon min | 33,30.0,-0,15 | 33.5 | -0.25",
                 "Lat (deg),Lat (min),Lon (deg),Lon (min) | -33,30,71,15 | -33.5 | 71.25",
@@ -116,6 +117,14 @@ final class AsSavedTest {
     }
 
     @Test
+    void aReceiversOwnFixDoesNotHideAnotherFormat() {
+        assertThat(Heard.in("$GPGGA,1*00\nMSG,3,1,1,4CA001,1,2024/03/15,12:00:00,,,,900,,,52.0,4.0,,,,,,0\n")
+                        .rows
+                        .size())
+                .isEqualTo(1);
+    }
+
+    @Test
     void aGreetingDoesNotDecideTheFormat() {
         assertThat(Heard.in("{\"class\":\"VERSION\",\"release\":\"3.25\"}\n" + fix(0))
                         .rows
@@ -124,9 +133,10 @@ final class AsSavedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {20, 33, 49, 64, 500})
-    void datagramsMayEndAnywhere(int size) throws IOException {
-        byte[] bytes = lines(50, AsSavedTest::fix).getBytes(UTF_8);
+    @CsvSource({"20, true", "33, true", "49, true", "64, true", "500, true", "33, false", "64, false", "500, false"})
+    void datagramsMayEndAnywhere(int size, boolean endsLines) throws IOException {
+        byte[] bytes = lines(50, second -> endsLines ? fix(second) : fix(second).strip())
+                .getBytes(UTF_8);
         var heard = new Heard();
         Decoding decoding = heard.decoding(DecodeOptions.NONE);
         var datagrams = new Datagrams(decoding, null, _ -> {});

@@ -12,9 +12,11 @@ final class CsvAngle {
     private static final String MINUTES = "(m|mm|mins?|minutes?|decimalminutes)";
     private static final String SECONDS = "(s|ss|secs?|seconds?)";
     private static final String HEMISPHERE = "(h|hem|hemi|hemisphere|dir|direction|ref|sign|indicator|ns|ew)";
+    private static final Pattern NEGATIVE_HEADING = Pattern.compile("(?i)[(\\[°º_ ](S|W|south|west)[)\\]]?$");
     private static final int NEAR = 3;
 
     private final int degrees;
+    private final boolean isHeadedNegative;
     private final int minutes;
     private final int seconds;
     private final int hemisphere;
@@ -22,11 +24,13 @@ final class CsvAngle {
     private final List<String> sides;
 
     /**
+     * @param heading that of the degrees
      * @param names the headings in lower case, without punctuation
      * @param isFree whether a field has no other meaning
      */
-    CsvAngle(boolean isLatitude, int degrees, List<String> names, IntPredicate isFree) {
+    CsvAngle(boolean isLatitude, int degrees, String heading, List<String> names, IntPredicate isFree) {
         this.degrees = degrees;
+        isHeadedNegative = NEGATIVE_HEADING.matcher(heading).find();
         sides = isLatitude ? List.of("N", "NORTH", "S", "SOUTH") : List.of("E", "EAST", "W", "WEST");
         String stem = isLatitude ? ".*lat(itude)?" : ".*(lon|long|longitude|lng)";
         // Beside a maximum, "min" is a minimum.
@@ -54,9 +58,9 @@ final class CsvAngle {
         return row.text(degrees).startsWith("-") || minute < 0 ? -size : size;
     }
 
-    /** By the column that is headed as the hemisphere: 1, -1, or 0 if it says nothing. */
+    /** By a heading such as "Lon (W)", or a column that is headed as the hemisphere: 1, -1, or 0 if it says nothing. */
     int headedSign(Fields row) {
-        return sign(row, hemisphere);
+        return isHeadedNegative && hemisphere < 0 ? -1 : sign(row, hemisphere);
     }
 
     /** The same, by a neighbouring cell under any heading. */

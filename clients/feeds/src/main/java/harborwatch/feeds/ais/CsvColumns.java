@@ -167,6 +167,7 @@ final class CsvColumns {
         return new CsvAngle(
                 column == Column.LAT,
                 field(column),
+                heading(column),
                 headings.stream().map(CsvColumns::plain).toList(),
                 this::isFree);
     }

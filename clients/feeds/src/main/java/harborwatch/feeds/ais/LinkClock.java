@@ -8,10 +8,12 @@ import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Units;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Dates the reports of a live link that states no times. A report gives only its second, so one that a stalled link
@@ -25,12 +27,13 @@ final class LinkClock {
     /** A link that gains nothing in this time is not catching up. */
     private static final long PROGRESS_EVERY_MS = 10_000;
 
+    private static final int MANY = 8;
     private static final long TELLING_RUN_ERROR_MS = 20_000;
 
     record Arrival(Fix fix, long atMs) {}
 
     /** {@code bySecond} is false if the ship's clock seemed wrong. */
-    private record Dated(Fix fix, long timeMs, boolean bySecond) {}
+    private record Dated(Fix fix, long timeMs, boolean bySecond, boolean wasLive) {}
 
     private final Map<Integer, Dated> lastFixes = new Recent<>(100_000);
     /** Above zero only while a backlog comes in. */
@@ -46,45 +49,69 @@ final class LinkClock {
             timeMs = arrival.atMs - delayMs;
             if (isTrusted(fix)) {
                 timeMs = Units.nearest(timeMs + CAUGHT_UP_MS, fix.second() * 1000L, Units.MINUTE);
-                timeMs = Math.min(timeMs, arrival.atMs + Units.MAX_LEAD_MS);
-                setDelay((delayMs + arrival.atMs - timeMs) / 2, arrival.atMs);
+                // The link may have dropped a stretch of its backlog.
+                long skippedMs = Math.max(0, sailedTime(lastFixes.get(fix.ship()), fix) - timeMs);
+                timeMs = Math.min(timeMs + skippedMs, arrival.atMs + Units.MAX_LEAD_MS);
+                setDelay((delayMs - skippedMs + arrival.atMs - timeMs) / 2, arrival.atMs);
             }
         }
-        return remember(fix, timeMs);
+        return remember(arrival, timeMs);
     }
 
     /** Dates reports that came together, after a silence that began at {@code sinceMs}. */
     long[] dateBurst(List<Arrival> burst, long sinceMs) {
         long nowMs = burst.getLast().atMs;
+        long earliestMs = sinceMs - delayMs - Units.MAX_DELAY_MS;
+        // A link that has fallen silent is not draining, so each burst must show a delay anew.
+        delayMs = 0;
         long[] times = followSeconds(burst, nowMs);
-        long[] sailed = sailedTimes(burst);
         List<Long> corrections = new ArrayList<>();
         int heldUp = 0;
+        Set<Integer> seen = new HashSet<>();
         for (int i = 0; i < times.length; i++) {
-            if (sailed[i] != 0) {
-                corrections.add(sailed[i] - times[i]);
-                heldUp += burst.get(i).atMs - sailed[i] > Units.MAX_DELAY_MS ? 1 : 0;
+            Fix fix = burst.get(i).fix;
+            Dated last = lastFixes.get(fix.ship());
+            // A fix that was itself dated back would only repeat that guess.
+            long sailedMs = seen.add(fix.ship()) && last != null && last.wasLive ? sailedTime(last, fix) : 0;
+            if (sailedMs != 0) {
+                corrections.add(sailedMs - times[i]);
+                heldUp += burst.get(i).atMs - sailedMs > Units.MAX_DELAY_MS ? 1 : 0;
             }
         }
-        long gainedMs = times[times.length - 1] - times[0] - (nowMs - burst.getFirst().atMs);
-        if (gainedMs <= SPREAD_MS && 2 * heldUp <= corrections.size()) {
+        if (!runsFast(burst, times) && 2 * heldUp <= corrections.size()) {
             return burst.stream().mapToLong(this::date).toArray();
         }
         // The burst need not be the whole backlog, and only the ships can tell in which minute it ends.
         corrections.sort(null);
         long shiftMs = corrections.isEmpty() ? 0 : Math.min(0, corrections.get(corrections.size() / 2));
-        long earliestMs = sinceMs - delayMs - Units.MAX_DELAY_MS;
         for (int i = 0; i < times.length; i++) {
             long timeMs = times[i] + shiftMs;
             timeMs += Math.max(0, Math.ceilDiv(earliestMs - timeMs, Units.MINUTE)) * Units.MINUTE;
-            times[i] = remember(burst.get(i).fix, timeMs > nowMs + Units.MAX_LEAD_MS ? nowMs : timeMs);
+            times[i] = remember(burst.get(i), timeMs > nowMs + Units.MAX_LEAD_MS ? nowMs : timeMs);
         }
-        long[] last = Arrays.copyOfRange(times, Math.max(0, times.length - 3), times.length);
-        Arrays.sort(last);
         checkedAtMs = nowMs;
-        checkedDelayMs = nowMs - last[last.length / 2];
+        checkedDelayMs = nowMs - endOf(times);
         setDelay(checkedDelayMs, nowMs);
         return times;
+    }
+
+    /** Two ships' seconds may differ because one's clock is off, so it takes many ships, or one that is heard twice. */
+    private static boolean runsFast(List<Arrival> burst, long[] times) {
+        long leastMs = SPREAD_MS + burst.getLast().atMs - burst.getFirst().atMs;
+        if (times.length >= MANY && middle(times, times.length - 3) - middle(times, 0) > leastMs) {
+            return true;
+        }
+        Map<Integer, Long> firstMs = new HashMap<>();
+        for (int i = 0; i < times.length; i++) {
+            Fix fix = burst.get(i).fix;
+            if (fix.ship() != 0 && fix.second() < NO_SECOND) {
+                firstMs.putIfAbsent(fix.ship(), times[i]);
+                if (times[i] - firstMs.getOrDefault(fix.ship(), times[i]) > leastMs) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Follows the seconds on a clock of their own, and moves them by whole minutes to end as late as they can. */
@@ -101,27 +128,32 @@ final class LinkClock {
             Fix fix = burst.get(i).fix;
             times[i] = isTrusted(fix) ? own.follow(fix) : own.nowMs();
         }
-        long shiftMs = Math.floorDiv(nowMs + Units.MAX_LEAD_MS - own.nowMs(), Units.MINUTE) * Units.MINUTE;
+        long shiftMs = Math.floorDiv(nowMs + Units.MAX_LEAD_MS - endOf(times), Units.MINUTE) * Units.MINUTE;
         Arrays.setAll(times, i -> times[i] + shiftMs);
         return times;
     }
 
-    /** The time of each ship's first report, by how far it has sailed since before the burst. Zero if that does not tell. */
-    private long[] sailedTimes(List<Arrival> burst) {
-        long[] times = new long[burst.size()];
-        Set<Integer> seen = new HashSet<>();
-        for (int i = 0; i < times.length; i++) {
-            Fix fix = burst.get(i).fix;
-            Dated last = lastFixes.get(fix.ship());
-            if (last != null && isTrusted(fix) && seen.add(fix.ship())) {
-                Run run = AisClock.run(last.fix, fix);
-                long sailedMs = last.timeMs + Math.round(run.ms());
-                long timeMs = Units.nearest(sailedMs, fix.second() * 1000L, Units.MINUTE);
-                boolean tells = run.errorMs() < TELLING_RUN_ERROR_MS && Math.abs(timeMs - sailedMs) < run.errorMs();
-                times[i] = tells ? timeMs : 0;
-            }
+    /** How far a burst has come, though its last transponder's clock is a little off. */
+    private static long endOf(long[] times) {
+        long lastMs = times[times.length - 1];
+        long middleMs = times.length < 3 ? lastMs : middle(times, times.length - 3);
+        return lastMs - middleMs > Units.MAX_DELAY_MS ? lastMs : middleMs;
+    }
+
+    /** Of the three times from that index. */
+    private static long middle(long[] times, int from) {
+        return Arrays.stream(times, from, from + 3).sorted().toArray()[1];
+    }
+
+    /** A report's time, by how far its ship has sailed since an earlier one. Zero if that does not tell. */
+    private long sailedTime(@Nullable Dated last, Fix fix) {
+        if (last == null || !isTrusted(fix)) {
+            return 0;
         }
-        return times;
+        Run run = AisClock.run(last.fix, fix);
+        long sailedMs = last.timeMs + Math.round(run.ms());
+        long timeMs = Units.nearest(sailedMs, fix.second() * 1000L, Units.MINUTE);
+        return run.errorMs() < TELLING_RUN_ERROR_MS && Math.abs(timeMs - sailedMs) < run.errorMs() ? timeMs : 0;
     }
 
     private void setDelay(long newDelayMs, long nowMs) {
@@ -142,10 +174,11 @@ final class LinkClock {
         return fix.second() < NO_SECOND && (last == null || last.bySecond);
     }
 
-    private long remember(Fix fix, long timeMs) {
+    private long remember(Arrival arrival, long timeMs) {
+        Fix fix = arrival.fix;
         if (fix.ship() != 0 && fix.second() < NO_SECOND) {
             boolean bySecond = Math.floorMod(timeMs, Units.MINUTE) == fix.second() * 1000L;
-            lastFixes.put(fix.ship(), new Dated(fix, timeMs, bySecond));
+            lastFixes.put(fix.ship(), new Dated(fix, timeMs, bySecond, arrival.atMs - timeMs <= Units.MAX_DELAY_MS));
         }
         return timeMs;
     }

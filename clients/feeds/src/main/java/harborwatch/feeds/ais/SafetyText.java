@@ -10,19 +10,24 @@ import org.jspecify.annotations.Nullable;
  * stands in a phrase that says so. In doubt, it is a call.
  */
 final class SafetyText {
-    private static final String SIGNAL = "(MAY ?DAY|SOS|DISTRESS|MOB|SART|EPIRB|(MAN|PERSON) OVER ?BOARD)";
+    private static final String SIGNAL =
+            "(MAY ?DAY|SOS|DISTRESS|MOB|SART|EPIRB|(MAN|PERSON) OVER ?BOARD|ABANDON(ING)? SHIP)";
     private static final String PRACTICE = "(TEST\\w*|DRILL|EXERCISE)";
 
     /** As in "THIS IS NOT A DRILL", or "INJURED DURING LIFEBOAT DRILL". Such words are taken out first. */
-    private static final Pattern DENIED = words("(NOT|NO|NEVER|DONT|DON T)( AN?| IN| LONGER| LONGER IN| YET| BEEN)? ("
-            + PRACTICE + "|FALSE AL\\w+|CANCEL\\w*|RECOVERED|RESCUED|SINKING|DISTRESS|RECEIVED)"
+    private static final Pattern DENIED = words("(NOT|NO|NEVER|CANNOT|\\w+N ?T|TO)( AN?| IN| LONGER| YET| BEEN| BE)* ("
+            + "FALSE AL\\w+|RECOVERED|RESCUED|BACK ON ?BOARD)"
+            + "|(NOT|NO|NEVER|CANNOT|(DO|IS|ARE|CA)N ?T)( AN?| IN| LONGER| YET| BEEN| BE)* (" + PRACTICE
+            + "|CANCEL\\w*|SINKING|DISTRESS|RECEIVED)"
             + "|(DURING|AFTER)( \\w+){0,2} " + PRACTICE + "|DRILL (SHIP|RIG|FLOOR)"
             + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS)");
 
     private static final Pattern CANCELS =
-            words("CANCEL\\w*( MY| OUR| THE| LAST| PREVIOUS)* (" + SIGNAL + "|ALERT|ALARM)"
-                    + "|" + SIGNAL + "( ALERT| CALL| IS| NOW)* (CANCEL\\w*(?! (MY|OUR|THE|ALL) (?!" + SIGNAL
-                    + "))|FINI|FEENEE|OFF$)"
+            words("CANCEL\\w*( MY| OUR| THE| OF| LAST| PREVIOUS| EARLIER| FALSE| ACCIDENTAL| DSC| VHF| AIS)* (" + SIGNAL
+                    + "|ALERT|ALARM)"
+                    + "|" + SIGNAL + "( ALERT| CALL| MESSAGE| IS| WAS| HAS| BEEN| NOW| SENT| ACTIVATED| PLEASE)*"
+                    + " (CANCEL\\w*(?! (MY|OUR|THE|ALL) (?!" + SIGNAL
+                    + "))|FINI|FEENEE|OFF$|IN ERROR|BY (MISTAKE|ACCIDENT))"
                     + "|^CANCEL$|SEELONCE FEENEE|SILENCE FINI|FALSE AL(ARM|ERT)");
     private static final Pattern EXERCISE = words("^" + PRACTICE + "|" + PRACTICE + "( ONLY)?$|(IS|ONLY|FOR)( AN?)? "
             + PRACTICE + "|" + SIGNAL + "( ALERT| CALL)? " + PRACTICE + "|" + PRACTICE + " " + SIGNAL);
@@ -34,13 +39,14 @@ final class SafetyText {
     private static final Pattern CALL = words("MAY ?DAY|SOS|^DISTRESS|DISTRESS (ALERT|CALL)|ABANDON(ING)? SHIP"
             + "|(SART|EPIRB|MOB) ACTIVE|(WE ARE|WE RE|I AM|I M) (SINKING|IN DISTRESS)");
     /** These are a call unless the text is about somebody else, or says that all is well. */
-    private static final Pattern TROUBLE = words("IN DISTRESS|SINKING|(MAN|PERSON) OVER ?BOARD|^MOB$");
+    private static final Pattern TROUBLE =
+            words("IN DISTRESS|SINKING(?! (CONTAINERS?|BUOY|DEBRIS|OBJECT|WRECK)\\b)|(MAN|PERSON) OVER ?BOARD|^MOB$");
 
-    private static final Pattern ABOUT_OTHERS = words(
-            "(PROCEEDING|RESPONDING|EN ?ROUTE|HEADING) TO( AN?| THE| ASSIST)?"
-                    + "( VESSEL| SHIP| BOAT| YACHT| CRAFT| SCENE| ASSIST| \\w+$| \\w+ \\w+$)|(PROCEEDING|RESPONDING) TO $"
-                    + "|ASSISTING|SEARCHING|STANDING BY|TOWING AN?|(KEEP|STAY) CLEAR|LOOK ?OUT|WARNING|CAUTION|BEWARE|REPORTS? OF");
-    private static final Pattern ALL_WELL = words("RECOVERED|RESCUED|BACK ON ?BOARD");
+    private static final Pattern ABOUT_OTHERS = words("(PROCEEDING|RESPONDING|EN ?ROUTE|HEADING) TO( AN?| THE| ASSIST)?"
+            + "( VESSEL| SHIP| BOAT| YACHT| CRAFT| SCENE| ASSIST| \\w+$| \\w+ \\w+$)|(PROCEEDING|RESPONDING) TO $"
+            + "|ASSISTING|SEARCHING|STANDING BY|TOWING AN?|(KEEP|STAY) CLEAR OF|LOOK ?OUT FOR|BEWARE OF|REPORTS? OF");
+    private static final Pattern RECOVERED = words("OVER ?BOARD( \\w+){0,3} (RECOVERED|RESCUED|BACK ON ?BOARD)");
+    private static final Pattern UNFINISHED = words("STILL|MISSING|NEED\\w*|REQUIRE\\w*|HELP|SINKING|IN (THE )?WATER");
     private static final Pattern OVERBOARD = words("MOB|(MAN|PERSON) OVER ?BOARD");
 
     private SafetyText() {}
@@ -58,7 +64,8 @@ final class SafetyText {
         Matcher trouble = TROUBLE.matcher(plain);
         boolean isOwnTrouble = trouble.find()
                 && !ABOUT_OTHERS.matcher(plain).region(0, trouble.start()).find()
-                && !ALL_WELL.matcher(plain).find();
+                && (!RECOVERED.matcher(plain).find()
+                        || UNFINISHED.matcher(plain).find());
         if (!isOwnTrouble && !CALL.matcher(plain).find()) {
             return null;
         }

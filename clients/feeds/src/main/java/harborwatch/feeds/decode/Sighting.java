@@ -31,7 +31,7 @@ public record Sighting(
     }
 
     /** As an estimate of where the craft is at another time. */
-    float errorAt(long nowMs) {
+    public float errorAt(long nowMs) {
         float usualMps = kind == Kind.AIRCRAFT ? 150 : kind == Kind.DRONE ? 15 : 4;
         float mps = Float.isNaN(speedMps) ? usualMps : Math.max(DRIFT_MPS, speedMps);
         float thenM = Float.isNaN(errM) ? USUAL_ERROR_M : errM;

@@ -129,8 +129,10 @@ final class Receiver implements Sink {
     public void onObservations(Observations batch) {
         if (decoding.isInBurst() && format != null && OFTEN_UNTIMED.contains(format)) {
             backlog.add(batch);
+        } else if (format == Format.OBSERVATIONS) {
+            feed.submit(batch, true);
         } else {
-            feed.submit(batch, format == Format.OBSERVATIONS);
+            submit(batch);
         }
     }
 
@@ -147,6 +149,14 @@ final class Receiver implements Sink {
     @Override
     public void onAssumption(String message) {
         log.warn("assumed from={} detail=\"{}\"", origin, message);
+    }
+
+    private void submit(Observations unnumbered) {
+        feed.submit(unnumbered, false);
+        Observations renewed = LateSignals.renew(unnumbered, feed.clock().millis());
+        if (renewed.size() > 0) {
+            feed.submit(renewed, false);
+        }
     }
 
     private void onFormat(Format next) {
@@ -182,7 +192,7 @@ final class Receiver implements Sink {
     private void endBurst(boolean caughtUp) {
         foundBacklog = false;
         if (!backlog.isEmpty()) {
-            feed.submit(backlog.release(burstFromMs, caughtUp, this::refuse), false);
+            submit(backlog.release(burstFromMs, caughtUp, this::refuse));
         }
         // What a decoder still holds is AIS, whose reports get numbers here.
         Format reading = format;

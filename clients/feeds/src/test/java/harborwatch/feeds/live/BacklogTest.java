@@ -89,6 +89,40 @@ final class BacklogTest {
         assertTrueTimes(10);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 10", "1, 20", "4, 10", "12, 10"})
+    void oneFastClockAmongTheFirstReportsMakesNoBacklog(int ships, int fastS) throws Exception {
+        for (long at = 0; at < 100_000; at += 10_000) {
+            for (int ship = 1; ship <= ships; ship++) {
+                link.add(at, ais(ship, at, at));
+            }
+        }
+        link.add(0, ais(50, 0, 1000L * fastS));
+        run();
+
+        assertTrueTimes(10 * ships + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 10", "20, 2"})
+    void aBacklogThatWasCutShortDoesNotMakeLiveReportsOld(int ships, int everyS) throws Exception {
+        assertTrueTimes(sail(ships, everyS, 150, at -> at < 20_000 || at >= 70_000 ? at : at < 26_000 ? 69_000 : -1));
+    }
+
+    @Test
+    void distressThatWasHeldUpForTooLongIsStillRaised() throws Exception {
+        link.add(0, ais(1, 0, 0) + ais(2, 0, 0));
+        String mayday =
+                AisSentences.sentences(AisSentences.header(14, 1).append(0, 2).appendText("MAYDAY", 6), 'A', 0);
+        for (long at = 2_000; at <= 50_000; at += 2_000) {
+            link.add(50_000, ais(2, at, at) + (at == 4_000 ? mayday : ""));
+        }
+        run();
+
+        assertThat(node.latitudesInDistress).contains(Degrees.toE7(1));
+        assertThat(node.timeByLatitude).containsEntry(Degrees.toE7(1), Heard.NOON + 50_000);
+    }
+
     @Test
     void aBacklogWithNoTimesIsRefusedAloud() throws Exception {
         for (long at = 0; at < 70_000; at += 1_000) {
