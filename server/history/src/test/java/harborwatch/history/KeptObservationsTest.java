@@ -16,6 +16,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.SegmentEncoder;
+import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -176,6 +177,18 @@ final class KeptObservationsTest {
         assertThat(page.oldest()).isEqualTo(hole.to() + 1);
         assertThat(page.gaps()).containsExactly(Period.before(START), hole);
         assertThat(node.backups.list().join().gaps()).isEqualTo(new Gaps(List.of(hole), List.of(trailHole)));
+    }
+
+    @Test
+    @KnownBug("restored-cluster-claims-time-after-backup")
+    void aRestoredClusterReportsTheTimeSinceItsBackup() {
+        report(10);
+        long backupMs = now;
+        now += 50_000;
+        node.commit(now);
+        node.backups.restoreGaps(Gaps.NONE, backupMs).join();
+
+        assertThat(readAll().gaps()).anyMatch(gap -> gap.encloses(new Period(backupMs + 1, now - 1)));
     }
 
     @Test
