@@ -3,6 +3,8 @@
 There is a file for each decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so each one's figures are those of its time.
 [Performance](../docs/performance.md) has today's.
 
+[Bugs](bugs/README.md) have an index of their own, and [cost-of-0.7.0](cost-of-0.7.0.md) has what their fixes cost.
+
 Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): that the tracker mostly waits for memory, and that a used cluster collapses.
 
 ## The job and its measurement

@@ -1,0 +1,289 @@
+# Bugs
+
+There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../README.md#known-issues).
+
+## Saved data
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [a1-applied-twice-after-rewind](a1-applied-twice-after-rewind.md) | After a shard has lost records, a resent report can be applied twice if the shard that took over its cell is silent for 2 s | **open** |
+| [a2-rewind-repeats-transfers](a2-rewind-repeats-transfers.md) | After a shard has lost records, reports and tracks that were on their way to it are applied again, so versions can repeat and ended tracks return | **open** |
+| [a3-reused-seq-passes-for-repeat](a3-reused-seq-passes-for-repeat.md) | A different report with the same sensor, `seq`, cell and millisecond passes for a repeat once in 524,288 | **open** |
+| [a4-one-id-listed-twice](a4-one-id-listed-twice.md) | Two different reports under one `seq` are both saved, and listed under one id, if they are in different cells or 8 s apart | **open** |
+| [a5-lost-sector-taken-for-torn-write](a5-lost-sector-taken-for-torn-write.md) | On a cluster of one node, a sector lost from the very last write before a power cut goes unnoticed | **open** |
+| [abandoned-files-unreadable](abandoned-files-unreadable.md) | The manual's steps cannot read what a replica has kept in abandoned/ | fixed |
+| [backup-shrinks-after-rewind](backup-shrinks-after-rewind.md) | After a cluster had lost records, the next backup deleted them from the backup too | fixed |
+| [backup-with-holes](backup-with-holes.md) | A backup left out what expired while it ran, and the restored cluster claimed to have it | fixed |
+| [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
+| [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
+| [drain-deletes-abandoned](drain-deletes-abandoned.md) | Moving a replica off a node deletes what the node had kept in abandoned/ | fixed |
+| [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
+| [manifest-bit-loses-observations](manifest-bit-loses-observations.md) | One flipped bit in a store's manifest loses saved observations, and nothing says so | fixed |
+| [mended-log-not-put-back](mended-log-not-put-back.md) | A log file that was mended in damaged/ is never put back | fixed |
+| [missing-segment-taken-for-expiry](missing-segment-taken-for-expiry.md) | A replica that had lost a segment of observations answered without it | fixed |
+| [names-kept-for-fewer-ships](names-kept-for-fewer-ships.md) | The names of only about 65,000 ships were kept, where 100,000 are promised | fixed |
+| [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
+| [restore-drops-twin-segments](restore-drops-twin-segments.md) | A restore left out observations on a quiet coast, and exited with 0 | fixed |
+| [returning-disk-is-truncated](returning-disk-is-truncated.md) | A disk that returns after a vouch is cut back if it has no checkpoint in the lost stretch | fixed |
+| [returning-disk-overwritten-by-copy](returning-disk-overwritten-by-copy.md) | A disk that returns after a vouch is overwritten once the others' logs have been cut | fixed |
+| [returning-replica-not-set-aside](returning-replica-not-set-aside.md) | After a vouch, a disk that comes back loses the observations that only it holds | fixed |
+| [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | **open** |
+| [saved-name-is-dropped](saved-name-is-dropped.md) | A name was answered as saved, and never written, on a node whose copy was a moment old | fixed |
+| [second-vouch-splices-two-histories](second-vouch-splices-two-histories.md) | Two vouches for different disks splice two histories, and lose saved observations unseen | fixed |
+| [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
+| [two-nodes-under-one-id](two-nodes-under-one-id.md) | `add` in an old copy of the cluster's folder gave out a live node's id, and plain restarts then lost saved observations | fixed |
+| [unreadable-backup-file-stops-restore](unreadable-backup-file-stops-restore.md) | One unreadable file stopped a whole restore, even with `--skip-damaged` | fixed |
+
+## Distress
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [air-emergency-without-fix](air-emergency-without-fix.md) | An aircraft or a drone that loses its fix and then signals an emergency is never marked | fixed |
+| [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
+| [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | **open** |
+| [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
+| [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
+| [call-without-any-position](call-without-any-position.md) | A distress call that has no position is only logged, if its feed has never heard where the craft is | **open** |
+| [cancelled-alarm-stays](cancelled-alarm-stays.md) | A cancelled alarm stays if the call's position was far off, or the ship's clock is fast | fixed |
+| [console-1-merge-cancels-beacon](console-1-merge-cancels-beacon.md) | A merge into a quiet beacon cancels its alarm | fixed |
+| [console-14-search-error-stays](console-14-search-error-stays.md) | A search made in an outage leaves its error over the distress bar for good | fixed |
+| [console-2-call-lost-while-away](console-2-call-lost-while-away.md) | A single distress call is gone after 15 s, so a console that was away never shows it | fixed |
+| [console-3-false-times-of-distress](console-3-false-times-of-distress.md) | Playback and exports give false times for distress | fixed |
+| [console-4-silent-casualty-leaves-playback](console-4-silent-casualty-leaves-playback.md) | A ship that goes silent in distress leaves playback after some minutes | fixed |
+| [console-5-alarm-unnoticed](console-5-alarm-unnoticed.md) | A new alarm can be out of sight, or count as acknowledged already | fixed |
+| [console-9-year-stops-console](console-9-year-stops-console.md) | One digit too many in a year stops the whole console, with its distress bar | fixed |
+| [csv-default-status-read-as-sart](csv-default-status-read-as-sart.md) | A table that spells out the default status in the standard's words puts every ship in distress | fixed |
+| [distress-in-backlog-refused-as-late](distress-in-backlog-refused-as-late.md) | Distress early in a long stall is refused as late, and raises no alarm | fixed |
+| [distress-invented-from-text](distress-invented-from-text.md) | A text about another ship's distress puts its sender in distress | fixed |
+| [distress-lost-on-second-receiver](distress-lost-on-second-receiver.md) | A squawk that only the slower of two receivers hears is never shown | fixed |
+| [distress-sails-off-with-another-boat](distress-sails-off-with-another-boat.md) | When a ship in distress falls silent, its alarm sails off with another boat | fixed |
+| [distress-saved-but-never-shown](distress-saved-but-never-shown.md) | A distress call with a rough or repeated position is saved and never shown | fixed |
+| [distress-without-new-position](distress-without-new-position.md) | A MAYDAY or a DSC alert is never shown if no position follows it | fixed |
+| [dsc-alert-held-behind-gps](dsc-alert-held-behind-gps.md) | A radio's alert waits for minutes if the radio has sent only its own fixes before | fixed |
+| [dsc-alert-wiped-by-ais](dsc-alert-wiped-by-ais.md) | A DSC alert ends after 15 s if the ship's AIS comes over another connection | fixed |
+| [dsc-before-first-date](dsc-before-first-date.md) | A DSC alert before a log's first date is put on the wrong day | fixed |
+| [dsc-cancel-never-reaches-track](dsc-cancel-never-reaches-track.md) | A cancelled DSC alert stays on the screen for half an hour if the boat has no AIS | fixed |
+| [dsc-cancel-read-as-alert](dsc-cancel-read-as-alert.md) | A ship's cancellation in format 12 is read as a new alert | fixed |
+| [dsc-expansion-ignored](dsc-expansion-ignored.md) | A boat without AIS is shown up to 2 km from where its DSC alert puts it | fixed |
+| [dsc-relay-of-unknown-ship](dsc-relay-of-unknown-ship.md) | A relayed DSC alert is dropped if the ship in distress has no known MMSI | fixed |
+| [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a large plain JSON flood on small nodes, a few reports of distress are not confirmed as saved | **open** |
+| [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
+| [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
+| [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
+| [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
+| [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
+| [mode-s-manual-distress-ignored](mode-s-manual-distress-ignored.md) | ADS-B version 3's distress that is set off by hand raises no alarm | fixed |
+| [nameless-distress-never-ends](nameless-distress-never-ends.md) | The alarm of an aircraft with no identity never ends | fixed |
+| [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
+| [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
+| [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
+| [safety-text-misjudged-since-fix](safety-text-misjudged-since-fix.md) | The first new rules for safety texts dropped some calls, and took some cancellations and drills for calls | fixed |
+| [saved-distress-never-shown](saved-distress-never-shown.md) | A saved distress report raises no alarm if it is late, or comes from a second receiver | fixed |
+| [silent-distress-leaves-playback-api](silent-distress-leaves-playback-api.md) | Playback lacked a ship in distress that had been silent for over 10 minutes | fixed |
+| [six-console-windows-raise-no-alarm](six-console-windows-raise-no-alarm.md) | With the console open in six windows, none raises the distress bar, and all say LIVE | fixed |
+| [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
+
+## Tokens and greedy clients
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [colliding-sensor-names](colliding-sensor-names.md) | Sensor names with one hash code stalled the cluster for other senders, also after they had stopped | fixed |
+| [cot-readers-exhaust-heap](cot-readers-exhaust-heap.md) | Slow readers of /v1/cot or of OGC pages ended a node with OutOfMemoryError | fixed |
+| [cut-off-node-refuses-good-token](cut-off-node-refuses-good-token.md) | A cut-off node answered 401 to a valid new token, so feeds and backups exited | fixed |
+| [cut-off-node-refuses-new-token](cut-off-node-refuses-new-token.md) | A cut-off node answered 401 to a replacement token, which stopped exports and readers | fixed |
+| [d1-revoked-token-in-a-split](d1-revoked-token-in-a-split.md) | In a split of five or more nodes, a revoked token goes on working on a side that has most nodes but not the controller | **open** |
+| [d2-removed-key-passes-with-clients](d2-removed-key-passes-with-clients.md) | A removed node's key still passes with clients, so whoever has it and the node's address can collect tokens | **open** |
+| [d3-connections-used-up](d3-connections-used-up.md) | Anyone who could reach the port could take all of a node's connections | fixed |
+| [d4-restore-revives-revoked-tokens](d4-restore-revives-revoked-tokens.md) | A restore brings back tokens that were revoked after the backup was made | **open** |
+| [d5-one-token-as-many-senders](d5-one-token-as-many-senders.md) | One token could take many senders' shares by changing its User-Agent | fixed |
+| [d6-later-namer-wins](d6-later-namer-wins.md) | Of two tokens that named one object within a second, the later won | fixed |
+| [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
+| [reset-logs-internal-error](reset-logs-internal-error.md) | A client that reset its connection was logged as an internal error, with a stack trace | fixed |
+| [revocation-lost-by-vouch](revocation-lost-by-vouch.md) | After a vouch for old disks, a revoked token would have worked again even though a node had kept the revocation | fixed |
+| [revoked-token-after-crash](revoked-token-after-crash.md) | A revoked token worked again after all nodes had crashed, and could issue itself a successor | fixed |
+| [revoked-token-finishes-post](revoked-token-finishes-post.md) | A revoked token saved reports for up to 30 s, on posts that it had begun | fixed |
+| [revoked-token-saves-reports](revoked-token-saves-reports.md) | A revoked token could raise an emergency through a connection that it had opened before | fixed |
+| [small-faults-of-input](small-faults-of-input.md) | Names that were not UTF-8 were saved altered, and some odd requests got 500 or an empty error | fixed |
+| [stalled-downloads-hang-node](stalled-downloads-hang-node.md) | Clients with no token could hang or end a node by not reading the console's script | fixed |
+| [stalled-uploads-shut-out-others](stalled-uploads-shut-out-others.md) | One sender's stalled uploads made an idle node refuse every other sender | fixed |
+| [tiny-chunks-exhaust-heap](tiny-chunks-exhaust-heap.md) | An upload in tiny chunks took a hundred times the memory that was counted for it | fixed |
+| [token-expiry-by-one-clock](token-expiry-by-one-clock.md) | One wrong clock of three kept expired tokens alive, and spoilt new ones | fixed |
+
+## Stalls
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [b3-timely-report-refused-as-future](b3-timely-report-refused-as-future.md) | With two nodes up and one wrong clock, a timely report could be refused as `future` | fixed |
+| [b4-no-answer-beside-blocked-link](b4-no-answer-beside-blocked-link.md) | Rarely, a report gets no definite answer within 3 s while one node's links are blocked | **open** |
+| [c1-log-waits-for-node-it-has-left](c1-log-waits-for-node-it-has-left.md) | After a disk is lost during a move, a log can wait for a node that it has left | fixed |
+| [c2-dead-shard-holds-back-streams](c2-dead-shard-holds-back-streams.md) | A shard that has lost its majority can hold back other shards in the update stream, and new streams, trails and playback get 503 | **open** |
+| [c3-native-memory-may-grow](c3-native-memory-may-grow.md) | A node's native memory rose by 20 to 30 MiB in a soak of 48 minutes, and is not shown to level off | **open** |
+| [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | On a busy machine, some cases of `harbor-watch faults` refuse more timely reports than they allow | **open** |
+| [c6-untraced-collapses](c6-untraced-collapses.md) | Two failures of 0.5.0 are not shown to be fixed: a collapse at 2.7 million reports a second, and tracks that circle between shards | **open** |
+| [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service took 14 to 20 s to return | **open** |
+| [controller-frozen-after-vouch](controller-frozen-after-vouch.md) | After a vouch for old disks, no token could be issued or revoked once the third node returned | fixed |
+| [corrections-refused-beside-dead-shard](corrections-refused-beside-dead-shard.md) | One shard without a majority stopped the corrections of all other shards | fixed |
+| [drain-hangs-on-unfit-follower](drain-hangs-on-unfit-follower.md) | A drain never ends if the leader's first follower has a nearly full disk | fixed |
+| [founding-stalls-if-node-1-is-wiped](founding-stalls-if-node-1-is-wiped.md) | A new cluster never started if node 1 lost its data folder in the first second | fixed |
+| [full-newcomer-blocks-repair](full-newcomer-blocks-repair.md) | One node with a full disk stops the rebuilding of a dead node's copies | fixed |
+| [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | **open** |
+| [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | unavoidable |
+| [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | unavoidable |
+| [leader-that-cannot-append](leader-that-cannot-append.md) | A node that loses only its large packets takes a shard, and holds it stopped | fixed |
+| [names-jam-controller](names-jam-controller.md) | With a coast's worth of names, the feeds jammed the controller, and revoking a token failed | fixed |
+| [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
+| [ready-behind-mtu-hole](ready-behind-mtu-hole.md) | A node that could not receive large packets said that it was ready, and answered every post with 503 | fixed |
+| [ready-with-full-disks](ready-with-full-disks.md) | /readyz says ready while full disks let nothing be saved | fixed |
+| [remove-hangs-beside-second-dead-node](remove-hangs-beside-second-dead-node.md) | With two of six nodes dead, removing one of them waits for ever | fixed |
+| [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
+| [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
+
+## The picture
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [a7-tracker-failure-ends-sound-tracks](a7-tracker-failure-ends-sound-tracks.md) | If a bug makes the tracker fail, sound tracks end and saved observations go to throw-away tracks | fixed |
+| [b1-wrong-ship-after-outage](b1-wrong-ship-after-outage.md) | After an outage, a track's id, name and trail carry on with a ship that is well off its course | fixed |
+| [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | A ship's name is now and then shown on a neighbour, most often after an outage | **open** |
+| [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times can show a ship where it was before | **open** |
+| [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | **open** |
+| [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
+| [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
+| [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
+| [ended-track-comes-back](ended-track-comes-back.md) | A nameless track that a supervisor ended comes back after a takeover | fixed |
+| [f1-false-aircraft-while-scans-are-skipped](f1-false-aircraft-while-scans-are-skipped.md) | In an overload, false aircraft made of clutter stay live for over 10 s | fixed |
+| [f10-rough-input](f10-rough-input.md) | In heavy rain, or with most packets lost, ships are lost and doubled more often | **open** |
+| [f11-doubles-when-a-hot-spot-jumps](f11-doubles-when-a-hot-spot-jumps.md) | When a hot spot jumps, a few ships are on the screen twice for over 10 s | **open** |
+| [f2-storm-doubles](f2-storm-doubles.md) | In a storm a few objects are on the screen twice for over 10 s, mostly with one track unconfirmed | **open** |
+| [f3-long-doubles-by-cause](f3-long-doubles-by-cause.md) | A ship of 200 m or more is now and then shown as two live tracks for up to 30 s | **open** |
+| [f4-small-worlds-break](f4-small-worlds-break.md) | About one small random world in fifteen has a craft that is hidden, misplaced or doubled for a while | **open** |
+| [f5-lone-wild-fix-live-after-takeover](f5-lone-wild-fix-live-after-takeover.md) | Just after a takeover, one wild fix is shown as a live ship beside the real one | fixed |
+| [f6-real-radar](f6-real-radar.md) | On recordings of a real radar, boats are off the screen for nearly a tenth of the time | **open** |
+| [f7-nameless-drones-off-screen](f7-nameless-drones-off-screen.md) | A nameless drone over dense traffic is off the screen for some 3 to 5% of the time | **open** |
+| [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd under one radar are not all on the screen, and those under 30 m apart are shown as one | **open** |
+| [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
+| [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | A ship that vanishes from a crowded anchorage can stay on the screen for up to 30 s | **open** |
+| [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
+| [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
+| [nameless-aircraft](nameless-aircraft.md) | A nameless aircraft under a slow, coarse radar is often only unconfirmed, and can be lost or doubled in a turn | **open** |
+| [passing-boat-hidden-as-part-of-anchored-ship](passing-boat-hidden-as-part-of-anchored-ship.md) | A boat that passes an anchored ship is taken off the screen for up to three minutes | fixed |
+| [quiet-ais-link-dated-a-minute-early](quiet-ais-link-dated-a-minute-early.md) | The first fix for backlogs could date a quiet AIS link a minute early for good | fixed |
+| [radar-heard-twice](radar-heard-twice.md) | A radar that reaches the cluster by two paths puts every boat on the screen twice | fixed |
+| [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
+| [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
+| [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |
+| [takeover-ends-tracks-of-full-worker](takeover-ends-tracks-of-full-worker.md) | A takeover ends the tracks of anchored ships on a worker that holds over 400,000 | fixed |
+| [takeover-taken-for-an-outage](takeover-taken-for-an-outage.md) | On a quiet shard a takeover is taken for a long outage, and ships at anchor become unconfirmed | fixed |
+
+## Overload
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [b2-java-client-refuses-a-repeat](b2-java-client-refuses-a-repeat.md) | In overload, the Java client can give `overload` for a report that its caller sends again after it was saved | **open** |
+| [b2-repeat-refused-as-overload](b2-repeat-refused-as-overload.md) | A busy node can refuse a repeat of a saved report as `overload` | **open** |
+| [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times a node's capacity swamps its event loops | **open** |
+| [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | **open** |
+| [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 20 s after it was first sent | **open** |
+| [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | **open** |
+| [e2-flood-goes-unanswered](e2-flood-goes-unanswered.md) | In a plain JSON flood on small nodes, some requests get no verdict within 3 s | **open** |
+| [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on small nodes, accepted reports take over 3 s to reach readers | **open** |
+| [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
+| [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
+| [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | A cluster's first seconds under load can delay reports by up to 9 s, or refuse them | **open** |
+| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, up to 0.6% of timely reports are refused | **open** |
+| [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, up to a fifth of the known ships can leave the screen | **open** |
+
+## Reads and the console
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [b5-read-misses-moved-cell](b5-read-misses-moved-cell.md) | With over 16 shards, a read lacked a moved cell's tracks until the node learnt of the move | fixed |
+| [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gives an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | **open** |
+| [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a track goes to another shard, its trail can gain a point under 2 s from another, or its last point can move | **open** |
+| [clock-corrected-hides-all-observations](clock-corrected-hides-all-observations.md) | After a fast clock was put right, no saved observation could be read | fixed |
+| [cluster-ignores-set-on-resume](cluster-ignores-set-on-resume.md) | `cluster --set` was ignored in silence on a folder that existed | fixed |
+| [console-10-zoomed-playback-drops-ships](console-10-zoomed-playback-drops-ships.md) | Zoomed in, playback drops some ships and misplaces others | fixed |
+| [console-11-playback-depends-on-end](console-11-playback-depends-on-end.md) | Ships that Live showed are missing from playback, depending on the period's end | fixed |
+| [console-12-search-in-playback](console-12-search-in-playback.md) | Search in Playback goes to a ship's newest position, where the recording lacks it | fixed |
+| [console-13-last-heard-is-the-end](console-13-last-heard-is-the-end.md) | After an End, "last heard" is the time of the End, and the panel says Live for some seconds | fixed |
+| [console-15-export-notices](console-15-export-notices.md) | Exports claim an expiry on a new cluster, erase their errors, and fail with one node dead | fixed |
+| [console-16-health-in-an-outage](console-16-health-in-an-outage.md) | In an outage, Health keeps the rates of dead shards, and calls sensors silent that are sending | fixed |
+| [console-17-exports-outside-period](console-17-exports-outside-period.md) | Exports hold unmarked positions from outside the period, and draw a line round the world at 180° | fixed |
+| [console-18-empty-period](console-18-empty-period.md) | A period that ends when it begins is answered with "Nothing is kept" | fixed |
+| [console-18-rename-changes-the-past](console-18-rename-changes-the-past.md) | Renaming a ship changes its name in earlier playback and exports | **open** |
+| [console-7-double-click-on-undo](console-7-double-click-on-undo.md) | A double click on Undo dismisses the next correction | fixed |
+| [console-8-end-with-lost-reply](console-8-end-with-lost-reply.md) | An End whose reply is lost offers no Undo, and Cancel does not stop a slow Identify | fixed |
+| [console-says-live-when-far-behind](console-says-live-when-far-behind.md) | On a slow tunnel the console falls half a minute behind, and says LIVE | fixed |
+| [cut-off-node-raises-wrong-alerts](cut-off-node-raises-wrong-alerts.md) | A node that was cut off raised SensorSilent for working sensors, and no alert named it | fixed |
+| [cut-playback-page-shows-other-time](cut-playback-page-shows-other-time.md) | A page of playback that was cut short gave tracks as they were after it | fixed |
+| [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
+| [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
+| [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
+| [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
+| [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
+| [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
+| [playback-ghost-after-handoff](playback-ghost-after-handoff.md) | Playback showed a track in a box that it had left minutes before, if it had changed shard there | fixed |
+| [playback-lists-ship-that-left](playback-lists-ship-that-left.md) | Playback listed a ship that had left the box before the span | fixed |
+| [restored-cluster-claims-time-after-backup](restored-cluster-claims-time-after-backup.md) | A restored cluster answers for the time between its backup and the restore as for an empty sea | **open** |
+| [restored-oldest-claims-unkept-time](restored-oldest-claims-unkept-time.md) | After an upgrade from 0.4.0 and a restore, `oldest` claimed up to 35 s that lacked observations | fixed |
+| [restored-playback-shows-ghosts](restored-playback-shows-ghosts.md) | Playback of a restored cluster showed the backup's ships as live for ten minutes after it | fixed |
+| [search-misses-ended-tracks](search-misses-ended-tracks.md) | Search found an ended track only by a whole identity or id, or by one of ten names | fixed |
+| [sensor-counts-double-after-step-back](sensor-counts-double-after-step-back.md) | After the cluster's time had stepped back, a track's counts by sensor were too high for some seconds each minute | fixed |
+| [trail-points-under-2s-apart](trail-points-under-2s-apart.md) | A trail had points under 2 s apart at the turn of each minute | fixed |
+| [view-keeps-old-name](view-keeps-old-name.md) | Views kept a ship's old name until its next report | fixed |
+| [young-cursor-lost-with-replicas](young-cursor-lost-with-replicas.md) | Replacing nodes or disks in turn loses cursors that are 20 s old | fixed |
+
+## Clients and feeds
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [a6-feed-gives-up-late-reports](a6-feed-gives-up-late-reports.md) | A feed gives up a report that the cluster could not save within 30 s, and logs it in `refused.jsonl` | unavoidable |
+| [asterix-corrected-level-doubles-aircraft](asterix-corrected-level-doubles-aircraft.md) | A Mode S plot with a corrected level is put kilometres off, and doubles the aircraft | fixed |
+| [asterix-height-mark-read-as-62-km](asterix-height-mark-read-as-62-km.md) | CAT021's mark for a height off the scale is read as 62 km | fixed |
+| [asterix-system-track-course-turned](asterix-system-track-course-turned.md) | A CAT062 track in x and y gets a course that is some degrees off | fixed |
+| [asterix-test-target-becomes-aircraft](asterix-test-target-becomes-aircraft.md) | A system track of a test target or a field monitor is shown as an aircraft | fixed |
+| [bare-log-clock-runs-backwards](bare-log-clock-runs-backwards.md) | In an AIS log without times whose transponders' clocks disagree widely, guessed times can run backwards and double a ship | **open** |
+| [close-interrupts-consumer](close-interrupts-consumer.md) | Closing a reader interrupts its consumer, which closes any channel that it is writing | fixed |
+| [cot-relay-frozen-node](cot-relay-frozen-node.md) | When its node freezes, `cot` leaves TAK without a picture for 31 s, and never removes the tracks that ended meanwhile | fixed |
+| [csv-hemisphere-ignored](csv-hemisphere-ignored.md) | A table's hemisphere columns are ignored, which puts ships on another continent | fixed |
+| [csv-minutes-column-ignored](csv-minutes-column-ignored.md) | A table's columns of minutes are ignored, which puts ships up to 100 km off | fixed |
+| [csv-rounded-time](csv-rounded-time.md) | Times that a spreadsheet rounded, as in 1.71041E+12, are taken as exact | fixed |
+| [csv-time-taken-for-a-number](csv-time-taken-for-a-number.md) | A table's HHMMSS is read as a spreadsheet's day number from 03:00 to 08:00 | fixed |
+| [cut-gzip-tracks-nothing](cut-gzip-tracks-nothing.md) | A gzip file that is cut short gives nothing | fixed |
+| [export-hangs-on-frozen-node](export-hangs-on-frozen-node.md) | `export` and other requests hang for good if their node freezes in the middle of a reply | fixed |
+| [feed-deaf-after-receiver-reboot](feed-deaf-after-receiver-reboot.md) | After a receiver's machine reboots, its feed hears nothing for 5 minutes | fixed |
+| [feed-ignores-connections-past-256](feed-ignores-connections-past-256.md) | A listening feed never reads a sensor past its 256th connection, and says nothing | fixed |
+| [feed-start-waits-for-frozen-node](feed-start-waits-for-frozen-node.md) | A feed that starts while one node is frozen does nothing for 15 s, and its spool goes late | fixed |
+| [full-spool-never-recovers](full-spool-never-recovers.md) | A feed whose spool filled its disk never forwards again | fixed |
+| [gpsd-greeting-hides-nmea](gpsd-greeting-hides-nmea.md) | gpsd's greeting makes a whole NMEA log pass for JSON | fixed |
+| [local-time-misdated-when-clocks-go-back](local-time-misdated-when-clocks-go-back.md) | With `--zone`, the hour that comes twice is dated an hour early | fixed |
+| [log-hour-read-as-year](log-hour-read-as-year.md) | A syslog stamp's hour is read as the year | fixed |
+| [marked-reports-give-observations](marked-reports-give-observations.md) | Extrapolated CAT010 reports, and buoys and shore stations in CoT, give observations | fixed |
+| [mode-s-pushback-heading](mode-s-pushback-heading.md) | An aircraft in a pushback is tracked as if it moved nose first | fixed |
+| [mode-s-zero-longitude-frames](mode-s-zero-longitude-frames.md) | Frames of zeros from some transponders make a phantom aircraft | fixed |
+| [one-cut-line-stops-the-file](one-cut-line-stops-the-file.md) | One line that has lost its first bytes stops a whole log | fixed |
+| [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
+| [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
+| [saved-row-reported-muted](saved-row-reported-muted.md) | Saved reports are reported as refused, if their sensor is muted while replies are lost | fixed |
+| [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
+| [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
+| [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
+| [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
+| [supplier-kills-sender](supplier-kills-sender.md) | One bad answer from a token supplier stops a `Sender` for good | fixed |
+| [udp-message-split-over-datagrams](udp-message-split-over-datagrams.md) | Messages that a bridge splits over datagrams are dropped | fixed |
+| [unsent-reports-logged-as-unknown](unsent-reports-logged-as-unknown.md) | In a long outage, reports that never reached a node are reported as perhaps saved | fixed |
+
+## Tests and tools
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
+| [e8-overload-case-fails](e8-overload-case-fails.md) | `harbor-watch faults overload` fails, with 32% of the first coast's timely reports refused | **open** |
+| [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
+| [flaky-console-test](flaky-console-test.md) | The console's browser test can fail on a busy machine | fixed |
+| [g1-modest-sender-test-loosened](g1-modest-sender-test-loosened.md) | The test of a modest sender was halved to 2,000 rows a second when it failed | fixed |
+| [g11-audit-blind-spots](g11-audit-blind-spots.md) | The outside audit does not judge names, search, playback or the binary view, and passes over a reused `seq` that it cannot read back | **open** |
+| [g2-reopening-test-removed](g2-reopening-test-removed.md) | The test that areas reopen beside another sender's flood was removed when it failed | fixed |
+| [g3-overload-bounds-loosened](g3-overload-bounds-loosened.md) | Other bounds of the overload tests were loosened when the design changed | fixed |
+| [g7-small-worlds-bounds](g7-small-worlds-bounds.md) | A few small worlds look different in a cluster, and the tests allow for that and for broken worlds | **open** |
+| [g9-outage-test-avoids-neighbours](g9-outage-test-avoids-neighbours.md) | The test of a ten-minute outage had only ships that were 10 km apart | fixed |
