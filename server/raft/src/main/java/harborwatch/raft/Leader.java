@@ -189,10 +189,10 @@ final class Leader implements Role {
         }
     }
 
-    /** Only if they answer all the same. Otherwise the fault may well be theirs. */
+    /** Only if enough of them answer to elect another. Otherwise it would win again, and only delay a slow catching up. */
     private boolean reachesNoMajority() {
         return 1 + countVoters(follower -> !follower.isStalled()) < log.majority()
-                && 1 + countVoters(Replication::isPrompt) >= log.majority();
+                && countVoters(Replication::isPrompt) >= log.majority();
     }
 
     /** Timed from when a majority without this replica has an entry: if all disks are slow, no one would do better. */

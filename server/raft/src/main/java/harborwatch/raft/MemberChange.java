@@ -26,7 +26,10 @@ final class MemberChange {
     private static final Logger logger = LoggerFactory.getLogger(MemberChange.class);
 
     /** A newcomer is silent while it installs a copy. */
-    private static final long GIVE_UP_AFTER_MS = 15_000;
+    private static final long GIVE_UP_AFTER_SILENCE_MS = 15_000;
+
+    /** On a slow link, its entries may wait behind megabytes of other logs'. */
+    private static final long GIVE_UP_AFTER_STALL_MS = 60_000;
 
     private final Raft raft;
     private final RaftLog log;
@@ -96,8 +99,8 @@ final class MemberChange {
             }
         }
         if (learners.stream()
-                .anyMatch(learner ->
-                        learner.stalledForMs() > GIVE_UP_AFTER_MS || learner.silentForMs() > GIVE_UP_AFTER_MS)) {
+                .anyMatch(learner -> learner.stalledForMs() > GIVE_UP_AFTER_STALL_MS
+                        || learner.silentForMs() > GIVE_UP_AFTER_SILENCE_MS)) {
             logger.info("a newcomer does not answer, or gets no entries group={} members={}", raft.group, goal);
             aimAt(List.of());
         }

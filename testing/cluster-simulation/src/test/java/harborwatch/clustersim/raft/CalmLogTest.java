@@ -81,6 +81,16 @@ class CalmLogTest {
     }
 
     @Test
+    void aLeaderThatNoOtherCouldReplaceStaysWhileItsEntriesAreHeldUp() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.server(3).cutPower();
+        log.network.loseBulkFrom(1);
+        propose(log.server(1));
+        log.scheduler.runFor(10_000);
+        assertThat(log.invariants.elections()).isOne();
+    }
+
+    @Test
     void aNewLeaderThatCannotSendItsFirstEntryIsReplaced() {
         RaftSimulation log = RaftSimulation.calm(1, 3);
         log.network.loseBulkFrom(2);
