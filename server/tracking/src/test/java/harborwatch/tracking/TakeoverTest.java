@@ -2,9 +2,11 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -53,6 +55,48 @@ class TakeoverTest {
         });
         assertThat(screens.getLast()).hasSize(SHIPS);
         return screens;
+    }
+
+    @Test
+    @KnownBug("passing-boats-drop-from-live-after-takeover")
+    void boatsThatPassShipsAtAnchorAreDoubtedNoMoreAfterATakeover() {
+        assertThat(secondsOfDoubt(true)).isLessThanOrEqualTo(secondsOfDoubt(false));
+    }
+
+    /** Summed over thirty pairs, of which the boat comes abeam at second 75. */
+    private static int secondsOfDoubt(boolean takeover) {
+        var desk = new Desk();
+        var random = new Random(1);
+        int seconds = 0;
+        for (int second = 0; second < 85; second++) {
+            if (takeover && second == 45) {
+                desk.failOver(0);
+            }
+            for (int pair = 0; pair < 30; pair++) {
+                double northM = 3_000 * pair;
+                if (second % 3 == 0) {
+                    plot(desk, random, 0, northM, second / 3);
+                    plot(desk, random, 4 * (second - 75), northM + 60 + 2 * pair, second / 3);
+                }
+                if (second % 10 == 0 && second <= 20) {
+                    desk.fix("ais", "mmsi:" + (240_000_000 + pair), 0, northM, 0, Float.NaN);
+                    desk.stateError(10);
+                }
+            }
+            desk.play(0, 1, _ -> {});
+            long boats = desk.liveRows().stream()
+                    .filter(row -> desk.picture.rows().identity(row) == Identity.NONE)
+                    .count();
+            seconds += second >= 45 ? Math.max(0, 30 - (int) boats) : 0;
+        }
+        return seconds;
+    }
+
+    private static void plot(Desk desk, Random random, double eastM, double northM, int scan) {
+        Observations rows =
+                desk.report("radar", eastM + 12 * random.nextGaussian(), northM + 12 * random.nextGaussian());
+        rows.scan[rows.size() - 1] = scan;
+        desk.stateError(15);
     }
 
     @Test
