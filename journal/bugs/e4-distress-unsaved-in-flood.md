@@ -3,7 +3,7 @@
 - State: open
 - Kind: distress
 - Found by: the project's own floods
-- Test: `harbor-watch flood --data DIR --objects 6000 --times 12 --more-objects --plain` with three nodes on two cores
+- Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
 
 Three floods left 12 of 630, 1 of 720 and 2 of 680 unsaved. A body with distress now waits 800 ms for its turn to be read, and not 100. That was not enough.
 
@@ -22,3 +22,5 @@ One run of `--objects 3000 --times 95` on one core confirmed all 737. The flood 
 It was not traced whether the 14 were lost or only unconfirmed. Those runs had the [attempt at answering 503](b2-repeat-refused-as-overload.md), since
 undone, under which a reply could not confirm one line. A request can also time out on a starved
 event loop ([C4](c4-json-swamps-event-loops.md)), or be turned away at the limit of connections or memory. Distress in a request of its own is confirmed more surely.
+
+To see it alone, run `harbor-watch flood --data DIR --objects 6000 --times 12 --more-objects --plain` with three nodes on two cores.

@@ -3,9 +3,11 @@
 - State: open
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `harbor-watch flood --data DIR --objects 3000 --times 95 --plain`, with three nodes on one core
+- Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
 
 As few as 81.5% stayed, and 99% was missed in 4 runs of 13. A gateway that is behind sheds whole bodies, whatever ships they hold. A worker paces births by areas of 9 km,
 so it cannot tell new objects in known water from the known ones. In the seeded rig, known radars lost under 1% of their rows to that.
 
-No fix was tried. Only a real flood on cores of its own shows it, so it has no quick test.
+No fix was tried.
+
+To see it alone, run `harbor-watch flood --data DIR --objects 3000 --times 95 --plain`, with three nodes on one core.
