@@ -19,6 +19,10 @@ public final class Eras {
         return term / TERMS;
     }
 
+    public static long startOfEraWith(long term) {
+        return of(term) * TERMS;
+    }
+
     /** If the word is wrong, a silent disk may come back. Its log must not outrank what is committed from now on. */
     static long termAfterVouch(long term, long leastEra) {
         return Math.max(term + TERMS, leastEra * TERMS);

@@ -1,5 +1,7 @@
 package harborwatch.storage;
 
+import harborwatch.raft.Eras;
+import harborwatch.raft.LogEnd;
 import harborwatch.raft.Mark;
 import harborwatch.raft.Progress;
 import harborwatch.raft.Room;
@@ -157,11 +159,13 @@ public final class LogServer implements Closeable {
     /**
      * For a log that is about to be hosted, and was made after this process started. This node has then promised it
      * nothing, which an empty disk alone cannot show. So its replica takes part at once.
+     *
+     * @param makersTerm that of the log which decided on this one. A vouch may have made it forget an earlier log of this number, whose disks must find that they have missed one.
      */
-    public void declareNew(int group) throws IOException {
+    public void declareNew(int group, long makersTerm) throws IOException {
         ProgressMark mark = new ProgressMark(mark(group));
         if (mark.get().isEmpty() && !Files.exists(folder(group))) {
-            mark.set(new Mark(Progress.NONE, List.of()));
+            mark.set(new Mark(new Progress(Eras.startOfEraWith(makersTerm), LogEnd.EMPTY), List.of()));
         }
     }
 

@@ -62,9 +62,9 @@ abstract class LogFixture {
         replicas.put(node, nodes.start(node).host(GROUP, members, Ledger::new));
     }
 
-    void startAsNew(int node) throws IOException {
+    void startAsNew(int node, long makersTerm) throws IOException {
         LogServer server = nodes.start(node);
-        server.declareNew(GROUP);
+        server.declareNew(GROUP, makersTerm);
         replicas.put(node, server.host(GROUP, THREE, Ledger::new));
     }
 

@@ -116,7 +116,7 @@ class MoveTest extends LogFixture {
     void aMajorityBeginsALogThatItKnowsToBeNew(int absent) throws Exception {
         for (int node : THREE) {
             if (node != absent) {
-                startAsNew(node);
+                startAsNew(node, 1);
             }
         }
         write(2, 100);

@@ -94,6 +94,26 @@ class ReturningDiskTest extends LogFixture {
     }
 
     @Test
+    void aLogThatIsMadeAgainAfterAVouchOverwritesNothingOfTheFirst() throws Exception {
+        start(1, 2, 3);
+        write(5, 100);
+        awaitComplete(1, 2, 3);
+        stop(1, 2, 3);
+        holder = 3;
+        lastOnlyOnHolder = written.getLast();
+        written.clear();
+        for (int node : List.of(1, 2)) {
+            DurableFiles.delete(nodes.data(node));
+            nodes.clearMarks(node);
+            startAsNew(node, 100_002);
+        }
+        write(1, 100);
+
+        restartTheHolderAfterItsStop();
+        assertKept();
+    }
+
+    @Test
     void aDiskThatHoldsNothingMoreThanTheOthersIsNotKept() throws Exception {
         goOnWithoutTheHolder(0, true);
         writeUntilCut();

@@ -91,7 +91,7 @@ public final class Hosting {
 
             @Override
             public void declareNew(int group) throws IOException {
-                logs.declareNew(group);
+                logs.declareNew(group, machines.termOf(Topology.CONTROLLER).orElse(0L));
             }
 
             @Override
