@@ -9,6 +9,6 @@
 
 **The cause.** A blank replica names the nodes that it was told hold the log, and an unproven disk counts only once all those are heard. It was told once, at its start, so a move that ended afterwards left it naming the old ones for good.
 
-**The fix.** A replica whose gate is shut is told each new placement (`Raft.onPlaced`). It then knows just what it would after a restart, so the gate's rules are unchanged.
+**The fix.** A replica whose gate is shut is told each new placement (`Raft.onPlaced`). It then knows just what it would after a restart, so the gate's rules are unchanged. Seeds 1 to 12,000 now pass, where three of the first 9,000 failed. We did not run all 100,000 again.
 
 **What is left.** A log still waits for a node that is down and is in its present placement, when no majority is current. That node may hold what the others lack.
