@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import harborwatch.checker.worlds.Verdict.Symptom;
 import harborwatch.simulator.small.Recipe;
+import harborwatch.testing.KnownBug;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,15 @@ class SmallWorldsTest {
                                     .shows(failure.breach().symptom()),
                             "needed for " + failure);
         }
+    }
+
+    @Test
+    @KnownBug("takeover-doubts-turning-aircraft")
+    void aTakeoverLeavesANamelessAircraftThatTurnsLive() {
+        Recipe recipe = Recipe.only(605, Set.of("craft-0", "radar-0", "radar-2", "round-errors", "turns"));
+
+        assertThat(new WorldRun(recipe, Variant.TAKEOVER).judge().shows(Symptom.DIFFERS))
+                .isFalse();
     }
 
     /** Other tiles, other steps, or more tracks in the round of reviews can each tip a close call. */
