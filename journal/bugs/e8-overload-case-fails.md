@@ -1,4 +1,4 @@
-# `harbor-watch faults overload` fails, with 32% of the first coast's timely reports refused
+# `harbor-watch faults overload` fails, with 3 to 5% of the first coast's timely reports refused where it allows 1%
 
 - State: open
 - Kind: tests
@@ -11,5 +11,8 @@ over an equal share, which is all that is promised. The case was written with `-
 It now has at most 12,000 objects, and keeps the bound of 1%. The full load is `overload-both`, which expects refusals, and fails if the first
 coast is refused while it gets under 40% of what is saved. Each takes minutes, on cores of its own.
 
-It stays open until the case has passed. Its one run since had `--flood 200000 --warm-up 15 --hold 6`, on four cores of a busy machine that also ran the checker and a build.
-That run failed: 5% of the first coast's timely reports were refused, and over 1% of the saved took more than 3 s. Only a real flood shows it, so it has no quick test.
+It stays open until the case has passed. Its first run since had `--flood 200000 --warm-up 15 --hold 6`, on four cores of a busy machine that also ran the checker and a build.
+That run failed: 5% of the first coast's timely reports were refused, and over 1% of the saved took more than 3 s.
+A second, at the defaults on twelve cores that other tests also used, refused 2.9%, and the first coast had 22% of what was saved in the flood.
+
+An independent test of the fixes checked the change of load. It judged the case less strict than before, with good reason, and noted that the capacity is an estimate.
