@@ -17,6 +17,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
 | [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
 | [drain-deletes-abandoned](drain-deletes-abandoned.md) | Moving a replica off a node deletes what the node had kept in abandoned/ | fixed |
+| [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
 | [manifest-bit-loses-observations](manifest-bit-loses-observations.md) | One flipped bit in a store's manifest loses saved observations, and nothing says so | fixed |
 | [mended-log-not-put-back](mended-log-not-put-back.md) | A log file that was mended in damaged/ is never put back | fixed |
@@ -121,14 +122,17 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | On a busy machine, some cases of `harbor-watch faults` refuse more timely reports than they allow | **open** |
 | [c6-untraced-collapses](c6-untraced-collapses.md) | Two failures of 0.5.0 are not shown to be fixed: a collapse at 2.7 million reports a second, and tracks that circle between shards | **open** |
 | [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service took 14 to 20 s to return | **open** |
+| [catch-up-sends-entries-twice](catch-up-sends-entries-twice.md) | Over a slow link, a replica's catching up can take twice as long as it should | **open** |
 | [controller-frozen-after-vouch](controller-frozen-after-vouch.md) | After a vouch for old disks, no token could be issued or revoked once the third node returned | fixed |
 | [corrections-refused-beside-dead-shard](corrections-refused-beside-dead-shard.md) | One shard without a majority stopped the corrections of all other shards | fixed |
+| [default-heap-cannot-take-over](default-heap-cannot-take-over.md) | A worker near its limit of 500,000 tracks takes over 3 s to replace, and its takeover can run the next node out of memory on the default heap | **open** |
 | [drain-hangs-on-unfit-follower](drain-hangs-on-unfit-follower.md) | A drain never ends if the leader's first follower has a nearly full disk | fixed |
 | [founding-stalls-if-node-1-is-wiped](founding-stalls-if-node-1-is-wiped.md) | A new cluster never started if node 1 lost its data folder in the first second | fixed |
 | [full-newcomer-blocks-repair](full-newcomer-blocks-repair.md) | One node with a full disk stops the rebuilding of a dead node's copies | fixed |
 | [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | **open** |
 | [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | unavoidable |
 | [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | unavoidable |
+| [leader-resigns-during-catch-up](leader-resigns-during-catch-up.md) | With one node dead and another catching up over a slow link, the leader resigns again and again | fixed |
 | [leader-that-cannot-append](leader-that-cannot-append.md) | A node that loses only its large packets takes a shard, and holds it stopped | fixed |
 | [names-jam-controller](names-jam-controller.md) | With a coast's worth of names, the feeds jammed the controller, and revoking a token failed | fixed |
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
@@ -167,10 +171,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
 | [nameless-aircraft](nameless-aircraft.md) | A nameless aircraft under a slow, coarse radar is often only unconfirmed, and can be lost or doubled in a turn | **open** |
 | [passing-boat-hidden-as-part-of-anchored-ship](passing-boat-hidden-as-part-of-anchored-ship.md) | A boat that passes an anchored ship is taken off the screen for up to three minutes | fixed |
+| [passing-boats-drop-from-live-after-takeover](passing-boats-drop-from-live-after-takeover.md) | About 20 s after a takeover, boats that pass ships at anchor are unconfirmed for 3 to 10 s | **open** |
 | [quiet-ais-link-dated-a-minute-early](quiet-ais-link-dated-a-minute-early.md) | The first fix for backlogs could date a quiet AIS link a minute early for good | fixed |
 | [radar-heard-twice](radar-heard-twice.md) | A radar that reaches the cluster by two paths puts every boat on the screen twice | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
+| [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | **open** |
 | [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |
 | [takeover-ends-tracks-of-full-worker](takeover-ends-tracks-of-full-worker.md) | A takeover ends the tracks of anchored ships on a worker that holds over 400,000 | fixed |
 | [takeover-taken-for-an-outage](takeover-taken-for-an-outage.md) | On a quiet shard a takeover is taken for a long outage, and ships at anchor become unconfirmed | fixed |
@@ -278,7 +284,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
-| [e8-overload-case-fails](e8-overload-case-fails.md) | `harbor-watch faults overload` fails, with 32% of the first coast's timely reports refused | **open** |
+| [e8-overload-case-fails](e8-overload-case-fails.md) | `harbor-watch faults overload` fails, with 3 to 5% of the first coast's timely reports refused where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
 | [flaky-console-test](flaky-console-test.md) | The console's browser test can fail on a busy machine | fixed |
 | [g1-modest-sender-test-loosened](g1-modest-sender-test-loosened.md) | The test of a modest sender was halved to 2,000 rows a second when it failed | fixed |
