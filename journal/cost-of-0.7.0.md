@@ -10,7 +10,13 @@ No run broke a promise.
 | One budget for clients (e176f543), with 200 officers | 11,169, 11,106, 10,396 | 10,982, 11,677, 10,262 | 99, 86, 80 | 99, 77, 88 |
 | False aircraft and passing boats (db8e1568) | 7,729, 8,632, 8,665 | 7,915, 8,655, 8,279 | 86, 79, 83 | 76, 80, 84 |
 
-Each median lies within its parent's range. The other fixes on the critical path were timed only together.
+Each median lies within its parent's range. The other fixes on the critical path were timed only together, against 0.6.0 and with 200 officers.
+**Together they cost about 6% more CPU,** which is outside 0.6.0's range. Which of them costs it is not known.
+
+| | 0.6.0 | 5fa70104 |
+| --- | --- | --- |
+| CPU an observation, ns | 11,657, 10,240, 11,214 | 11,722, 12,194, 11,888 |
+| p99 on the stream, ms | 182, 72, 79 | 101, 93, 81 |
 
 In a flood of plain JSON on two cores (`flood --objects 6000 --times 12 --more-objects --plain --after 20 --seconds 20`), 0.6.0 was compared with d27b6976:
 

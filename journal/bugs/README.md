@@ -175,6 +175,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [quiet-ais-link-dated-a-minute-early](quiet-ais-link-dated-a-minute-early.md) | The first fix for backlogs could date a quiet AIS link a minute early for good | fixed |
 | [radar-heard-twice](radar-heard-twice.md) | A radar that reaches the cluster by two paths puts every boat on the screen twice | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
+| [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster can show some ships of 60,000 as two live tracks for up to 17 s | **open** |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | **open** |
 | [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |

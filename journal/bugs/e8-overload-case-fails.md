@@ -14,5 +14,6 @@ coast is refused while it gets under 40% of what is saved. Each takes minutes, o
 It stays open until the case has passed. Its first run since had `--flood 200000 --warm-up 15 --hold 6`, on four cores of a busy machine that also ran the checker and a build.
 That run failed: 5% of the first coast's timely reports were refused, and over 1% of the saved took more than 3 s.
 A second, at the defaults on twelve cores that other tests also used, refused 2.9%, and the first coast had 22% of what was saved in the flood.
+`overload-both` failed there too, with a p99 of 10.8 s and [doubled ships](ships-doubled-in-deep-overload.md).
 
 An independent test of the fixes checked the change of load. It judged the case less strict than before, with good reason, and noted that the capacity is an estimate.

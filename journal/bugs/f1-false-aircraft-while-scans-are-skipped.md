@@ -26,3 +26,5 @@ It costs a real aircraft some seconds as unconfirmed in a hard turn under a slow
 | `real-coast`, 8,000 objects, mean of 4 | 99.90, 99.91 | 99.43, 99.44 | 0.25, 0.25 | 76, 76 |
 | `tessaly-storm`, the same | 99.86, 99.86 | 99.00, 99.02 | 0, 0 | 5.0, 4.5 |
 | 1,000 small worlds | 99.84, 99.84 | 97.23, 97.12 | in 20 worlds, 20 | 2.33%, 2.40% second tracks |
+
+Since the fix, `faults overload` at its smaller load had no long double. At the full load [ships were doubled in another way](ships-doubled-in-deep-overload.md).
