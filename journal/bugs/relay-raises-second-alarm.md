@@ -7,5 +7,5 @@
 
 A relayed fix that also came late was not known for a repeat, and started a track. That is harmless while such a track is hidden, but one in distress is shown at once.
 
-A signal that fits no track now goes to the one that took this very fix before, or that is in distress and has it in its wake. A repeat that is neither,
-such as a rounded one from before a turn, still gets its own alarm, since it may be a second ship's.
+A signal that fits no track now goes to the one that took this very fix before, or that is in distress and has it in its wake.
+A [rounded repeat](rounded-relay-raises-second-alarm.md) needed a rule of its own.

@@ -2,12 +2,13 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Condition;
 import harborwatch.model.Correction.Action;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import harborwatch.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -194,40 +195,96 @@ class AlarmLifeTest {
         assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 0, 0) < 10);
     }
 
+    /** With no fixes, its plots signal. Every other run has a takeover near the time of the sinking. */
     @ParameterizedTest
-    @CsvSource({"true,60", "false,25"})
-    void theAlarmOfABoatThatSinksUnderWayDoesNotGoOnWithItsCompanion(boolean named, double abeamM) {
-        assertThat(alarmsThatGoOnWithACompanion(named, abeamM)).isZero();
-    }
-
-    @Test
-    @KnownBug(value = "alarm-goes-on-with-close-companion", intermittent = true)
-    void norWithOneThatRadarCanHardlyTellFromIt() {
-        assertThat(alarmsThatGoOnWithACompanion(true, 25)).isZero();
-    }
-
-    /** Of a hundred. */
-    private int alarmsThatGoOnWithACompanion(boolean named, double abeamM) {
-        int strayed = 0;
-        for (int seed = 0; seed < 100; seed++) {
+    @CsvSource({"2,60", "2,25", "10,15", "10,40", "0,25"})
+    void theAlarmOfABoatThatSinksUnderWayDoesNotGoOnWithItsCompanion(int fixEveryS, double abeamM) {
+        for (int seed = 0; seed < 200; seed++) {
             desk = new Desk();
             random = new Random(seed * 7919L);
-            desk.play(0, 200, second -> {
+            int takeoverS = seed % 2 == 0 ? -1 : 45 + seed / 2 % 25;
+            desk.play(0, 110, second -> {
+                if (second == takeoverS) {
+                    desk.failOver(0);
+                }
                 if (second % 2 == 0 && random.nextInt(10) > 0) {
                     plot(6 * second, abeamM);
                 }
                 if (second % 2 == 0 && second < 60) {
                     plot(6 * second, 0);
-                    if (named) {
+                    boolean isHeard = fixEveryS == 0 || second % fixEveryS == 0;
+                    if (fixEveryS > 0 && isHeard) {
                         desk.fix("ais", SHIP, 6 * second, 0, 6, 90);
                         desk.stateError(5);
                     }
-                    desk.signal(second > 40 ? Emergency.DISTRESS : Emergency.NONE);
+                    desk.signal(second > 40 && isHeard ? Emergency.DISTRESS : Emergency.NONE);
                 }
             });
-            strayed += desk.alarms().stream().anyMatch(row -> desk.missM(row, 348, 0) > 200) ? 1 : 0;
+
+            assertThat(desk.alarms()).as("seed %d", seed).isNotEmpty().allMatch(row -> desk.missM(row, 348, 0) < 150);
+            assertThat(desk.liveRows()).as("seed %d", seed).anyMatch(row -> desk.missM(row, 648, abeamM) < 60);
         }
-        return strayed;
+    }
+
+    @Test
+    void plotsCarryAnAlarmOnOnceTheCompanionHasDrawnOff() {
+        desk.play(0, 300, second -> {
+            if (second % 2 == 0) {
+                plot(6 * second, 0);
+            }
+            if (second % 2 == 0 && second < 200) {
+                plot(6 * second, 60 + 3 * Math.max(0, second - 80));
+            }
+            if (second % 2 == 0 && second < 60) {
+                desk.fix("ais", SHIP, 6 * second, 0, 6, 90);
+                desk.stateError(5);
+                desk.signal(Emergency.DISTRESS);
+            }
+        });
+
+        assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 6 * 298, 0) < 40);
+    }
+
+    /** The ship turns north at second 100, and the relay gives its places to the nearest 200 m. */
+    @ParameterizedTest
+    @CsvSource({"0,0", "0,60", "8,30", "8,120"})
+    void aRelayThatRoundsACasualtysFixesRaisesNoSecondAlarm(float speedMps, int delayS) {
+        desk.play(0, 300, second -> {
+            boolean isRelayed = second % 30 == 3 && second > delayS + 20;
+            if (second % 6 == 0 || isRelayed) {
+                int atS = isRelayed ? second - delayS : second;
+                double eastM = 90 + speedMps * Math.min(atS, 100);
+                double northM = 90 + speedMps * Math.max(atS - 100, 0);
+                double gridM = isRelayed ? 200 : 1;
+                desk.fix(
+                        isRelayed ? "relay" : "ais",
+                        SHIP,
+                        gridM * Math.rint(eastM / gridM),
+                        gridM * Math.rint(northM / gridM),
+                        speedMps,
+                        atS < 100 ? 90 : 0);
+                desk.stateError(5);
+                desk.signal(Emergency.DISTRESS);
+            }
+            assertThat(desk.alarms()).as("second %d", second).hasSize(second == 0 ? 0 : 1);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SQUAWK_7700,DISTRESS", "DISTRESS,SQUAWK_7700"})
+    void twoKindsOfSignalDoNotTakeTurnsOnATrack(Emergency first, Emergency second) {
+        var shown = new ArrayList<Emergency>();
+        desk.play(0, 200, atS -> {
+            desk.fix(atS % 2 == 0 ? "adsb" : "mlat", "icao:4600aa", 120 * atS, 0, 120, 90);
+            desk.signal(atS >= 100 ? Emergency.DISTRESS : atS % 2 == 0 ? first : second);
+            desk.alarms()
+                    .forEach(row ->
+                            shown.add(Condition.emergency(desk.picture.rows().condition(row))));
+        });
+
+        assertThat(shown.get(1)).as("a new kind is news").isEqualTo(second);
+        assertThat(shown.subList(2, 100)).containsOnly(Emergency.SQUAWK_7700);
+        assertThat(shown.getLast()).isEqualTo(Emergency.DISTRESS);
     }
 
     @Test

@@ -4,6 +4,7 @@ import harborwatch.model.Correction.Target;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Casualties;
+import harborwatch.tracking.existence.Company;
 import harborwatch.tracking.existence.Score;
 import harborwatch.tracking.filtering.Updater;
 import harborwatch.tracking.gating.Gate;
@@ -19,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -260,7 +262,9 @@ public final class Associator {
         if (winner != null) {
             int chosen = winner.isInDistress() ? sparingTheCasualty(row, winner) : assignment.chosenEdge(row);
             Track taker = columns.track(assignment.column(chosen));
-            if (assignment.cost(chosen) > assignment.cost(assignment.chosenEdge(row)) + COVER_MARGIN) {
+            if (taker == winner && Company.isMissing(winner, plot, tracks) && !hasServedRival(row)) {
+                strays.add(row);
+            } else if (assignment.cost(chosen) > assignment.cost(assignment.chosenEdge(row)) + COVER_MARGIN) {
                 // It is more likely the casualty's after all, and would drag the neighbour off. So it moves neither.
                 updater.list(taker, plot);
             } else {
@@ -285,6 +289,12 @@ public final class Associator {
             }
         }
         return assignment.chosenEdge(row);
+    }
+
+    /** True if the scan has another plot, for a track that could have had this one. */
+    private boolean hasServedRival(int row) {
+        return IntStream.range(assignment.firstEdge(row), assignment.firstEdge(row + 1))
+                .anyMatch(edge -> edge != assignment.chosenEdge(row) && assignment.isTaken(assignment.column(edge)));
     }
 
     private void applyStray(Report plot) {
@@ -382,6 +392,7 @@ public final class Associator {
                 && track.column == Track.NONE
                 && track.isLive()
                 && !track.isGhost()
+                && !track.hasCompany
                 && plot.clutter == null
                 && plot.fit.distanceSquared < UNCONTESTED_SQUARED;
     }

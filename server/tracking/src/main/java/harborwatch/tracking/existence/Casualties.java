@@ -68,6 +68,7 @@ public final class Casualties {
         boolean hasOutlivedIt = boat.birthMs < casualty.timeMs - SOONEST_LOST_MS
                 && boat.timeMs - casualty.timeMs > casualty.overdueMs();
         return hasOutlivedIt
+                || casualty.hasCompany
                 || isOffItsCourse(boat, casualty)
                 || isLost(casualty, boat.timeMs)
                 || isRoughBeside(casualty, boat.lastErrorM);
@@ -83,12 +84,11 @@ public final class Casualties {
 
     /** True if a plot that a casualty has won is rather that of a neighbour, which the scan would else have missed. */
     public static boolean yieldsPlot(Track track, Report plot, Track neighbour) {
+        boolean isEstablished = neighbour.isOnScreen() && neighbour.wasEverLive && neighbour.spanMs() > SOONEST_LOST_MS;
         return track.isInDistress()
                 && !plot.signals()
-                && neighbour.isOnScreen()
-                && neighbour.wasEverLive
                 && !neighbour.isInDistress()
-                && neighbour.spanMs() > SOONEST_LOST_MS;
+                && (isEstablished || (track.hasCompany && neighbour.id == track.companionId));
     }
 
     /** Any other track is taken to have swerved. */

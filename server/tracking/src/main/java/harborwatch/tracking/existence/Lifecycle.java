@@ -85,6 +85,7 @@ public final class Lifecycle {
     private final WildFixes wildFixes;
     private final Swaps swaps;
     private final Tracing tracing;
+    private final Company company;
     private final Surroundings surroundings;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
@@ -107,6 +108,7 @@ public final class Lifecycle {
         surroundings = new Surroundings(tracks, clock);
         swaps = new Swaps(tracks, changes);
         tracing = new Tracing(tracks, clock);
+        company = new Company(tracks, sensors, changes);
         wildFixes = new WildFixes(tracks);
         suspicion = new Suspicion(tracks, sensors, doubleOdds, clock);
         duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
@@ -253,6 +255,9 @@ public final class Lifecycle {
         if (track.isInDistress() && !track.isLive()) {
             showDistress(track);
         }
+        if (track.isInDistress()) {
+            company.review(track);
+        }
         edges.ghosts.announce(track);
     }
 
@@ -279,6 +284,7 @@ public final class Lifecycle {
             changes.finish(track, Status.ENDED, 0);
         } else if (!duplicates.yieldsToNamesake(track)) {
             duplicates.gatherFirstPlots(track);
+            company.review(track);
             flag(track, quietMs);
             if (surroundings.has(track)) {
                 var _ = duplicates.review(track, surroundings.of(track));

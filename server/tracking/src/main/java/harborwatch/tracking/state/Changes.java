@@ -251,6 +251,7 @@ public final class Changes {
         holder.identityIntervalS = 0;
         holder.condition = Condition.NONE;
         holder.distressMs = 0;
+        holder.hasCompany = false;
         // A ship left with an aircraft's kind or height could never be merged with its double.
         holder.kind = Kind.UNKNOWN;
         holder.altM = Float.NaN;

@@ -3,6 +3,7 @@ package harborwatch.tracking.state;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.tracking.sensor.Report;
+import java.util.List;
 
 /**
  * Keeps a track's alarm. Most calls are sent once, and not every sensor passes them on, so a report without one ends
@@ -16,6 +17,16 @@ final class Distress {
 
     /** A signal and its cancellation are often dated by different clocks. */
     private static final long CLOCKS_DIFFER_MS = 5_000;
+
+    private static final long TURN_MS = 60_000;
+    private static final List<Emergency> GRAVEST_FIRST = List.of(
+            Emergency.SQUAWK_7500,
+            Emergency.MAN_OVERBOARD,
+            Emergency.EPIRB,
+            Emergency.SART,
+            Emergency.SQUAWK_7700,
+            Emergency.DISTRESS,
+            Emergency.SQUAWK_7600);
 
     private Distress() {}
 
@@ -54,13 +65,25 @@ final class Distress {
     }
 
     private static void raise(Track track, Emergency emergency, long timeMs) {
-        if (timeMs >= track.distressMs) {
-            set(track, emergency);
-            track.distressMs = timeMs;
+        if (timeMs < track.distressMs) {
+            return;
         }
+        track.distressMs = timeMs;
+        Emergency shown = Condition.emergency(track.condition);
+        if (!takesTurns(track, emergency, timeMs) || GRAVEST_FIRST.indexOf(emergency) < GRAVEST_FIRST.indexOf(shown)) {
+            track.formerEmergency = emergency == shown ? track.formerEmergency : shown;
+            track.emergencyMs = timeMs;
+            set(track, emergency);
+        }
+    }
+
+    /** A new kind is shown at once. If the one before then comes again, both are being sent, and the graver stays. */
+    private static boolean takesTurns(Track track, Emergency emergency, long timeMs) {
+        return track.isInDistress() && emergency == track.formerEmergency && timeMs - track.emergencyMs < TURN_MS;
     }
 
     private static void set(Track track, Emergency emergency) {
         track.condition = Condition.with(track.condition, emergency);
+        track.hasCompany &= emergency != Emergency.NONE;
     }
 }

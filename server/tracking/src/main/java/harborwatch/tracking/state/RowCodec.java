@@ -29,7 +29,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * <pre>
  * memo 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
  *      1  the id that it was merged into if it is suppressed, and else the time of its last signal or cancellation
- *      2  bytes: position error, velocity error; the survivor's shard (16); birth time (32)
+ *      2  bytes: position error, velocity error; the survivor's shard, or 1 for a casualty in company (16); birth time (32)
  *      3  as above, with format 2, or 4 for a relic
  * </pre>
  *
@@ -96,6 +96,7 @@ public final class RowCodec {
         long standing = (long) rows.labels(row) << 8
                 | Math.min(track.hits, 15) << 3
                 | (track.isLive() ? 4 : 0)
+                | (track.hasCompany ? 2 : 0)
                 | (track.wasEverLive ? 1 : 0);
         long stamp = HashCommon.murmurHash3(
                 HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs) + (period << 32 | standing));
@@ -166,8 +167,8 @@ public final class RowCodec {
         if (keepsMore) {
             rows.setMemo(row, 0, removal == null ? track.identity : removal.removedId);
             rows.setMemo(row, 1, removal == null ? track.distressMs : removal.survivorId);
-            long shard = removal == null ? 0 : inField(removal.survivorShard, 0);
-            rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | shard);
+            long peer = inField(removal != null ? removal.survivorShard : track.hasCompany ? 1 : 0, 0);
+            rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | peer);
         } else {
             writeCovariance(track, rows, row);
         }
@@ -240,6 +241,8 @@ public final class RowCodec {
             // Releases before 0.7.0 did not keep it.
             track.distressMs = track.timeMs;
         }
+        track.hasCompany = track.isInDistress() && format == CORRECTED_FORMAT && field(rows.memo(row, 2), 0) == 1;
+        track.companyMs = track.timeMs;
 
         long counts = rows.memo(row, 3);
         track.namedMs = track.birthMs = readBirth(rows.memo(row, 2), format, track.timeMs);

@@ -110,6 +110,17 @@ public final class Track extends Vitals {
     /** The time of its last signal of distress, or of a cancellation since; see {@link Distress}. */
     public long distressMs;
 
+    /** When the kind of emergency that it shows was last signalled, and the kind that it showed before. */
+    long emergencyMs;
+
+    Emergency formerEmergency = Emergency.NONE;
+
+    /** Whether scans have seen a second object close to this casualty, its track, and when; see {@code Company}. */
+    public boolean hasCompany;
+
+    public long companionId;
+    public long companyMs;
+
     /** The times of its first fix and of its newest. */
     public long namedMs;
 
