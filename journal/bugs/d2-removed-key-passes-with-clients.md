@@ -1,11 +1,18 @@
-# A removed node's key still passes with clients, so whoever has it and the node's address can collect tokens
+# A removed node's key still passed with clients, so whoever had it and the node's address could collect tokens
 
-- State: open
+- State: fixed
 - Kind: access
 - Found by: the project's own review of its limits
-- Test: `RemovedKeyTest.aCommandGivesItsTokenToNoServerThatHasARemovedNodesKey`, expected to fail
+- Test: `RemovedKeyTest`
 
-Nodes refuse the key, but its certificate is good for 20 years and clients have no list of revoked ones. No fix has been built.
+Nodes refused the key, but its certificate is good for 20 years, and clients had no list of revoked ones.
 
-Browsers and curl would not read a list, and the authorities that exist may not sign one. Short-lived certificates need the authority's key on the nodes.
-The project's own clients could refuse keys that `remove` names in `ca.pem`, once each has the new file. The security manual has the steps that close it by hand.
+`remove` now signs the authority's own certificate again, with the same key and name, and with name constraints that exclude each removed node's subject
+(`Authority.shuttingOut`). Certificates of the other nodes stay good under both the old file and the new. OpenSSL heeds the constraints. The JDK does not
+heed them in a trust anchor, so the Java client checks them itself, and reads the file again at each handshake (`Trust`). Go knows no constraints on subjects, so new
+certificates also have a host name of their own, which is excluded too.
+
+**What we ruled out.** Browsers and curl read no list of revoked certificates by default, and existing authorities may not sign one. Short-lived certificates need the
+authority's key on the nodes, so a removed node would have that too.
+
+**What no fix can do.** A client that has the old file, and talks only to the holder of the key, has nothing by which to tell. It needs the new file.

@@ -221,7 +221,7 @@ class Faults:
         new = LocalCluster(old.folder / "restored", len(old.nodes) + 1, old.base_port)
         try:
             new.start()
-            if new.command("restore", self._backup):
+            if new.command("restore", self._backup) or new.command("token", "restore", self._backup):
                 self._log.write("failure", what="restore")
             api = replace(new.api(), token=old.api().token)
             Archivist(api, self._log).everything(self._began, saved_by=self._backed_up)

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.api.access.Role;
 import harborwatch.cli.UserError;
+import harborwatch.cli.backup.BackedUpTokens;
 import harborwatch.client.HarborClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -27,7 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Command(
         name = "token",
-        description = "Issues, lists and revokes tokens on a running cluster.",
+        description = "Issues, lists, revokes and restores tokens on a running cluster.",
         footer = {
             "",
             "Examples:",
@@ -113,6 +115,33 @@ final class TokenCommand {
             spec.commandLine().getOut().println("Revoked " + describe(revoked) + ".");
             return reportUnconfirmed(revoked, spec.commandLine().getErr());
         }
+    }
+
+    @Command(
+            description = "Lets the tokens of a backup in, after `restore`.",
+            footer = {"", "A backup does not know what was revoked after it was made, so name that with --except."})
+    void restore(
+            @Parameters(paramLabel = "FOLDER", description = "What `backup` wrote.") Path folder,
+            @Option(names = "--except", paramLabel = "ID", split = ",", description = "Tokens to leave out.") @Nullable
+                    List<String> except,
+            @Option(names = "--list", description = "Only list the tokens that would be let in.") boolean onlyList,
+            @Mixin ClientOptions cluster)
+            throws IOException, InterruptedException {
+        PrintWriter out = spec.commandLine().getOut();
+        BackedUpTokens tokens =
+                BackedUpTokens.in(folder, out::println).except(Objects.requireNonNullElse(except, List.of()));
+        if (onlyList) {
+            tokens.grants()
+                    .forEach(grant -> out.printf(
+                            "%-12s  %-10s  %s%n", grant.id(), grant.role().label(), grant.name()));
+            return;
+        }
+        try (HarborClient client = cluster.connect()) {
+            tokens.letInto(client);
+        }
+        out.printf(
+                "Restored %,d tokens. Any that has expired, or was revoked here, stays so.%n",
+                tokens.grants().size());
     }
 
     /** Gives the exit status. A node of an earlier version names no nodes. */

@@ -56,6 +56,10 @@ record BackupFolder(Path path, Consumer<String> warnings) {
         return Optional.of(Replies.JSON.readValue(json, Manifest.class));
     }
 
+    Manifest requireManifest() {
+        return manifest().orElseThrow(() -> new UserError(path + " holds no finished backup"));
+    }
+
     /** Then deletes the other versions of its items. Files of any other item may be a last copy, and stay. */
     void save(Manifest manifest) throws IOException {
         byte[] json = Replies.JSON.writeValueAsBytes(manifest);

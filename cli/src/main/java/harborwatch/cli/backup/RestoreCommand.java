@@ -27,7 +27,11 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "restore",
         description = "Load a backup into a new, empty cluster of any size.",
-        footer = {"", "The cluster's own tokens go on working. If this is interrupted, run it again."})
+        footer = {
+            "",
+            "The cluster's own tokens go on working. `token restore` lets in those of the backup.",
+            "If this is interrupted, run it again."
+        })
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 public final class RestoreCommand implements Callable<Integer> {
     @Spec
@@ -46,7 +50,7 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         var folder = new BackupFolder(path, out::println);
-        Manifest manifest = folder.manifest().orElseThrow(() -> new UserError(path + " holds no finished backup"));
+        Manifest manifest = folder.requireManifest();
         try (HarborClient client = cluster.connect()) {
             if (!skipsDamaged) {
                 requireIntact(manifest, folder, out);
@@ -73,6 +77,8 @@ public final class RestoreCommand implements Callable<Integer> {
             Retries.patiently(() -> client.delete("/v1/restore"));
             Manifest.describe(gaps).forEach(out::println);
             out.printf("Restored %,d items, as of %s.%n", whole, Instant.ofEpochMilli(manifest.time()));
+            out.println("The backup's tokens do not work yet, since some may have been revoked after it was made.");
+            out.println("Let the others in with: harbor-watch token restore " + path + " --except ID,ID");
         }
         return 0;
     }
@@ -87,14 +93,14 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    /**
-     * By time within a kind, which is the order in which items expire. The tables go last, so that sensors with the old
-     * tokens are let in only when all else is there.
-     */
+    /** By time within a kind, which is the order in which items expire. */
     private static List<BackupItem> inOrder(List<BackupItem> items) {
         Comparator<BackupItem> tablesLast =
                 Comparator.comparing(item -> item.kind().equals(BackupItem.TABLE));
-        return items.stream().sorted(tablesLast.thenComparing(BackupItem::id)).toList();
+        return items.stream()
+                .filter(item -> !BackedUpTokens.areIn(item))
+                .sorted(tablesLast.thenComparing(BackupItem::id))
+                .toList();
     }
 
     /** Loads the parts that are intact. True if all are. */

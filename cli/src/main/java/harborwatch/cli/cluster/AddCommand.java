@@ -3,8 +3,6 @@ package harborwatch.cli.cluster;
 import harborwatch.cli.UserError;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
-import harborwatch.node.config.NodeConfig;
-import harborwatch.node.link.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -53,20 +51,17 @@ final class AddCommand implements Callable<Integer> {
                 : folder.config(replaces).self().zone();
         int node = folder.add(new Host(host, Objects.requireNonNullElse(zone, usualZone)), replaces);
         System.out.println(InitCommand.howToStart(folder, node, host));
-        if (replaces != 0 && isReachedByTlsAt(folder.config(replaces), host)) {
+        if (replaces != 0) {
             spec.commandLine()
-                    .getErr()
-                    .println("warning: clients that call " + host + " will still trust the key of node " + replaces
-                            + ". If it may have been copied, see \"A removed node's key\" in docs/security.md");
+                    .getOut()
+                    .printf(
+                            "Once it runs, shut out the old node's key: harbor-watch remove --data %s %d%n",
+                            data, replaces);
         }
         if (folder.nodes().size() == 2) {
             System.out.println(
                     folder.nodeFile(folder.nodes().getFirst()) + " has changed too; replace any copy of it.");
         }
         return 0;
-    }
-
-    private static boolean isReachedByTlsAt(NodeConfig node, String host) {
-        return node.advertisesTls() && Address.parse(node.self().peers()).host().equalsIgnoreCase(host);
     }
 }

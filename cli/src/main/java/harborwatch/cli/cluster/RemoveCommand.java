@@ -3,7 +3,6 @@ package harborwatch.cli.cluster;
 import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -21,10 +20,13 @@ final class RemoveCommand extends AdminCommand {
         admin.remove(node);
         out.println("draining node " + node + "; this goes on if you stop waiting");
         admin.await(status -> status.nodes().stream().noneMatch(member -> member.id() == node));
-        Optional<Path> folder = folder();
-        if (folder.isPresent()) {
-            new ClusterFolder(folder.get()).retire(node);
-        }
         out.println("node " + node + " is removed");
+        Optional<ClusterFolder> folder = folder().map(ClusterFolder::new);
+        if (folder.isPresent()) {
+            folder.get().retire(node);
+            out.println(folder.get().authorityCertificate() + " now shuts out its key; give that file to every client");
+        } else {
+            out.println("clients trust its key until you run this again with --data, and give them the new ca.pem");
+        }
     }
 }

@@ -55,6 +55,7 @@ final class BackupTest {
         List<String> observations;
         JsonNode trail;
         String officer;
+        JsonNode leaver;
         try (var cluster = new LocalCluster(old, _ -> {})) {
             cluster.startAll();
             cluster.awaitReady();
@@ -83,8 +84,11 @@ final class BackupTest {
                                 client.post("/v1/tokens", "{\"name\":\"n\",\"role\":\"officer\"}".getBytes(UTF_8)))
                         .required("token")
                         .asString();
+                leaver = JSON.readTree(
+                        client.post("/v1/tokens", "{\"name\":\"leaver\",\"role\":\"admin\"}".getBytes(UTF_8)));
                 report(client, 5);
                 run("backup", old, 0);
+                client.delete("/v1/tokens/" + leaver.required("id").asString());
                 observations = lines(client, "/v1/observations");
                 trail = JSON.readTree(client.get("/v1/tracks/" + trackOf(observations.getFirst())));
             }
@@ -99,7 +103,8 @@ final class BackupTest {
             cluster.awaitReady();
             damageIsFoundBeforeAnythingIsLoaded(fresh);
             Files.writeString(backup.resolve("manifest"), "damaged, so that its copy has to serve");
-            run("restore", fresh, 0);
+            assertThat(run("restore", fresh, 0)).contains("token restore");
+            aTokenThatWasRevokedSinceTheBackupStaysOut(fresh, leaver);
 
             try (var client = new HarborClient(fresh.urls(), officer)) {
                 assertThat(lines(client, "/v1/observations"))
@@ -172,6 +177,18 @@ final class BackupTest {
         } finally {
             fresh.delete();
         }
+    }
+
+    private void aTokenThatWasRevokedSinceTheBackupStaysOut(ClusterFolder fresh, JsonNode revoked) {
+        String id = revoked.required("id").asString();
+        String data = "--data=" + fresh.path();
+        assertThat(execute(0, "token", "list", data)).doesNotContain(id, "cron");
+        assertThat(execute(0, "token", "restore", backup.toString(), "--list")).contains(id, "cron");
+        assertThat(execute(1, "token", "restore", backup.toString(), data, "--except=" + id.substring(1)))
+                .contains("none was restored");
+
+        execute(0, "token", "restore", backup.toString(), data, "--except=" + id);
+        assertThat(execute(0, "token", "list", data)).contains("cron").doesNotContain(id);
     }
 
     private void damageIsFoundBeforeAnythingIsLoaded(ClusterFolder fresh) throws IOException {

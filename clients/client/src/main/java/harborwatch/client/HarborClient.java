@@ -7,19 +7,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** A connection to a Harbor Watch cluster, through whichever of its nodes answer. Thread-safe. */
 public final class HarborClient implements AutoCloseable {
@@ -54,20 +49,13 @@ public final class HarborClient implements AutoCloseable {
         nodes = new Nodes(builder.build(), addresses, new Token(token));
     }
 
-    /** Trusts the certificates in a PEM file, such as a cluster's own authority, and no others. */
+    /**
+     * Trusts the certificates in a PEM file, such as a cluster's own authority, and no others. It refuses the nodes that
+     * the file shuts out, also if it is replaced later.
+     */
     public static SSLContext trusting(Path pem) throws IOException {
-        try (InputStream in = Files.newInputStream(pem)) {
-            var store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(in)) {
-                store.setCertificateEntry("authority-" + store.size(), certificate);
-            }
-            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
-            var context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
+        try {
+            return Trust.of(pem);
         } catch (GeneralSecurityException e) {
             throw new IOException(pem + " is not a PEM file of certificates", e);
         }

@@ -34,14 +34,14 @@ public record Grant(String hash, String name, Role role, List<String> sensors, l
         return role == Role.ADMIN || sensors.stream().anyMatch(pattern -> matches(pattern, sensor));
     }
 
-    String encode() {
+    public String encode() {
         var out = new ByteWriter().putByte(VERSION).putString(name).putString(role.label());
         out.putLong(issuedAt).putVarint(sensors.size());
         sensors.forEach(out::putString);
         return Base64.getEncoder().encodeToString(out.putLong(expiresAt).toBytes());
     }
 
-    static Grant decode(String hash, String encoded) {
+    public static Grant decode(String hash, String encoded) {
         var in = new ByteReader(Base64.getDecoder().decode(encoded));
         int version = in.getVersion("a token's grant", VERSION);
         String name = in.getString();

@@ -38,6 +38,8 @@ public final class BackupEndpoints implements Endpoints {
     private static final List<String> TABLES = List.of("names", "sensors", "muted-sensors", TOKENS);
 
     private static final String TABLE_PREFIX = BackupItem.TABLE + "-";
+
+    public static final String TOKENS_ITEM = TABLE_PREFIX + TOKENS;
     /** In place of an item's id. */
     private static final String GAPS = "gaps";
 
@@ -171,11 +173,11 @@ public final class BackupEndpoints implements Endpoints {
     }
 
     private void load(RoutingContext request) {
-        if (registry.table(RESTORE).isEmpty()) {
+        String id = request.pathParam("item");
+        if (registry.table(RESTORE).isEmpty() && !id.equals(TOKENS_ITEM)) {
             // Not final, since this node's copy of the registry may be a moment behind.
             throw new ApiException(503, "no restore has been begun");
         }
-        String id = request.pathParam("item");
         long completeFrom = Params.time(request, "complete_from").orElse(0);
         byte[] content = Params.body(request);
         answerWhen(

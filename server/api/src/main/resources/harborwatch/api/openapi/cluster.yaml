@@ -102,7 +102,7 @@ paths:
   /v1/restore/{item}:
     post:
       operationId: restoreItem
-      summary: Loads one part of an item. It is safe to repeat.
+      summary: Loads one part of an item. It is safe to repeat. Only `table-tokens` is also taken outside a restore.
       parameters:
         - {name: item, in: path, required: true, description: 'Or `gaps`, for the periods that the backup lacks.', schema: {type: string}}
         - {name: complete_from, in: query, schema: {type: integer, format: int64}}

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.FakeNode;
 import harborwatch.control.registry.Tables;
-import harborwatch.testing.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -83,20 +82,6 @@ final class TokensTest {
         tokens.addAll(backup).join();
 
         assertThat(tokens.isValid(admin(0).hash())).isFalse();
-    }
-
-    @Test
-    @KnownBug("d4-restore-revives-revoked-tokens")
-    void aRestoreIntoANewClusterRevivesNoTokenThatWasRevokedSinceTheBackup() {
-        Tokens tokens = start(1, LOST);
-        tokens.add(admin(0)).join();
-        Map<String, String> backup = tokens.encodeAll();
-        tokens.revoke(admin(0)).join();
-
-        var other = new FakeNode();
-        var restored = new Tokens(NEW, other, other);
-        restored.addAll(backup).join();
-        assertThat(restored.isValid(admin(0).hash())).isFalse();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package harborwatch.node.config;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.InetAddresses;
@@ -11,6 +13,7 @@ import harborwatch.node.tls.Authority;
 import harborwatch.node.tls.Credentials;
 import harborwatch.node.tls.Pem;
 import harborwatch.storage.LogServer;
+import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -98,9 +101,7 @@ public record ClusterFolder(Path path) {
         if (replaces != 0) {
             template.put("replaces", replaces);
         }
-        var authority = new Authority(
-                Pem.key(Files.readString(authorityKey())), Pem.certificate(Files.readString(authorityCertificate())));
-        writeNode(template, members.getLast(), members, authority);
+        writeNode(template, members.getLast(), members, authority());
         // With an empty disk, the founder must hear from most of the nodes in its file before it starts the cluster
         // afresh.
         var first = (ObjectNode) NodeFile.tree(nodeFile(known.getFirst()));
@@ -112,11 +113,19 @@ public record ClusterFolder(Path path) {
         return id;
     }
 
-    /** Sets a removed node's file aside, if it is here. Its id stays taken. */
+    /** Sets a removed node's file aside, and has {@code ca.pem} shut out its key. Its id stays taken. */
     public void retire(int node) throws IOException {
+        Path setAside = path.resolve("node-" + node + ".yaml.removed");
         if (Files.exists(nodeFile(node))) {
-            Files.move(nodeFile(node), path.resolve("node-" + node + ".yaml.removed"));
+            Files.move(nodeFile(node), setAside);
+        } else if (Files.notExists(setAside)) {
+            Files.createFile(setAside);
         }
+        var removed = new ArrayList<>(ids(true));
+        removed.removeAll(nodes());
+        DurableFiles.write(
+                authorityCertificate(),
+                Pem.of(authority().shuttingOut(removed, Instant.now())).getBytes(US_ASCII));
     }
 
     /** Deletes a stopped cluster: this folder, and what its nodes on this machine kept in memory. */
@@ -179,6 +188,16 @@ public record ClusterFolder(Path path) {
 
     public Path authorityCertificate() {
         return path.resolve("ca.pem");
+    }
+
+    /** With its first certificate, which the nodes have and which names the cluster. {@code ca.pem} may be a later one. */
+    private Authority authority() throws IOException {
+        List<Integer> nodes = nodes();
+        return new Authority(
+                Pem.key(Files.readString(authorityKey())),
+                nodes.isEmpty()
+                        ? Pem.certificate(Files.readString(authorityCertificate()))
+                        : config(nodes.getFirst()).credentials().authority());
     }
 
     private Path authorityKey() {

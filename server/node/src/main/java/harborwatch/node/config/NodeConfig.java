@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param nodes this node as it advertises itself, and others as it is to dial them
  * @param founders nodes 1 to this number founded the cluster
  * @param replaces the node that leaves when this one joins, or 0
- * @param servesInMinority whether it trusts its tokens while it hears neither the controller nor most nodes
+ * @param servesInMinority whether it trusts its tokens while it hears no majority of the controller
  * @param https the operator's certificate for the client port, in place of the node's own
  */
 public record NodeConfig(

@@ -19,9 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices when this node may have missed a decision, because it was paused or cut off. It is in touch while it hears the
- * controller's majority. It also is while it hears most nodes and some shard's majority, since the picture must then
- * stay live, but it asks for no change. After a start, a pause or a cut, its copy of the cluster's state is current only
- * once the controller's leader has confirmed it: all the nodes that it hears may have copies as old. Thread-safe.
+ * controller's majority. After a start, a pause or a cut, its copy of the cluster's state is current only once
+ * the controller's leader has confirmed it: all the nodes that it hears may have copies as old. Thread-safe.
  */
 public final class Contact implements Freshness {
     private static final Logger log = LoggerFactory.getLogger(Contact.class);
@@ -45,7 +44,7 @@ public final class Contact implements Freshness {
     /**
      * @param sync as in {@link harborwatch.control.registry.Registry#sync}
      * @param servesInMinority whether any shard's majority is enough to be in touch. That keeps those shards' picture live
-     *     with half of the nodes gone. It is off because such a node cannot learn of revoked tokens, so turn it on only when
+     *     with the controller gone. It is off because such a node cannot learn of revoked tokens, so turn it on only when
      *     the others are known to be dead (journal/links-and-gossip.md).
      * @param afterMs gives an executor that runs its tasks that much later
      */
@@ -166,7 +165,7 @@ public final class Contact implements Freshness {
 
     private boolean isInTouch() {
         Part heard = heard();
-        return heard.holdsController() || ((servesInMinority || heard.holdsMostNodes()) && heard.holdsSomeLog());
+        return heard.holdsController() || (servesInMinority && heard.holdsSomeLog());
     }
 
     private boolean hearsController() {

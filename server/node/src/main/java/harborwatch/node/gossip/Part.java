@@ -18,10 +18,6 @@ record Part(Topology topology, IntPredicate includes) {
         return controller != null && holdsMostOf(controller.replicas()) && holdsMostOf(controller.target());
     }
 
-    boolean holdsMostNodes() {
-        return holdsMostOf(topology.members().keySet());
-    }
-
     private boolean holdsMostOf(Collection<Integer> nodes) {
         return 2 * nodes.stream().filter(includes::test).count() > nodes.size();
     }

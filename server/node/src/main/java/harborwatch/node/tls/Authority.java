@@ -13,16 +13,20 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -41,18 +45,37 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
         try {
             KeyPair keys = newKeys();
             var name = new X500Principal("CN=Harbor Watch " + UUID.randomUUID());
-            X509v3CertificateBuilder draft = draft(name, name, keys.getPublic(), now)
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            return new Authority(keys.getPrivate(), sign(draft, keys.getPrivate()));
+            return new Authority(keys.getPrivate(), sign(draftOwn(name, keys.getPublic(), now), keys.getPrivate()));
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("could not make a certificate authority", e);
         }
     }
 
+    /**
+     * This authority's certificate again, but good for none of these nodes. Clients heed such name constraints, while few
+     * read a list of revoked certificates.
+     */
+    public X509Certificate shuttingOut(List<Integer> nodes, Instant now) {
+        GeneralSubtree[] excluded = nodes.stream()
+                .flatMap(node -> Stream.of(
+                        new GeneralName(new X500Name(Credentials.subjectOf(node))),
+                        new GeneralName(GeneralName.dNSName, ownName(node))))
+                .map(GeneralSubtree::new)
+                .toArray(GeneralSubtree[]::new);
+        try {
+            // Not critical, since Go's clients know no constraints on subjects, and would refuse every node.
+            return sign(
+                    draftOwn(certificate.getSubjectX500Principal(), certificate.getPublicKey(), now)
+                            .addExtension(Extension.nameConstraints, false, new NameConstraints(null, excluded)),
+                    key);
+        } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+            throw new IllegalStateException("could not shut out the nodes " + nodes, e);
+        }
+    }
+
     /** Credentials for a node that is reached as {@code host}. */
     public Credentials issue(int node, String host, Instant now) {
-        GeneralName[] names = Stream.of(host, Credentials.SHARED_NAME, "localhost", "127.0.0.1")
+        GeneralName[] names = Stream.of(host, Credentials.SHARED_NAME, "localhost", "127.0.0.1", ownName(node))
                 .distinct()
                 .map(name ->
                         new GeneralName(IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName, name))
@@ -80,6 +103,18 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
     @Override
     public String toString() {
         return certificate.getSubjectX500Principal().getName();
+    }
+
+    /** A name of this node alone, by which Go's clients, such as Prometheus, can shut it out. */
+    private static String ownName(int node) {
+        return "node-" + node + ".harbor-watch.invalid";
+    }
+
+    private static X509v3CertificateBuilder draftOwn(X500Principal name, PublicKey key, Instant now)
+            throws GeneralSecurityException, IOException {
+        return draft(name, name, key, now)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     }
 
     private static KeyPair newKeys() throws GeneralSecurityException {

@@ -17,7 +17,6 @@ import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.FakeNetwork;
 import harborwatch.stream.cluster.Peers;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -108,7 +107,7 @@ final class ContactTest {
     /** Tries every way to split the cluster in two, and revokes a token on the controller's side. */
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9})
-    void aRevokedTokenOutlivesASplitOnlyAmongMostOfSevenOrMoreNodesAndTheRevocationSaysSo(int count) {
+    void aRevokedTokenOutlivesNoSplit(int count) {
         for (Set<Integer> apart : Sets.powerSet(ContiguousSet.closed(1, count))) {
             start(count);
             List<Integer> deciding = node(1).copy.get().topology().placement(Topology.CONTROLLER).replicas().stream()
@@ -133,13 +132,12 @@ final class ContactTest {
             for (int id = 1; id <= count; id++) {
                 assertThat(node(id).contact.isCutOff())
                         .as("node %d, with %s apart", id, apart)
-                        .isEqualTo(apart.contains(id) && !hasMostNodes);
+                        .isEqualTo(apart.contains(id));
             }
         }
     }
 
     @Test
-    @KnownBug("d1-revoked-token-in-a-split")
     void noNodeOnTheLargerSideOfASplitTrustsAListThatLacksARevocation() {
         start(7);
         List<Integer> controller =
@@ -185,7 +183,8 @@ final class ContactTest {
     }
 
     @Test
-    void thePartOfASplitThatLacksTheControllerServesButAsksForNoChangeUntilItHasCaughtUp() {
+    void aPartThatIsSetToServeWithoutTheControllerAsksForNoChangeUntilItHasCaughtUp() {
+        servesInMinority = true;
         start(7);
         Topology topology = node(1).copy.get().topology();
         List<Integer> controller = topology.placement(Topology.CONTROLLER).replicas();
