@@ -15,11 +15,14 @@ import statistics
 import sys
 import time
 import urllib.parse
+from collections.abc import Callable
 from http.client import HTTPException
 from pathlib import Path
+from typing import TypeVar
 
 from local import LAUNCHER, Cluster, fresh_cluster, running
 
+T = TypeVar("T")
 WATCHED = (1, 2)
 RESTARTED = 3
 RESUMES_A_MINUTE = 4
@@ -41,6 +44,17 @@ def measure(cluster: Cluster, node: int) -> dict[str, float]:
 def newest_cursor(cluster: Cluster) -> str:
     with cluster.get(WATCHED[0], "/v1/updates") as stream:
         return str(json.loads(stream.readline())["cursor"])
+
+
+def patiently(ask: Callable[[], T]) -> T:
+    """A node may answer 503 for a moment around a kill, which must not end a run of hours."""
+    for _ in range(30):
+        try:
+            return ask()
+        except (OSError, HTTPException) as failure:
+            print(f"asking again after: {failure}")
+            time.sleep(1)
+    return ask()
 
 
 def resume(cluster: Cluster, node: int, cursor: str) -> None:
@@ -91,7 +105,7 @@ def main() -> int:
                     os.kill(cluster.pid(RESTARTED), signal.SIGKILL)
                 if minute % 5 == 3:
                     processes.enter_context(running(restart, cluster.folder / "restarts.log"))
-                cursors = cursors[-2:] + [newest_cursor(cluster)]
+                cursors = cursors[-2:] + [patiently(lambda: newest_cursor(cluster))]
                 for turn in range(RESUMES_A_MINUTE):
                     try:
                         resume(cluster, WATCHED[turn % len(WATCHED)], cursors[0])
@@ -100,7 +114,7 @@ def main() -> int:
                 time.sleep(max(0, began + 60 * minute - time.monotonic()))
                 minutes.append({node: measure(cluster, node) for node in WATCHED})
                 figures = ["  ".join(f"{name} {value:.0f}" for name, value in each.items()) for each in minutes[-1].values()]
-                kept = json.loads(cluster.get(WATCHED[0], "/v1/observations?from=0&to=1").read())["oldest"]
+                kept = json.loads(patiently(lambda: cluster.get(WATCHED[0], "/v1/observations?from=0&to=1").read()))["oldest"]
                 print(f"minute {minute}: {' | '.join(figures)} | kept {time.time() - kept / 1000:.0f} s", flush=True)
     return verdict(minutes)
 
