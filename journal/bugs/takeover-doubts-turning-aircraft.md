@@ -1,11 +1,13 @@
 # After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: small worlds, played with and without a takeover
 - Test: `SmallWorldsTest.aTakeoverLeavesANamelessAircraftThatTurnsLive`
 
-`harbor-watch worlds --seed 605 --worlds 1 --variant takeover` shows it. The aircraft stays on the screen. Under 0.6.0 the takeover made no such difference in this world.
+It appeared when flights came to be judged by their `Foresight`, whose record was not in the track's row. A flight that was in doubt at the takeover began again from nothing,
+and so did its run of unbroken scans.
 
-It appeared when flights came to be judged by their `Foresight`, whose record is not in the track's row. Counting an unbroken run since the takeover cured three other
-worlds, but not this one, whose cause was not traced further.
+The row of a nameless track now keeps both, in the byte that a named one uses for its transponder's interval. The sensors' snapshot keeps how thickly their strays lie, which
+[a turn is now judged by](nameless-aircraft.md). Without that part, a takeover every 50 s still cost circling flights 6 points of their time as live
+(`FlightsTest.takeoversLeaveFlightsThatTurnAboutAsLiveAsTheyWere`). Rows and snapshots of earlier releases read as before.

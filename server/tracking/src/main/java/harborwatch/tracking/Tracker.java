@@ -15,6 +15,7 @@ import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Updater;
+import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
@@ -92,6 +93,10 @@ public final class Tracker implements Tracking {
         for (int row = 0; row < rows.size(); row++) {
             Track track = codec.read(rows, row, clock);
             track.watchedSinceMs = (int) nowMs;
+            track.wasDistinct = track.isPublishedLive()
+                    && track.hits >= Tuning.SETTLED_HITS
+                    && nowMs - stoppedMs <= Lifecycle.OUTAGE_MS;
+            track.wasScanned = track.wasDistinct && !Identities.hadAFixLast(track);
             track.patch = watched.get(Patch.TILING.tileAt(track.latE7, track.lonE7));
             track.plotAwakeMs = clock.awakeMs();
             track.countedAwakeMs = Integer.MIN_VALUE;

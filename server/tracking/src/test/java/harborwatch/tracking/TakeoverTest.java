@@ -6,16 +6,17 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A takeover changes nothing that an officer sees. */
@@ -57,25 +58,28 @@ class TakeoverTest {
         return screens;
     }
 
-    @Test
-    @KnownBug("passing-boats-drop-from-live-after-takeover")
-    void boatsThatPassShipsAtAnchorAreDoubtedNoMoreAfterATakeover() {
-        assertThat(secondsOfDoubt(true)).isLessThanOrEqualTo(secondsOfDoubt(false));
+    /** A scan that misses a boat can put it in doubt with no takeover too, so a second for each is allowed. */
+    @ParameterizedTest
+    @CsvSource({"45,1,0", "70,1,0", "60,0.9,30", "70,0.9,30"})
+    void boatsThatPassShipsAtAnchorAreDoubtedNoMoreAfterATakeover(int takeoverS, double detection, int slackS) {
+        assertThat(secondsOfDoubt(takeoverS, detection)).isLessThanOrEqualTo(secondsOfDoubt(-1, detection) + slackS);
     }
 
     /** Summed over thirty pairs, of which the boat comes abeam at second 75. */
-    private static int secondsOfDoubt(boolean takeover) {
+    private static int secondsOfDoubt(int takeoverS, double detection) {
         var desk = new Desk();
         var random = new Random(1);
         int seconds = 0;
         for (int second = 0; second < 85; second++) {
-            if (takeover && second == 45) {
+            if (second == takeoverS) {
                 desk.failOver(0);
             }
             for (int pair = 0; pair < 30; pair++) {
                 double northM = 3_000 * pair;
-                if (second % 3 == 0) {
+                if (second % 3 == 0 && isSeen(second, 2 * pair, detection)) {
                     plot(desk, random, 0, northM, second / 3);
+                }
+                if (second % 3 == 0 && isSeen(second, 2 * pair + 1, detection)) {
                     plot(desk, random, 4 * (second - 75), northM + 60 + 2 * pair, second / 3);
                 }
                 if (second % 10 == 0 && second <= 20) {
@@ -90,6 +94,10 @@ class TakeoverTest {
             seconds += second >= 45 ? Math.max(0, 30 - (int) boats) : 0;
         }
         return seconds;
+    }
+
+    private static boolean isSeen(int second, int object, double detection) {
+        return second < 30 || new SplittableRandom(100L * second + object).nextDouble() < detection;
     }
 
     private static void plot(Desk desk, Random random, double eastM, double northM, int scan) {

@@ -90,6 +90,7 @@ public final class Births {
 
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
+            report.sensor.strayField.count(report);
             tracks.detections.recordHit(track, report);
             if (!findsRun(report, track)) {
                 proposeFastObject(report);

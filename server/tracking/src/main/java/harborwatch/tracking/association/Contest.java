@@ -31,6 +31,10 @@ public final class Contest {
         return this;
     }
 
+    public boolean hadRivals() {
+        return crowding > 0;
+    }
+
     /** A forwarded plot comes without the rest of its scan, so every rival seems free. Its sender has ruled them out. */
     void allowForForwarding() {
         evidence += FORWARDED_EVIDENCE;

@@ -2,6 +2,7 @@ package harborwatch.tracking.association;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.model.Kind;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
@@ -24,6 +25,9 @@ final class FastStarter {
     private static final double WIDEST_SEARCH_M = 18_000;
     /** Where a search finds fewer strays than this, it is made again over a time that bridges three missed scans. */
     private static final int FEW = 4;
+
+    /** It then also allows for twice the speed of sound. */
+    private static final double JET_MPS = 700;
 
     private static final double SCANS_BACK_AMONG_FEW = 4.3;
     private static final long LEAST_BACK_AMONG_FEW_MS = 12_000;
@@ -61,6 +65,7 @@ final class FastStarter {
     private @Nullable Run[] runs = {};
     private Track[] started = {};
     private int count;
+    private double fastestMps;
     private int continued;
     /** The one that a newer stray replaces, once there is no room. */
     private int toReplace;
@@ -80,12 +85,18 @@ final class FastStarter {
         Rhythm rhythm = plot.sensor.rhythm;
         double periodMs = rhythm.isCurrent() ? rhythm.periodMs() : MEMORY_MS;
         double usualMs = Numbers.clamp(SCANS_BACK * periodMs, 3_000, USUAL_MEMORY_MS);
-        gather(plot, usualMs);
-        if (count < FEW) {
-            gather(plot, Numbers.clamp(SCANS_BACK_AMONG_FEW * periodMs, LEAST_BACK_AMONG_FEW_MS, MEMORY_MS));
-            if (count == MOST_COMPARED) {
-                gather(plot, usualMs);
-            }
+        double usualMps = Motion.fastestMps(plot.kind);
+        gather(plot, usualMs, usualMps);
+        if (count >= FEW) {
+            return;
+        }
+        double longMs = Numbers.clamp(SCANS_BACK_AMONG_FEW * periodMs, LEAST_BACK_AMONG_FEW_MS, MEMORY_MS);
+        gather(plot, longMs, plot.kind == Kind.VESSEL ? usualMps : JET_MPS);
+        if (count == MOST_COMPARED) {
+            gather(plot, longMs, usualMps);
+        }
+        if (count == MOST_COMPARED) {
+            gather(plot, usualMs, usualMps);
         }
     }
 
@@ -139,12 +150,13 @@ final class FastStarter {
 
     /** The density of the strays that a run could have met by chance. They may lie thicker close by. */
     private double chancePerM2(int stray, Report plot) {
-        double reachSquared = square(Motion.FASTEST_AIRCRAFT_MPS * ageS[stray] + 4 * plot.errorM);
+        double reachSquared = square(reachMps() * ageS[stray] + 4 * plot.errorM);
         double nearSquared = 4 * (square(east[stray]) + square(north[stray])) + square(NEAR_M);
         double perM2 = Math.max(
                         (peers(stray, Double.MAX_VALUE) - 1 + UNSEEN_STRAYS) / reachSquared,
                         (peers(stray, nearSquared) - 1) / nearSquared)
                 / Math.PI;
+        perM2 = Math.max(perM2, plot.sensor.strayField.leastPerM2(plot));
         double inClutter = Math.max(plot.clutterPerM2(), plot.suspectedClutterPerM2());
         return Math.max(perM2, inClutter > NOTABLE_CLUTTER_PER_M2 ? inClutter : 0);
     }
@@ -176,14 +188,14 @@ final class FastStarter {
     }
 
     /** Lists the newest strays from which an aircraft could have reached the plot. */
-    private void gather(Report plot, double horizonMs) {
+    private void gather(Report plot, double horizonMs, double mostMps) {
         count = 0;
+        fastestMps = mostMps;
         long ownTile = TILING.tileAt(plot.position.latE7, plot.position.lonE7);
         // In a crowd this fills the list, and then only newer strays can get on it, which must be near.
         gatherIn(ownTile, plot, horizonMs);
-        double radiusM = Math.min(
-                Motion.FASTEST_AIRCRAFT_MPS * usefulMs(horizonMs) * 1e-3 + Strays.REACH_ERRORS * plot.errorM,
-                WIDEST_SEARCH_M);
+        double radiusM =
+                Math.min(fastestMps * usefulMs(horizonMs) * 1e-3 + Strays.REACH_ERRORS * plot.errorM, WIDEST_SEARCH_M);
         TILING.cover(plot.position.latE7, plot.position.lonE7, radiusM, radiusM, tiles);
         for (int i = 0; i < tiles.size(); i++) {
             if (tiles.getLong(i) != ownTile) {
@@ -194,10 +206,14 @@ final class FastStarter {
 
     private void gatherIn(long tile, Report plot, double horizonMs) {
         Strays strays = byTile.get(tile);
-        int found = strays == null ? 0 : strays.select(plot, (int) usefulMs(horizonMs), chosen);
+        int found = strays == null ? 0 : strays.select(plot, (int) usefulMs(horizonMs), fastestMps, chosen);
         for (int i = 0; strays != null && i < found; i++) {
             consider(strays, chosen[i], plot);
         }
+    }
+
+    private double reachMps() {
+        return Math.max(fastestMps, Motion.FASTEST_AIRCRAFT_MPS);
     }
 
     private double usefulMs(double horizonMs) {
@@ -216,9 +232,7 @@ final class FastStarter {
         offset.between(plot.position.latE7, plot.position.lonE7, strays.latE7(stray), strays.lonE7(stray));
         double distanceSquared = square(offset.east) + square(offset.north);
         if (age < SHORTEST_LEG_S
-                || distanceSquared
-                        > square(Strays.REACH_MARGIN * Motion.fastestMps(plot.kind) * age
-                                + Strays.REACH_ERRORS * plot.errorM)
+                || distanceSquared > square(Strays.REACH_MARGIN * fastestMps * age + Strays.REACH_ERRORS * plot.errorM)
                 || (distanceSquared < square(SLOWEST_MPS * age) && !plot.hasVelocity())) {
             return;
         }
@@ -242,7 +256,7 @@ final class FastStarter {
         double rarity = RARITY + CHANCE_LINES * Numbers.roughLog(Math.max(1, count / 3.0));
         for (int oldest = 0; oldest < count; oldest++) {
             double support = ageS[oldest] < SHORTEST_SPAN_S ? 0 : support(oldest, plot, ownVariance, clutterCost);
-            double reachable = Math.PI * square(Motion.FASTEST_AIRCRAFT_MPS * ageS[oldest]);
+            double reachable = Math.PI * square(reachMps() * ageS[oldest]);
             double score = support + clutterCost - Numbers.roughLog(reachable) - rarity;
             if (support > 0 && score > bestScore) {
                 bestScore = score;

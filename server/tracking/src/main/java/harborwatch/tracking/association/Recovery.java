@@ -10,6 +10,7 @@ import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -38,6 +39,8 @@ final class Recovery {
     private static final double CLEAR_M = 200;
 
     private static final double TURN_MPS2 = 8;
+    private static final double PACE_SHARE = 0.3;
+    private static final double PACE_MPS = 20;
 
     // Another tracker's output jumps by kilometres when it changes from one radar to another, while its velocity and
     // height carry on. Aircraft keep too far apart for that to be a second one.
@@ -130,10 +133,21 @@ final class Recovery {
                 || (track.hits >= Tuning.SETTLED_HITS && track.isLive() && track.lastingEvidence > REAL_EVIDENCE);
         return isSurelyReal
                 && !plot.isInDenseClutter()
+                && (!track.isFlying() || keepsItsPace(track, plot))
+                && Math.PI * square(missM) * plot.sensor.strayField.leastPerM2(plot) < MOST_BY_CHANCE_ALOFT
                 && Math.PI * square(missM) * Math.exp(-plot.clutterCost()) < mostByChance
                 && missM
                         < SIGMAS * Math.sqrt(plot.error.ee + plot.error.nn)
                                 + Motion.swerveM(track.speedMps(), turningS);
+    }
+
+    /** A turn changes a flight's course far more than its speed. */
+    private static boolean keepsItsPace(Track track, Report plot) {
+        double seconds = secondsTo(track, plot);
+        double runM = track.speedMps() * seconds;
+        double madeM = Course.of(track).distanceTo(track.timeMs, plot.position.latE7, plot.position.lonE7);
+        double errorM = Math.sqrt(plot.error.ee + plot.error.nn) + track.errM;
+        return Math.abs(madeM - runM) < PACE_SHARE * runM + PACE_MPS * seconds + 2 * errorM;
     }
 
     private static boolean fliesLike(Track track, Report plot) {

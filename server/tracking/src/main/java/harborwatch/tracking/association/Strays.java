@@ -1,6 +1,5 @@
 package harborwatch.tracking.association;
 
-import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Track;
@@ -17,8 +16,6 @@ final class Strays {
     static final double REACH_MARGIN = 1.15;
 
     static final float REACH_ERRORS = 4;
-
-    private static final float REACH_M_PER_MS = (float) (1e-3 * REACH_MARGIN * Motion.FASTEST_AIRCRAFT_MPS);
 
     private static final int LAT = 0;
     private static final int LON = 1;
@@ -65,14 +62,15 @@ final class Strays {
     }
 
     /** Lists, newest first, those from which an aircraft may have reached a plot in time. Returns how many. */
-    int select(Report plot, int horizonMs, int[] chosen) {
+    int select(Report plot, int horizonMs, double fastestMps, int[] chosen) {
+        float reachPerMs = (float) (1e-3 * REACH_MARGIN * fastestMps);
         int latE7 = plot.position.latE7;
         int lonE7 = plot.position.lonE7;
         float eastScale = Earth.isFlatAround(latE7, lonE7) ? 0.9f * (float) Earth.metresPerLonE7(latE7) : 0;
         float northScale = (float) Earth.metresPerLatE7(latE7);
         float eastM = (Math.clamp(lonE7, westE7, eastE7) - lonE7) * eastScale;
         float northM = (Math.clamp(latE7, southE7, northE7) - latE7) * northScale;
-        float furthestM = REACH_M_PER_MS * Math.min(horizonMs, plot.timeMs - firstMs) + REACH_ERRORS * plot.errorM;
+        float furthestM = reachPerMs * Math.min(horizonMs, plot.timeMs - firstMs) + REACH_ERRORS * plot.errorM;
         // Such a long silence could also wrap the times, which are kept in 32 bits.
         if (eastM * eastM + northM * northM > furthestM * furthestM || plot.timeMs - lastMs > horizonMs + DISORDER_MS) {
             return 0;
@@ -82,7 +80,7 @@ final class Strays {
             int ageMs = ageMs(stray, plot);
             float east = (lonE7(stray) - lonE7) * eastScale;
             float north = (latE7(stray) - latE7) * northScale;
-            float reach = REACH_M_PER_MS * ageMs + REACH_ERRORS * plot.errorM;
+            float reach = reachPerMs * ageMs + REACH_ERRORS * plot.errorM;
             // No branch: each test leaves its answer in a sign bit.
             int isWithin = Float.floatToRawIntBits(east * east + north * north - reach * reach);
             chosen[count] = stray;

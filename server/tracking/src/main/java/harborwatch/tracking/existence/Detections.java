@@ -34,6 +34,8 @@ public final class Detections {
     private static final double SCAN_SLACK = 0.1;
     private static final int MEMORY_MS = 3_600_000;
     private static final int EMPTY = 0;
+    /** The share of scans that see both of two objects. */
+    private static final double TOGETHER_SHARE = 0.8;
     /** After this many misses of a track that others still see, the track has left the sensor's cover. */
     private static final int MISSES_TO_LEAVE = 2;
     /** A radar's cover does not move, so its scans count for longer, and also after it has been silent. */
@@ -60,6 +62,8 @@ public final class Detections {
 
     public void copy(Track from, Track to) {
         to.watchedSinceMs = from.watchedSinceMs;
+        to.wasDistinct = from.wasDistinct;
+        to.wasScanned = from.wasScanned;
         System.arraycopy(entries, from.slot * STRIDE, entries, to.slot * STRIDE, STRIDE);
     }
 
@@ -242,6 +246,7 @@ public final class Detections {
     Overlap overlap(Track first, Track second, Sensors sensors, int windowMs, int leastScans) {
         int endMs = (int) Math.max(first.timeMs, second.timeMs);
         int watchedMs = Math.min(first.watchedFor(endMs), second.watchedFor(endMs));
+        boolean wereApart = first.wasDistinct && second.wasDistinct;
         double hits = 0;
         double both = 0;
         double alone = 0;
@@ -254,7 +259,8 @@ public final class Detections {
                 Sensor sensor = sensors.withKey(entries[at + SENSOR]);
                 double periodMs =
                         sensor == null || sensor.rhythm.periodMs() == 0 ? USUAL_PERIOD_MS : sensor.rhythm.periodMs();
-                double spanMs = Math.min(Math.max(windowMs, leastScans * periodMs), watchedMs);
+                double wantedMs = Math.max(windowMs, leastScans * periodMs);
+                double spanMs = Math.min(wantedMs, watchedMs);
                 double ageMs = endMs - entries[at + TIME] + (sensor == null ? 0 : 1000 * sensor.clockS.value());
                 int scans = (int) Numbers.clamp(Math.ceil((spanMs - ageMs) / periodMs), 0, 31);
                 int seen = entries[at + SEEN] & ((1 << scans) - 1);
@@ -262,11 +268,19 @@ public final class Detections {
                 double weight = sensor == null ? 1 : sensor.rhythm.scanWeight();
                 hits += weight * Integer.bitCount(seen);
                 seers++;
+                double forgotten = !wereApart
+                                || (side == 1 && find(first, entries[at + SENSOR]) >= 0)
+                                || (other < 0 && !(side == 0 ? second : first).wasScanned)
+                        ? 0
+                        : weight * TOGETHER_SHARE * (wantedMs - Math.max(spanMs, 0)) / periodMs;
+                hits += 2 * forgotten;
+                both += forgotten;
+                resolved = Math.max(resolved, forgotten);
                 if (other >= 0) {
                     shared++;
                     int others = alignedTo(at, other, periodMs) & ((1 << scans) - 1);
                     both += weight * Integer.bitCount(seen & others);
-                    resolved = Math.max(resolved, weight * Integer.bitCount(seen & others));
+                    resolved = Math.max(resolved, forgotten + weight * Integer.bitCount(seen & others));
                     alone += weight * Integer.bitCount(seen ^ others);
                 }
             }

@@ -1,5 +1,8 @@
 package harborwatch.tracking.existence;
 
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.association.Contest;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Track;
 
@@ -9,13 +12,14 @@ import harborwatch.tracking.state.Track;
  * skipped or lost. Where in the gate its plots fall needs no knowledge of scans.
  */
 public final class Foresight {
-    /** For a track that no plot has moved on since it was made, or read from a row. */
+    /** For a track that no plot has moved on since it was made, or read from a row of an earlier release. */
     public static final int UNTRIED = -1;
 
     private static final int TO_BE_LIVE = 4;
     private static final int PROVEN = 6;
     private static final int MOST = 12;
     private static final int PER_PLOT = 2;
+    private static final int RUN_SHIFT = 4;
 
     private static final double MARGIN_M = 30;
     private static final double ERRORS = 3;
@@ -23,6 +27,11 @@ public final class Foresight {
     private static final long SAME_MOMENT_MS = 1_000;
     /** An aircraft that turns is off its course, but clutter does not follow it through every scan of a sensor. */
     private static final int UNBROKEN_SCANS = 6;
+
+    /** Under a clear sky, a plot is a flight's own even if a turn has put it a mile off. */
+    private static final double MOST_BY_CHANCE = 0.04;
+
+    private static final double CLEAR_PER_M2 = 2.5e-8;
 
     /** What a plot that was not foretold says of a flight that is in doubt, as log odds. */
     private static final double AGAINST = -3;
@@ -34,29 +43,46 @@ public final class Foresight {
      *
      * @param missM how far the plot lies from where the track expected it
      * @param seenScans a bit for each of that sensor's last scans that saw the track
-     * @return what the plot may add to the score, at most
      */
-    public static double weigh(Track track, Report plot, double missM, int seenScans) {
+    public static void weigh(Track track, Report plot, Contest contest, double missM, int seenScans) {
         if (track.foresight == UNTRIED) {
             track.foresight = track.isPublishedLive() ? PROVEN : 0;
         }
         if (!applies(track)) {
-            return Double.POSITIVE_INFINITY;
+            return;
         }
-        boolean isBorneOut = missM < MARGIN_M + ERRORS * Math.sqrt(plot.error.ee + plot.error.nn)
-                || isUnbroken(track, plot, seenScans);
+        track.unbrokenScans = Math.min(unbrokenScans(track, plot, seenScans), UNBROKEN_SCANS);
+        double errorM = Math.sqrt(plot.error.ee + plot.error.nn);
+        double straysPerM2 = plot.sensor.strayField.mostPerM2(plot);
+        double byChance = Math.PI * (square(missM) + square(errorM)) * straysPerM2;
+        boolean isBeyondChance = straysPerM2 < CLEAR_PER_M2 && byChance < MOST_BY_CHANCE && !contest.hadRivals();
+        boolean isBorneOut =
+                isBeyondChance || missM < MARGIN_M + ERRORS * errorM || track.unbrokenScans == UNBROKEN_SCANS;
         if (plot.timeMs - track.timeMs >= SAME_MOMENT_MS || track.lastSensorKey == plot.sensor.key) {
             track.foresight = Math.clamp(track.foresight + (isBorneOut ? PER_PLOT : -PER_PLOT), 0, MOST);
         }
-        return !isBorneOut && track.wasEverLive && track.foresight == 0 ? AGAINST : Double.POSITIVE_INFINITY;
+        if (isBeyondChance) {
+            contest.evidence = Math.max(contest.evidence, -Math.log(byChance));
+        } else if (!isBorneOut && track.wasEverLive && track.foresight == 0) {
+            contest.evidence = Math.min(contest.evidence, AGAINST);
+        }
     }
 
-    /** A takeover forgets the scans before it. For a flight that was live, those since will do. */
-    private static boolean isUnbroken(Track track, Report plot, int seenScans) {
+    /** A takeover forgets the scans before it, but for how many of them in a row had seen the flight. */
+    private static int unbrokenScans(Track track, Report plot, int seenScans) {
         int run = Integer.numberOfTrailingZeros(~seenScans);
-        int watchedMs = track.watchedFor((int) plot.timeMs);
-        boolean isInherited = track.isPublishedLive() && watchedMs < track.spanMs();
-        return run >= UNBROKEN_SCANS || (isInherited && watchedMs < (run + 1) * plot.sensor.rhythm.periodMs());
+        boolean reachesBack = track.watchedFor((int) plot.timeMs) < (run + 1) * plot.sensor.rhythm.periodMs();
+        return run + (reachesBack ? track.inheritedScans : 0);
+    }
+
+    /** What a row keeps of this, in a byte that is zero for an untried track. */
+    public static int pack(Track track) {
+        return (track.foresight - UNTRIED) | track.unbrokenScans << RUN_SHIFT;
+    }
+
+    public static void unpack(Track track, int packed) {
+        track.foresight = (packed & ((1 << RUN_SHIFT) - 1)) + UNTRIED;
+        track.inheritedScans = track.unbrokenScans = packed >> RUN_SHIFT;
     }
 
     /** For a track whose course a run of reports has borne out. */

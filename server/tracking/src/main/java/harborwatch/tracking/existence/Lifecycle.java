@@ -41,7 +41,7 @@ public final class Lifecycle {
     /** A lone fix that is surer than this has stated its velocity. */
     private static final double STATED_SPEED_ERROR_MPS = 2;
 
-    static final long OUTAGE_MS = 5_000;
+    public static final long OUTAGE_MS = 5_000;
     /** Time enough for a ship at rest to get under way, which its filter does not foresee. */
     private static final long LONG_OUTAGE_MS = 30_000;
 

@@ -3,6 +3,7 @@ package harborwatch.tracking.existence;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 
 /**
@@ -13,6 +14,9 @@ import harborwatch.tracking.state.Track;
 public final class Pace {
     private static final double MEMORY_MS = 6_000;
     private static final long PATCH_MS = 3_000;
+    /** A track's usual gap is its longest of late, and so often spans a missed scan. */
+    private static final double SCANS_PER_GAP = 1.5;
+
     private static final double RISE = 0.05;
     private static final double FALL = 0.15;
     private static final double USUAL_SHARE = 0.85;
@@ -39,6 +43,13 @@ public final class Pace {
 
     static double recentPlots(Track track, long awakeMs) {
         return track.plots * fading(awakeMs - track.plotAwakeMs);
+    }
+
+    /** With those that it most likely had before a takeover. */
+    static double likelyPlots(Track track, AwakeClock clock) {
+        double forgotten = track.wasScanned ? fading(track.watchedFor((int) clock.nowMs())) : 0;
+        return recentPlots(track, clock.awakeMs())
+                + forgotten * SCANS_PER_GAP * MEMORY_MS / Math.max(track.usualGapMs, 1_000);
     }
 
     /** How many plots it lacks, of those that its neighbours have had. */

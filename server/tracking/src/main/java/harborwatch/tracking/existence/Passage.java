@@ -48,6 +48,14 @@ public final class Passage {
             return new Station(timeMs, pair.gap.east, pair.gap.north, isAtRest(ship) ? Double.NaN : pair.courseRad());
         }
 
+        Station earlier(long byMs, Track track, Track ship) {
+            return new Station(
+                    timeMs - byMs,
+                    eastM - (track.eastMps - ship.eastMps) * byMs * 1e-3,
+                    northM - (track.northMps - ship.northMps) * byMs * 1e-3,
+                    courseRad);
+        }
+
         double rangeM() {
             return Math.hypot(eastM, northM);
         }
@@ -82,6 +90,10 @@ public final class Passage {
         if (passage == null) {
             long knownMs = Math.min(TRAIL_MS, Math.min(track.watchedFor((int) timeMs), ship.watchedFor((int) timeMs)));
             Station first = track.wasEverLive && knownMs > 0 ? Station.of(track, ship, timeMs - knownMs, pair) : now;
+            if (track.wasDistinct && track.watchedFor((int) timeMs) < WATCH_MS) {
+                // Its trail is forgotten, but it was no echo then, so its course says where it has come from.
+                first = now.earlier(Math.min(track.spanMs(), WATCH_MS), track, ship);
+            }
             passage = track.passage = new Passage(ship.id, first, track.passage);
             boolean cameFromBeyond = first.rangeM() > Hull.reachM(ship) && first.rangeM() - now.rangeM() > MARGIN_M;
             if (cameFromBeyond && isAtRest(ship) && !hadPlotsSince(ship, first.timeMs, tracks)) {

@@ -27,6 +27,11 @@ public final class Suspicion {
     /** A track that is shown again within a scan or two would only flicker. */
     private static final long SHORTEST_HIDE_MS = 3_000;
 
+    /** A filter that is read from a row is vaguer for a scan or two, which says little against a track that was live. */
+    private static final double INHERITED_SHARE = 0.3;
+
+    private static final long LONGEST_WAIT_MS = 8_000;
+
     private static final double SEARCH_M = 110;
     private static final double VAGUEST_M = 150;
     /** How fast a close pass is forgotten, in metres a review. */
@@ -128,7 +133,11 @@ public final class Suspicion {
             // Aircraft fly this close only in formation, and scans then see both.
             return overlap.both() <= FORMATION_SHARE * overlap.either() ? 1 : 0;
         }
-        return doubleOdds.of(track.id, features.of(track, vagueM, rival, neighbourhood, overlap));
+        boolean awaitsScans = track.wasDistinct
+                && rival.wasDistinct
+                && track.watchedFor((int) clock.nowMs()) < Math.min(2 * track.overdueMs(), LONGEST_WAIT_MS);
+        return (awaitsScans ? INHERITED_SHARE : 1)
+                * doubleOdds.of(track.id, features.of(track, vagueM, rival, neighbourhood, overlap));
     }
 
     /** A tug and its tow, or ships moored side by side, give one plot, but each says where it is. */

@@ -250,8 +250,7 @@ public final class Updater {
         }
         if (!report.hasIdentity()) {
             int seenScans = track.isFlying() ? tracks.detections.seenBy(track, report) : 0;
-            contest.evidence =
-                    Math.min(contest.evidence, Foresight.weigh(track, report, gate.residual.length(), seenScans));
+            Foresight.weigh(track, report, contest, gate.residual.length(), seenScans);
         }
         Measurement error = report.error;
         double doubt = report.hasIdentity() ? weighFix(track, report) : 1 / contest.certainty;

@@ -33,6 +33,7 @@ public final class Sensor {
     private static final int IS_RADAR = 1;
     private static final int HAS_CLUTTER = 2;
     private static final int HAS_TURN = 4;
+    private static final int HAS_STRAYS = 8;
 
     public final String name;
     /** The same at every tracker, and never zero. */
@@ -50,6 +51,7 @@ public final class Sensor {
     final Patch blankPatch = new Patch(this, 0);
 
     public final ClutterMap clutterMap = new ClutterMap();
+    public final StrayField strayField = new StrayField(this);
     public final Scatter fixScatter = new Scatter(5, 20, 60);
     /** Over all its cover, for tiles in which too few plots have fallen to tell. */
     final Scatter plotScatter = new Scatter(10, 40, 180);
@@ -106,6 +108,7 @@ public final class Sensor {
                 flowingSinceMs = (long) (nowMs - usualDelayMs + SETTLING_MS);
             }
             watchedMs += (long) stepMs;
+            strayField.advance(Math.min(timeMs - progressMs, (long) Math.max(SILENCE_MS, rhythm.periodMs())));
             // A backlog covers much of the sensor's time in little of ours, and says nothing of the usual delay.
             double heldMs = Numbers.clamp(
                     (double) Math.min(timeMs - progressMs, nowMs - progressedAtMs), 0, DELAY_MEMORY_MS / 4);
@@ -171,6 +174,7 @@ public final class Sensor {
         dropBiases();
         rhythm.forget();
         plotScatter.forget();
+        strayField.forget();
         clockS.forget();
         clockGroup = this;
         watchedMs = 0;
@@ -245,7 +249,8 @@ public final class Sensor {
     /** Its progress is left out: it is as of now, and the reader will see for itself. */
     void write(ByteWriter out, long awakeMs) {
         out.putVarint(residuals)
-                .putByte((radar == null ? 0 : IS_RADAR | HAS_TURN) | (hasHeavyClutter() ? HAS_CLUTTER : 0));
+                .putByte(
+                        (radar == null ? 0 : IS_RADAR | HAS_TURN) | (hasHeavyClutter() ? HAS_CLUTTER : 0) | HAS_STRAYS);
         if (radar != null) {
             radar.write(out);
         }
@@ -259,6 +264,7 @@ public final class Sensor {
                 .toList();
         out.putVarint(written.size());
         written.forEach(entry -> entry.getValue().write(out.putLong(entry.getLongKey())));
+        strayField.write(out);
     }
 
     void read(ByteReader in, long awakeMs) {
@@ -280,6 +286,9 @@ public final class Sensor {
         plotScatter.read(in);
         for (int left = in.getCount(); left > 0; left--) {
             patches.put(in.getLong(), new Patch(this, awakeMs).read(in, awakeMs));
+        }
+        if ((flags & HAS_STRAYS) != 0) {
+            strayField.read(in);
         }
     }
 }

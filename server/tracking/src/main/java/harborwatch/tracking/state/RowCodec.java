@@ -5,6 +5,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Suspicion;
 import harborwatch.tracking.filtering.Gaussian;
@@ -24,7 +25,9 @@ import it.unimi.dsi.fastutil.HashCommon;
  *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and flags, identity interval; identity age (16)
  * </pre>
  *
- * A track that a supervisor has corrected, or that is or just was in distress, has more to keep, and so keeps a round covariance:
+ * A nameless track has its {@link Foresight} in place of the identity interval.
+ *
+ * <p>A track that a supervisor has corrected, or that is or just was in distress, has more to keep, and so keeps a round covariance:
  *
  * <pre>
  * memo 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
@@ -201,8 +204,12 @@ public final class RowCodec {
                                         | (flies(track) ? KIND_INFERRED : 0)
                                         | (track.wasEverLive ? EVER_LIVE : 0))
                                 << 32
-                        | octet(Math.ceil(track.identityIntervalS)) << 40
+                        | octet(isNameless(track) ? Foresight.pack(track) : Math.ceil(track.identityIntervalS)) << 40
                         | identityAge << 48);
+    }
+
+    private static boolean isNameless(Track track) {
+        return !track.hasIdentity() && track.label == null;
     }
 
     /** Makes or overwrites the track that a row describes, and indexes it. */
@@ -253,7 +260,8 @@ public final class RowCodec {
         // The track of a lone fix lies exactly on it.
         track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0 || track.isSuppressed();
-        track.identityIntervalS = octet(counts, 5);
+        track.identityIntervalS = isNameless(track) ? 0 : octet(counts, 5);
+        Foresight.unpack(track, isNameless(track) ? octet(counts, 5) : 0);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
         tracks.filters.start(
                 track,

@@ -79,6 +79,11 @@ public final class Track extends Vitals {
 
     public long doubtedAwakeMs = Long.MIN_VALUE;
 
+    /** How many scans in a row have seen it in flight, and how many had when its row was read; see {@code Foresight}. */
+    public int unbrokenScans;
+
+    public int inheritedScans;
+
     /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
     public int repeats;
 
@@ -86,6 +91,12 @@ public final class Track extends Vitals {
     public boolean mayLieInConvoy = true;
     /** The low bits of the time from which its scans are known: its birth, or the last failover. */
     public int watchedSinceMs;
+
+    /** It was settled and live when this tracker took over, so the scans before that had told it from its neighbours. */
+    public boolean wasDistinct;
+
+    /** And they had seen it, as far as its row tells. */
+    public boolean wasScanned;
 
     /** How many reports in a row that sensor has given it, up to a few. */
     public int sensorRun;

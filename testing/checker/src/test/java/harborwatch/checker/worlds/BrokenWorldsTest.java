@@ -35,13 +35,14 @@ class BrokenWorldsTest {
     }
 
     @KnownBug("nameless-aircraft")
-    @ParameterizedTest
-    @CsvSource({
-        "7300208,craft-1 craft-4 radar-0 stragglers turns",
-        "7300304,comes-and-goes craft-0 craft-2 radar-0 speed-changes turns"
-    })
-    void aNamelessAircraftIsFollowedThroughItsTurns(long seed, String names) {
-        assertFreeOf(Symptom.ABSENT, seed, names);
+    @Test
+    void slowNamelessAircraftThatTurnCloseTogetherAreFound() {
+        assertFreeOf(Symptom.ABSENT, 7_300_208, "craft-1 craft-4 radar-0 stragglers turns");
+    }
+
+    @Test
+    void aNamelessAircraftIsFollowedThroughItsTurns() {
+        assertFreeOf(Symptom.ABSENT, 7_300_304, "comes-and-goes craft-0 craft-2 radar-0 speed-changes turns");
     }
 
     @KnownBug("b13-late-relay-shows-ship-again")

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import harborwatch.checker.worlds.Verdict.Symptom;
 import harborwatch.simulator.small.Recipe;
-import harborwatch.testing.KnownBug;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +39,6 @@ class SmallWorldsTest {
     }
 
     @Test
-    @KnownBug("takeover-doubts-turning-aircraft")
     void aTakeoverLeavesANamelessAircraftThatTurnsLive() {
         Recipe recipe = Recipe.only(605, Set.of("craft-0", "radar-0", "radar-2", "round-errors", "turns"));
 

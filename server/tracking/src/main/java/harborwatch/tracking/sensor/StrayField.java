@@ -1,0 +1,100 @@
+package harborwatch.tracking.sensor;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.geometry.Tiling;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
+/**
+ * How thickly one sensor's strays lie, over areas as wide as a flight's gate. A {@link Patch} is too small to tell a few
+ * strays from none, and the gate of a flight under a slow radar would hold one by chance at a patch's least density.
+ * With few scans counted, it errs on the thick side.
+ */
+public final class StrayField {
+    private static final Tiling TILING = new Tiling(20);
+    private static final double AREA_M2 = Numbers.square(TILING.sideM());
+    private static final double MEMORY_MS = 90_000;
+    private static final int MOST_TILES = 1_024;
+    private static final double FADED = 0.3;
+    /** An object gives this many strays before they are seen to be its run. */
+    private static final double OWN_STRAYS = 4;
+
+    private final Sensor sensor;
+    private final Long2ObjectOpenHashMap<Count> byTile = new Long2ObjectOpenHashMap<>(2);
+    /** For how long the sensor's scans have been counted. */
+    private long scannedMs;
+
+    private static final class Count {
+        double strays;
+        long asOfMs;
+    }
+
+    StrayField(Sensor sensor) {
+        this.sensor = sensor;
+    }
+
+    /** Call it for a plot that fits no track. */
+    public void count(Report plot) {
+        if (byTile.size() >= MOST_TILES) {
+            forget();
+        }
+        Count count = byTile.computeIfAbsent(tileOf(plot), (long _) -> new Count());
+        count.strays = recent(count) + 1;
+        count.asOfMs = scannedMs;
+    }
+
+    /** In one scan, around a plot. It allows for one more than have been seen. */
+    public double mostPerM2(Report plot) {
+        return Math.max(perM2(plot, 1), plot.suspectedClutterPerM2());
+    }
+
+    /** As {@link #mostPerM2}, less those that the plot's own object may have given. */
+    public double leastPerM2(Report plot) {
+        return perM2(plot, -OWN_STRAYS);
+    }
+
+    void advance(long elapsedMs) {
+        scannedMs += elapsedMs;
+    }
+
+    void forget() {
+        byTile.clear();
+        scannedMs = 0;
+    }
+
+    void write(ByteWriter out) {
+        byTile.values().removeIf(count -> recent(count) < FADED);
+        out.putVarint(scannedMs).putVarint(byTile.size());
+        byTile.long2ObjectEntrySet()
+                .forEach(entry -> out.putLong(entry.getLongKey()).putFloat((float) recent(entry.getValue())));
+    }
+
+    void read(ByteReader in) {
+        scannedMs = in.getVarint();
+        for (int left = in.getCount(); left > 0; left--) {
+            Count count = byTile.computeIfAbsent(in.getLong(), (long _) -> new Count());
+            count.strays = in.getFloat();
+            count.asOfMs = scannedMs;
+        }
+    }
+
+    private double perM2(Report plot, double more) {
+        Count count = byTile.get(tileOf(plot));
+        double countedMs = MEMORY_MS * (1 - fading(0));
+        double scans = Math.max(1, countedMs * sensor.rhythm.scansPerMs());
+        return Math.max(0, (count == null ? 0 : recent(count)) + more) / (scans * AREA_M2);
+    }
+
+    private double recent(Count count) {
+        return count.strays * fading(count.asOfMs);
+    }
+
+    private double fading(long thenMs) {
+        return Math.exp((thenMs - scannedMs) / MEMORY_MS);
+    }
+
+    private static long tileOf(Report plot) {
+        return TILING.tileAt(plot.position.latE7, plot.position.lonE7);
+    }
+}
