@@ -61,9 +61,10 @@ export interface TrackUpdate {
 }
 
 export interface Emergency {
-  track: string;
+  /** None for a call from a craft whose position nobody knows. */
+  track?: string;
   emergency: string;
-  /** Of its last position. */
+  /** Of its last position, or else of its call. */
   time: number;
   identity?: string;
   name?: string;
@@ -71,6 +72,7 @@ export interface Emergency {
 
 export interface Emergencies {
   emergencies: Emergency[];
+  unplaced: Emergency[];
   /** Those whose emergencies are left out. */
   missing_shards: number[];
 }

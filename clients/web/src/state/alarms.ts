@@ -37,7 +37,9 @@ onChangeOfOfficer(() => {
   alarms.value = open.map((alarm) => ({ ...alarm, acknowledged: false }));
 });
 
-const same = (one: Emergency, other: Emergency) => one.track === other.track && one.emergency === other.emergency;
+export const keyOf = ({ track, identity, emergency }: Emergency) => `${track ?? identity} ${emergency}`;
+
+const same = (one: Emergency, other: Emergency) => keyOf(one) === keyOf(other);
 
 /** One that is over leaves the bar. */
 export function acknowledge(alarm: Alarm): void {
@@ -54,9 +56,9 @@ const follows = (alarm: Alarm, now: Emergency, current: Emergency[]) =>
     alarm.emergency === now.emergency &&
     !current.some((each) => same(each, alarm)));
 
-/** A casualty that is heard again after its alarm ended, or after a long silence, is news. */
+/** A casualty that is heard again after its alarm ended or a long silence is news, and so is its first position. */
 const staysAcknowledged = (alarm: Alarm, now: Emergency) =>
-  alarm.acknowledged && !isOver(alarm) && now.time - alarm.time < NEW_CALL_AFTER_MS;
+  alarm.acknowledged && !isOver(alarm) && now.time - alarm.time < NEW_CALL_AFTER_MS && !!alarm.track === !!now.track;
 
 /** Rows keep their order, and new ones come last. */
 function merged(before: Alarm[], current: Emergency[], isWhole: boolean): Alarm[] {
@@ -82,7 +84,8 @@ export function watchEmergencies(): void {
     if (!reply && !problem) return;
     const isWhole = !problem && reply?.missing_shards.length === 0;
     if (isWhole) expectNews();
-    alarms.value = merged(alarms.peek(), reply && !problem ? reply.emergencies : [], isWhole);
+    const current = reply && !problem ? reply.emergencies.concat(reply.unplaced) : [];
+    alarms.value = merged(alarms.peek(), current, isWhole);
   });
   effect(() => sessionStorage.setItem(KEY, JSON.stringify(alarms.value)));
 }

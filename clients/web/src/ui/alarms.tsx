@@ -1,6 +1,6 @@
 import { useLayoutEffect, useRef } from 'preact/hooks';
 import { titleOf } from '../picture/track';
-import { acknowledge, alarms, isOver, unheard, type Alarm } from '../state/alarms';
+import { acknowledge, alarms, isOver, keyOf, unheard, type Alarm } from '../state/alarms';
 import { change, following, select } from '../state/store';
 import { SteadyList } from './steady-list';
 
@@ -11,6 +11,7 @@ function show(id: string): void {
 }
 
 function Row({ alarm }: { alarm: Alarm }) {
+  const { track } = alarm;
   const row = useRef<HTMLLIElement>(null);
   useLayoutEffect(() => {
     if (!alarm.acknowledged) row.current?.scrollIntoView({ block: 'nearest' });
@@ -18,11 +19,11 @@ function Row({ alarm }: { alarm: Alarm }) {
   return (
     <li ref={row} role={alarm.acknowledged ? undefined : 'alert'}>
       <strong>{alarm.emergency.replaceAll('_', ' ')}</strong>
-      <bdi>{titleOf({ id: alarm.track, identity: alarm.identity ?? '', name: alarm.name ?? '' })}</bdi>
+      <bdi>{titleOf({ id: track ?? '', identity: alarm.identity ?? '', name: alarm.name ?? '' })}</bdi>
       {!alarm.signalling && (
         <span>{alarm.signalling === false ? 'no longer signalling' : 'no news during the outage'}</span>
       )}
-      <button onClick={() => show(alarm.track)}>Show</button>
+      {track ? <button onClick={() => show(track)}>Show</button> : <span>position unknown</span>}
       {(!alarm.acknowledged || isOver(alarm)) && (
         <button data-settles onClick={() => acknowledge(alarm)}>
           {alarm.acknowledged ? 'Dismiss' : 'Acknowledge'}
@@ -50,7 +51,7 @@ export function Alarms() {
       )}
       <SteadyList class="alarms" label="Emergencies">
         {shown.map((alarm) => (
-          <Row key={alarm.track + alarm.emergency} alarm={alarm} />
+          <Row key={keyOf(alarm)} alarm={alarm} />
         ))}
       </SteadyList>
     </>

@@ -381,7 +381,9 @@ test('alarms are counted and named in the title, a double click takes one, and a
   await page.getByRole('button', { name: 'Acknowledge' }).first().dblclick({ delay: 50 });
   expect(await textOf('.alarm-count[data-raised]')()).toBe('6 emergencies, 5 not acknowledged');
 
-  await page.route('**/v1/emergencies', (route) => route.fulfill({ json: { emergencies: [], missing_shards: [0] } }));
+  await page.route('**/v1/emergencies', (route) =>
+    route.fulfill({ json: { emergencies: [], unplaced: [], missing_shards: [0] } }),
+  );
   await soon(textOf('.alarms')).toContain('no news');
   expect(await textOf('.alarms')()).not.toContain('no longer');
   await page.unrouteAll();

@@ -55,6 +55,23 @@ test('one call is still there for an officer who comes later, and its end is tol
   await soon(roleOf(page, 240000500)).toBe('alert');
 });
 
+test('a call without a position is an alarm, which goes to its ship once that is heard', async () => {
+  const ship = { identity: 'mmsi:240000507', lat: 32, lon: 30 };
+  const call = (emergency: string) =>
+    desk.cluster.post('/v1/calls', JSON.stringify({ calls: [{ sensor: 'dsc', identity: ship.identity, emergency }] }));
+  const page = await desk.open(VIEW);
+  const text = async () => (await rowOf(page, 240000507).allInnerTexts()).join('|');
+  await soon(() => call('distress')).toBe(true);
+  await soon(text).toContain('position unknown');
+
+  await desk.keepReporting(ship);
+  await desk.trackOf(ship.identity);
+  await soon(() => call('distress')).toBe(true);
+  await soon(text).toMatch(/^(?![^]*(unknown|no longer|\|))[^]*Show/);
+  await soon(() => call('cancelled')).toBe(true);
+  await soon(text).toContain('no longer signalling');
+});
+
 test('a new alarm comes into sight, and a new officer or a beacon that starts again raises an old one', async () => {
   const beacons = Array.from({ length: 12 }, (_, each) => ({
     identity: `mmsi:${970000510 + each}`,

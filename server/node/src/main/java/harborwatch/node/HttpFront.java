@@ -17,6 +17,8 @@ import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
 import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
+import harborwatch.api.picture.CallEndpoint;
+import harborwatch.api.picture.CallList;
 import harborwatch.api.picture.CorrectionEndpoint;
 import harborwatch.api.picture.EmergencyEndpoint;
 import harborwatch.api.picture.PictureEndpoints;
@@ -85,6 +87,7 @@ final class HttpFront implements AutoCloseable {
                 data.shards()::sensorEstimates,
                 metrics);
         NodeConfig.Chart chart = config.chart();
+        var calls = new CallList(cluster.controller(), clock);
         endpoints = List.of(
                 new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
@@ -96,7 +99,13 @@ final class HttpFront implements AutoCloseable {
                 new HistoryEndpoints(data.history(), data.names()),
                 sensors,
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
-                new EmergencyEndpoint(data.picture()),
+                new EmergencyEndpoint(data.picture()::emergencies, calls, data.names()::find),
+                new CallEndpoint(
+                        data.picture()::tracksWithUnconfirmed,
+                        signals -> data.router().submit(Submit.UNKNOWN_SENDER, signals),
+                        calls,
+                        ledger::isMuted,
+                        clock),
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),
                 new CotEndpoints(data.picture()::tracksWithUnconfirmed, clock),

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Dates position reports, which themselves give only the UTC second of their fix. Where a log has no times of reception,
  * the clock is set by stations that state the time, and between those it follows the reports' seconds. In a busy log a
  * second that lies behind is a late report, and in a quiet one it is the next minute's. How far a ship has sailed has the
- * last word on its minute, since a ship whose times contradict its positions is shown twice.
+ * last word on its minute, since a ship whose times contradict its positions is shown twice. Where the seconds of a busy
+ * log scatter, as with slow relays, the clock runs by the log's {@link Pace}, and each ship keeps its distance from it.
  */
 final class AisClock {
     static final int NO_SECOND = 60;
@@ -27,6 +28,10 @@ final class AisClock {
     /** A log is busy while this share of its last reports were close to the clock. */
     private static final double BUSY_FROM = 0.5;
 
+    private static final double SCATTERED_BELOW = 0.8;
+    /** Scattered seconds each pull the clock by this share of their lead, so that only their mean counts. */
+    private static final double SCATTERED_PULL = 1.0 / 64;
+
     private static final double REPORTS_REMEMBERED = 12;
     /** A busy log's clock skips a silence once this many reports in a row have sailed through it. */
     private static final int WITNESSES = 3;
@@ -41,7 +46,8 @@ final class AisClock {
     /** {@code second} is {@link #NO_SECOND} or more if the report has none. The others are NaN if unknown. */
     record Fix(int ship, int second, double lat, double lon, double speedMps, double courseDeg) {}
 
-    private record Dated(Fix fix, long timeMs) {}
+    /** {@code clockMs} is what the clock read then. */
+    private record Dated(Fix fix, long timeMs, long clockMs, long number, boolean inDenseLog) {}
 
     /** How long a ship took between two fixes, by its own account. */
     record Run(double ms, double errorMs) {
@@ -49,6 +55,7 @@ final class AisClock {
     }
 
     private final Map<Integer, Dated> lastFixes = new Recent<>(100_000);
+    private final Pace pace = new Pace();
     private long nowMs = NO_TIME;
     private int followedStation;
     private int dissent;
@@ -67,8 +74,10 @@ final class AisClock {
     /** Notes a message's time of reception, if it has one. */
     void onReception(long receivedMs) {
         if (receivedMs != NO_TIME) {
-            if (!lastFixes.isEmpty() && Math.abs(receivedMs - nowMs) > Units.MINUTE / 2) {
-                lastFixes.clear();
+            long jumpMs = lastFixes.isEmpty() ? 0 : Math.abs(receivedMs - nowMs);
+            if (jumpMs > Units.MINUTE / 2) {
+                // A dense log's relays differ by minutes, which must not break a ship's run. Other guesses were wrong.
+                lastFixes.values().removeIf(dated -> !dated.inDenseLog || jumpMs > LONGEST_RUN_MS);
             }
             nowMs = receivedMs;
         }
@@ -94,29 +103,49 @@ final class AisClock {
 
     /** The time of the next report of a log without times. */
     long follow(Fix fix) {
-        boolean busy = closeShare > BUSY_FROM;
+        long number = pace.next();
         Dated last = fix.ship == 0 ? null : lastFixes.get(fix.ship);
         Run run = last == null ? Run.UNKNOWN : run(last.fix, fix);
+        if (last != null) {
+            pace.onRun(run, last.number);
+        }
+        boolean scattered = closeShare < SCATTERED_BELOW && pace.isDense();
+        boolean busy = closeShare > BUSY_FROM || scattered;
         long sailedMs = last == null ? nowMs : last.timeMs + Math.round(run.ms);
         long timeMs;
         if (fix.second >= NO_SECOND) {
             timeMs = run.errorMs < Units.MINUTE && (!busy || Math.abs(sailedMs - nowMs) < CLOSE_MS) ? sailedMs : nowMs;
             nowMs = busy ? nowMs : Math.max(nowMs, timeMs);
         } else {
-            long guessMs = guess(fix, last, busy);
+            long guessMs = scattered && last != null ? keepingItsLead(fix, last) : guess(fix, last, busy);
             boolean contradicted = Math.abs(sailedMs - guessMs) > Math.max(run.errorMs, Units.MINUTE / 2);
             timeMs = contradicted ? Units.nearest(sailedMs, guessMs, Units.MINUTE) : guessMs;
             witnesses = timeMs > guessMs ? witnesses + 1 : run.errorMs < Units.MINUTE ? 0 : witnesses;
             if (fix.ship != lastShip) {
                 closeShare += ((Math.abs(guessMs - nowMs) <= CLOSE_MS ? 1 : 0) - closeShare) / REPORTS_REMEMBERED;
             }
-            // Half way, so that one bad transponder cannot slip a busy log's clock.
-            nowMs = busy && witnesses < WITNESSES ? nowMs + (guessMs - nowMs) / 2 : timeMs;
+            if (!busy || (witnesses >= WITNESSES && !(pace.isDense() && followedStation != 0))) {
+                nowMs = timeMs;
+            } else if (scattered) {
+                long leadMs = Units.nearest(nowMs, guessMs, Units.MINUTE) - nowMs;
+                nowMs += Math.round(pace.ms() + SCATTERED_PULL * leadMs);
+            } else {
+                // Half way, so that one bad transponder cannot slip a busy log's clock.
+                nowMs += (guessMs - nowMs) / 2;
+            }
             witnesses %= WITNESSES;
         }
         lastShip = fix.ship;
-        lastFixes.put(fix.ship, new Dated(fix, timeMs));
+        lastFixes.put(
+                fix.ship, new Dated(fix, timeMs, nowMs, number, pace.isDense() && (last == null || last.inDenseLog)));
         return timeMs;
+    }
+
+    private long keepingItsLead(Fix fix, Dated last) {
+        long leadMs = last.timeMs - last.clockMs;
+        // A lead of minutes is kept only by a ship's run. Kept by itself, one slip would never heal.
+        boolean keeps = Math.abs(leadMs) < Units.MINUTE || fix.speedMps >= SAILING_MPS;
+        return Units.nearest(nowMs + (keeps ? leadMs : 0), fix.second * 1000L, Units.MINUTE);
     }
 
     /** By the second alone. In a quiet log, time has more likely passed, and a ship's own time does not go back. */

@@ -5,6 +5,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
+import harborwatch.model.UnplacedCall;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,10 @@ import org.jspecify.annotations.Nullable;
  * may come from different sources, so all the inputs of a feed share one. Thread-safe.
  */
 public final class Calls {
-    /** A call is repeated about every four minutes until it is answered, and a ship at anchor reports every three. */
-    public static final long LIFE_MS = 15 * Units.MINUTE;
+    public static final long LIFE_MS = UnplacedCall.LIFE_MS;
 
     /** {@link Emergency#NONE} once it is cancelled. */
-    private record Call(Emergency emergency, long fromMs, long untilMs) {}
+    private record Call(Emergency emergency, long saidMs, long fromMs, long untilMs) {}
 
     private final Map<Long, Call> calls = new Recent<>(10_000);
     private final Map<Long, Sighting> sightings = new Recent<>(200_000);
@@ -27,15 +27,27 @@ public final class Calls {
 
     /** Marks the craft's positions for a while, so that the alarm is raised even if the cluster misses the call itself. */
     synchronized void open(long identity, Emergency emergency, long timeMs, long untilMs) {
-        calls.put(identity, new Call(emergency, timeMs - LIFE_MS, untilMs));
+        note(identity, new Call(emergency, timeMs, timeMs - LIFE_MS, untilMs));
     }
 
     synchronized void cancel(long identity, long timeMs) {
-        calls.put(identity, new Call(Emergency.NONE, timeMs, timeMs + LIFE_MS));
+        note(identity, new Call(Emergency.NONE, timeMs, timeMs, timeMs + LIFE_MS));
     }
 
-    synchronized boolean isCancelled(long identity, long timeMs) {
-        Call call = at(identity, timeMs);
+    /** Whether the craft has said something since, as when this came over a link that had stalled. */
+    synchronized boolean isOutdated(long identity, long timeMs) {
+        Call last = calls.get(identity);
+        return last != null && last.saidMs > timeMs && last.saidMs - timeMs < LIFE_MS;
+    }
+
+    private void note(long identity, Call call) {
+        if (!isOutdated(identity, call.saidMs)) {
+            calls.put(identity, call);
+        }
+    }
+
+    public synchronized boolean isCancelled(String identity, long timeMs) {
+        Call call = at(Identity.keyOf(identity), timeMs);
         return call != null && call.emergency == Emergency.NONE;
     }
 

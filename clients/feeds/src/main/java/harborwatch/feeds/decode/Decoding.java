@@ -7,6 +7,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
+import harborwatch.model.UnplacedCall;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -222,6 +223,12 @@ public final class Decoding {
         var heard = new Name(identity, printable(name, Name.MAX_LENGTH), printable(callsign, Name.MAX_LENGTH), hull);
         if (heard.saysAnything()) {
             sink.onName(heard);
+        }
+    }
+
+    void call(UnplacedCall call) {
+        if (!sink.onCall(call) && !call.cancels()) {
+            assume(call.identity() + " signals distress with no position, so it is shown only when one comes");
         }
     }
 

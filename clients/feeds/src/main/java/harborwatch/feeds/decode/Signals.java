@@ -7,12 +7,13 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
+import harborwatch.model.UnplacedCall;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on distress, and its end, that a message signals without a position. Each becomes an observation at the craft's
- * last known position, with an error that fits its age.
+ * last known position, with an error that fits its age. With none, the cluster is asked to place it.
  */
 public final class Signals {
     public static final char CANCELLED = Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
@@ -43,7 +44,7 @@ public final class Signals {
     }
 
     public boolean isCancelled(String identity, long timeMs) {
-        return calls.isCancelled(Identity.keyOf(identity), timeMs);
+        return calls.isCancelled(identity, timeMs);
     }
 
     public @Nullable Sighting lastSighting(String identity) {
@@ -61,8 +62,9 @@ public final class Signals {
             report(sensor, last, emergency, timeMs, place);
             return;
         }
-        if (emergency != Emergency.NONE) {
-            out.assume(identity + " signals distress with no position, so it is shown only when one comes");
+        Emergency ofBeacon = emergency == Emergency.NONE ? emergency : Emergency.ofBeacon(Identity.keyOf(identity));
+        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)) {
+            out.call(new UnplacedCall(sensor.name(), identity, Transponders.either(ofBeacon, emergency), timeMs));
         }
         out.skip(UNPLACED, place);
     }

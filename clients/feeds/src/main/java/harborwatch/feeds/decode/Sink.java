@@ -2,6 +2,7 @@ package harborwatch.feeds.decode;
 
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
+import harborwatch.model.UnplacedCall;
 import java.util.function.Supplier;
 
 /** Takes what decoders find. */
@@ -10,6 +11,11 @@ public interface Sink {
     void onObservations(Observations batch);
 
     void onName(Name name);
+
+    /** False unless there is a cluster to place it. */
+    default boolean onCall(UnplacedCall call) {
+        return false;
+    }
 
     /** {@code place} describes the message, as in "line 17: ...". It is valid only during the call. */
     void onSkip(Skip skip, Supplier<String> place);

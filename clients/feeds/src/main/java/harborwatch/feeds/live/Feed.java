@@ -12,6 +12,7 @@ import harborwatch.feeds.live.Spool.Batch;
 import harborwatch.feeds.live.Spool.Progress;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
+import harborwatch.model.UnplacedCall;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -34,6 +35,7 @@ public final class Feed implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(Feed.class);
     private static final long SPOOL_INTERVAL_MS = 20;
     private static final long NAME_INTERVAL_MS = 500;
+    private static final long CALL_INTERVAL_MS = 250;
     private static final long STATUS_INTERVAL_MS = 5_000;
     private static final Duration READER_ENDS_WITHIN = Duration.ofMillis(500);
     private static final int MAX_UNWRITTEN_LOG_BYTES = 1 << 20;
@@ -63,6 +65,7 @@ public final class Feed implements AutoCloseable {
     private final RefusalLog refusals;
     private final Forwarder forwarder;
     private final NameForwarder names;
+    private final CallForwarder unplaced;
     private final Resumption resumption;
     private final Calls calls = new Calls();
     private final SkipTally skips = new SkipTally();
@@ -92,6 +95,7 @@ public final class Feed implements AutoCloseable {
         sender = client.sender(Format.BINARY);
         refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), disk, clock);
         names = new NameForwarder(client, clock);
+        unplaced = new CallForwarder(client, calls, clock);
         var start = new Progress(source, resumption.reports, nextSeq);
         forwarder = new Forwarder(spool, start, sender, refusals, clock, random, ended::completeExceptionally);
     }
@@ -110,6 +114,7 @@ public final class Feed implements AutoCloseable {
             threads.add(start(this::checkToken));
             threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
             threads.add(repeat(NAME_INTERVAL_MS, names::flush));
+            threads.add(repeat(CALL_INTERVAL_MS, unplaced::flush));
             threads.add(repeat(STATUS_INTERVAL_MS, () -> logStatus(inputs)));
             threads.add(start(this::finish));
             ended.get();
@@ -187,6 +192,10 @@ public final class Feed implements AutoCloseable {
         names.submit(name);
     }
 
+    void submit(UnplacedCall call) {
+        unplaced.submit(call);
+    }
+
     void skip(String origin, Skip skip, Supplier<String> place) {
         boolean first;
         synchronized (skips) {
@@ -225,7 +234,7 @@ public final class Feed implements AutoCloseable {
         for (Thread reader : readers) {
             reader.join();
         }
-        while (forwarder.unanswered() > 0) {
+        while (forwarder.unanswered() > 0 || unplaced.hasUnsent()) {
             Thread.sleep(SPOOL_INTERVAL_MS);
         }
         if (!ended.isDone() && !stopping) {

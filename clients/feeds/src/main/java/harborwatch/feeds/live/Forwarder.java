@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -44,8 +45,12 @@ final class Forwarder {
     private final Object spooling = new Object();
     private final Map<String, long[]> nextSeqBySensor = new Recent<>(MAX_SENSORS);
     private final LongAdder saved = new LongAdder();
+    private final LateSignals lateSignals = new LateSignals();
     private Observations unspooled = new Observations();
     private BitSet unnumbered = new BitSet();
+    /** So many of the unspooled rows are no reports of the source. */
+    private int renewals;
+
     private Progress progress;
     private boolean isDiskFull;
     private long unanswered;
@@ -68,7 +73,9 @@ final class Forwarder {
     }
 
     void resendRecovered() {
-        for (Batch batch : spool.takeRecovered()) {
+        List<Batch> recovered = spool.takeRecovered();
+        recovered.forEach(batch -> lateSignals.note(batch.rows(), clock.millis()));
+        for (Batch batch : recovered) {
             synchronized (this) {
                 unanswered += batch.rows().size();
             }
@@ -81,6 +88,19 @@ final class Forwarder {
         while (unspooled.size() >= MAX_UNSPOOLED_ROWS) {
             wait();
         }
+        lateSignals.note(rows, clock.millis());
+        add(rows, haveIds);
+        // A row that is about to be late may still be saved, but it cannot be counted on.
+        renew(rows);
+    }
+
+    private synchronized void renew(Observations rows) {
+        Observations renewed = lateSignals.renew(rows, clock.millis());
+        renewals += renewed.size();
+        add(renewed, false);
+    }
+
+    private void add(Observations rows, boolean haveIds) {
         if (!haveIds) {
             unnumbered.set(unspooled.size(), unspooled.size() + rows.size());
         }
@@ -94,17 +114,20 @@ final class Forwarder {
         Observations rows;
         synchronized (spooling) {
             BitSet toNumber;
+            int reports;
             synchronized (this) {
                 if (unspooled.size() == 0) {
                     return;
                 }
                 rows = unspooled;
                 toNumber = unnumbered;
+                reports = rows.size() - renewals;
+                renewals = 0;
                 unspooled = new Observations();
                 unnumbered = new BitSet();
                 notifyAll();
             }
-            progress = new Progress(progress.source(), progress.reports() + rows.size(), progress.nextSeq());
+            progress = new Progress(progress.source(), progress.reports() + reports, progress.nextSeq());
             number(rows, toNumber);
             batch = spool.append(progress, rows);
             if (batch == null && !isDiskFull) {
@@ -160,6 +183,7 @@ final class Forwarder {
 
     private void onReceipt(Pending batch, Observations rows, Receipt receipt, boolean inDoubt) {
         var again = new Observations();
+        var unsaved = new Observations(0);
         long now = clock.millis();
         for (int row = 0; row < rows.size(); row++) {
             Verdict verdict = receipt.verdict(row);
@@ -179,7 +203,11 @@ final class Forwarder {
             } else {
                 refusals.addObservation(verdict.label(), receipt.detail(row), rows, row);
             }
+            if (verdict == null || verdict == Verdict.LATE || verdict == Verdict.OVERLOAD) {
+                unsaved.add(rows, row);
+            }
         }
+        renew(unsaved);
         if (again.size() > 0) {
             CompletableFuture.delayedExecutor(OVERLOAD_RETRY_MS, MILLISECONDS)
                     .execute(() -> send(batch, again, inDoubt));

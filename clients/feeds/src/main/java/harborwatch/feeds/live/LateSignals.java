@@ -1,38 +1,62 @@
 package harborwatch.feeds.live;
 
 import harborwatch.feeds.decode.Calls;
+import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Sighting;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
 import harborwatch.model.DistressLane;
 import harborwatch.model.Observations;
-import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** The cluster refuses an old report, but a call for help that was held up is still news. */
+/**
+ * The cluster refuses an old report, but a call for help that was held up is still news, and so is its cancellation. Only
+ * a craft's last word is, on whichever link it came. Thread-safe.
+ */
 final class LateSignals {
-    private LateSignals() {}
+    /** {@code sentAsOfMs} is the time of the newest row that carries it. */
+    private record Word(boolean cancels, long saidMs, long sentAsOfMs) {}
 
-    /** For each craft whose last signal or cancellation is too old to save, one of this moment with an error to match. */
-    static Observations renew(Observations rows, long nowMs) {
-        Map<Long, Integer> lastSignals = new LinkedHashMap<>();
+    private final Map<Long, Word> lastWords = new Recent<>(10_000);
+
+    /** To be called with all rows but the renewed ones. */
+    synchronized void note(Observations rows, long nowMs) {
         for (int row = 0; row < rows.size(); row++) {
-            if (DistressLane.isDistress(rows, row) || Condition.cancels(rows.condition[row])) {
-                lastSignals.put(rows.identity[row], row);
+            long timeMs = rows.time[row];
+            if (isSignal(rows, row) && timeMs <= nowMs + Units.MAX_LEAD_MS) {
+                lastWords.merge(
+                        rows.identity[row],
+                        new Word(Condition.cancels(rows.condition[row]), timeMs, timeMs),
+                        (last, next) -> next.saidMs >= last.saidMs ? next : last);
             }
         }
+    }
+
+    /** For each of these that carries its craft's last word and is too old to save, one of this moment with an error to match. */
+    synchronized Observations renew(Observations refused, long nowMs) {
         var renewed = new Observations(0);
-        for (int row : lastSignals.values()) {
-            long ageMs = nowMs - rows.time[row];
-            if (ageMs > Units.MAX_DELAY_MS && ageMs < Calls.LIFE_MS) {
-                int copy = renewed.add(rows.sensor[row], 0, nowMs, rows.latE7[row], rows.lonE7[row]);
-                renewed.kind[copy] = rows.kind[row];
-                renewed.identity[copy] = rows.identity[row];
-                renewed.identityText[copy] = rows.identityText[row];
-                renewed.condition[copy] = rows.condition[row];
-                renewed.errM[copy] = Sighting.of(rows, row).errorAt(nowMs);
+        for (int row = 0; row < refused.size(); row++) {
+            Word word = isSignal(refused, row) ? lastWords.get(refused.identity[row]) : null;
+            if (word != null
+                    && word.cancels == Condition.cancels(refused.condition[row])
+                    && word.sentAsOfMs == refused.time[row]
+                    && nowMs - word.sentAsOfMs > Units.MAX_DELAY_MS
+                    && nowMs - word.saidMs < Calls.LIFE_MS) {
+                int copy = renewed.add(refused.sensor[row], 0, nowMs, refused.latE7[row], refused.lonE7[row]);
+                renewed.kind[copy] = refused.kind[row];
+                renewed.identity[copy] = refused.identity[row];
+                renewed.identityText[copy] = refused.identityText[row];
+                renewed.condition[copy] = refused.condition[row];
+                renewed.errM[copy] = Sighting.of(refused, row).errorAt(nowMs);
             }
+        }
+        for (int row = 0; row < renewed.size(); row++) {
+            lastWords.computeIfPresent(renewed.identity[row], (_, word) -> new Word(word.cancels, word.saidMs, nowMs));
         }
         return renewed;
+    }
+
+    private static boolean isSignal(Observations rows, int row) {
+        return DistressLane.isDistress(rows, row) || Condition.cancels(rows.condition[row]);
     }
 }

@@ -10,6 +10,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
+import harborwatch.model.UnplacedCall;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -132,13 +133,19 @@ final class Receiver implements Sink {
         } else if (format == Format.OBSERVATIONS) {
             feed.submit(batch, true);
         } else {
-            submit(batch);
+            feed.submit(batch, false);
         }
     }
 
     @Override
     public void onName(Name name) {
         feed.submit(name);
+    }
+
+    @Override
+    public boolean onCall(UnplacedCall call) {
+        feed.submit(call);
+        return true;
     }
 
     @Override
@@ -149,14 +156,6 @@ final class Receiver implements Sink {
     @Override
     public void onAssumption(String message) {
         log.warn("assumed from={} detail=\"{}\"", origin, message);
-    }
-
-    private void submit(Observations unnumbered) {
-        feed.submit(unnumbered, false);
-        Observations renewed = LateSignals.renew(unnumbered, feed.clock().millis());
-        if (renewed.size() > 0) {
-            feed.submit(renewed, false);
-        }
     }
 
     private void onFormat(Format next) {
@@ -192,7 +191,7 @@ final class Receiver implements Sink {
     private void endBurst(boolean caughtUp) {
         foundBacklog = false;
         if (!backlog.isEmpty()) {
-            submit(backlog.release(burstFromMs, caughtUp, this::refuse));
+            feed.submit(backlog.release(burstFromMs, caughtUp, this::refuse), false);
         }
         // What a decoder still holds is AIS, whose reports get numbers here.
         Format reading = format;

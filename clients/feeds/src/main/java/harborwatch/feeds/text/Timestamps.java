@@ -113,7 +113,9 @@ public final class Timestamps {
         if (value >= 1e8 && value < 4e9) {
             return Math.round(value * 1000);
         }
-        if (value >= 1e11 && value < 4e12) {
+        // Twelve digits are a packed date, such as 240314091510, whose order nothing tells. As a count they end in
+        // 2001.
+        if (value >= 1e12 && value < 4e12) {
             return Math.round(value);
         }
         if (value >= 1e14 && value < 4e15) {

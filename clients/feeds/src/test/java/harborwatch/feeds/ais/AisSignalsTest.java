@@ -14,7 +14,6 @@ import harborwatch.feeds.decode.Decoding;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -316,7 +315,6 @@ final class AisSignalsTest {
     }
 
     @Test
-    @KnownBug("bare-log-clock-runs-backwards")
     void aLogWithoutTimesKeepsItsOrderThoughManyClocksAreOff() {
         var random = new SplittableRandom(1);
         int[] offS = random.ints(100, -30, 30).toArray();
@@ -336,6 +334,15 @@ final class AisSignalsTest {
             assertThat(heard.rows.time[row]).isGreaterThanOrEqualTo(lastMs.getOrDefault(heard.rows.identity[row], 0L));
             lastMs.put(heard.rows.identity[row], heard.rows.time[row]);
         }
+    }
+
+    @Test
+    void anOldTextThatComesAfterANewOneChangesNothing() {
+        Heard cancelled = Heard.in(fix(0) + text(40, 14, "CANCEL MAYDAY") + text(10, 14, "MAYDAY") + fix(50));
+        Heard calling = Heard.in(fix(0) + text(40, 14, "MAYDAY") + text(10, 14, "CANCEL MAYDAY") + fix(50));
+
+        assertThat(cancelled.emergencies()).last().isEqualTo(Emergency.NONE);
+        assertThat(calling.emergencies()).last().isEqualTo(Emergency.DISTRESS);
     }
 
     private static String text(int second, int type, String text) {

@@ -25,6 +25,7 @@ final class FakeNode implements AutoCloseable {
     final Map<String, Integer> latitudeById = new ConcurrentHashMap<>();
     final Map<Integer, Long> timeByLatitude = new ConcurrentHashMap<>();
     final List<Integer> latitudesInDistress = new CopyOnWriteArrayList<>();
+    final List<String> callBodies = new CopyOnWriteArrayList<>();
     final List<String> nameBodies = new CopyOnWriteArrayList<>();
 
     /** With 503, rows are saved but the sender is not told. */
@@ -42,6 +43,10 @@ final class FakeNode implements AutoCloseable {
         server.createContext("/v1/names", exchange -> {
             nameBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             reply(exchange, 200, "{}");
+        });
+        server.createContext("/v1/calls", exchange -> {
+            callBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            reply(exchange, status, "{\"outcomes\":[\"listed\"]}");
         });
         server.createContext("/v1/whoami", exchange -> reply(exchange, whoamiStatus, "{}"));
         server.start();

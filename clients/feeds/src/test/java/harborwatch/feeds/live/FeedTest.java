@@ -10,8 +10,8 @@ import harborwatch.feeds.ais.AisSentences;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.recording.Recording;
 import harborwatch.feeds.recording.Timeline;
+import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import harborwatch.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,7 +20,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,6 +44,7 @@ final class FeedTest {
     private final List<URI> addresses = new ArrayList<>(List.of(node.address()));
     private final Path spool;
     private final AtomicLong freeBytes = new AtomicLong(1L << 30);
+    private final AtomicLong aheadMs = new AtomicLong();
     private final Disk disk = new Disk() {
         @Override
         public long freeBytes() {
@@ -191,12 +192,27 @@ final class FeedTest {
     }
 
     @Test
-    @KnownBug("call-without-any-position")
     void aCallWithoutAPositionReachesTheClusterThoughAnotherFeedHasTheShip() throws Exception {
         runToEnd(input(ships(1, 1)));
         runToEnd(input(unplacedAlert(1)));
 
-        assertThat(node.latitudesInDistress).isNotEmpty();
+        assertThat(node.callBodies).first().asString().contains("mmsi:000000001", "distress");
+    }
+
+    @Test
+    void aCallThatGrewOldWhileTheClusterWasAwayIsSentAsOfNow() throws Exception {
+        long calledMs = System.currentTimeMillis() - 20_000;
+        Observations call = LateSignalsTest.word(false, 0);
+        call.time[0] = calledMs;
+        var asked = new AtomicInteger();
+        node.verdictByLatitude = _ -> {
+            aheadMs.set(10_000);
+            return asked.getAndIncrement() == 0 ? Verdict.LATE : Verdict.SAVED;
+        };
+        runToEnd(feed -> feed.submit(call, false));
+
+        assertThat(node.latitudesInDistress).containsExactly(call.latE7[0]);
+        assertThat(node.timeByLatitude.get(call.latE7[0])).isGreaterThanOrEqualTo(calledMs + 30_000);
     }
 
     @Test
@@ -271,7 +287,13 @@ final class FeedTest {
 
     private void runUntil(BooleanSupplier condition, Feed.Input... inputs) throws Exception {
         try (var client = new HarborClient(addresses, "token");
-                var feed = new Feed(client, spool, disk, "source", InstantSource.system(), new SplittableRandom())) {
+                var feed = new Feed(
+                        client,
+                        spool,
+                        disk,
+                        "source",
+                        () -> Instant.now().plusMillis(aheadMs.get()),
+                        new SplittableRandom())) {
             Thread watcher = Thread.startVirtualThread(new FutureTask<>(() -> {
                 while (!condition.getAsBoolean()) {
                     Thread.sleep(5);

@@ -42,6 +42,8 @@ final class TimestampsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "240314091510",
+                "202403140915",
                 "",
                 "2024-03-15",
                 "12:00:00",

@@ -9,11 +9,11 @@ import harborwatch.model.Condition;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.TrackRows;
-import harborwatch.picture.Picture;
 import harborwatch.picture.view.TrackList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +34,24 @@ public final class EmergencyEndpoint implements Endpoints {
             @Nullable String identity,
             @Nullable String name) {}
 
-    private record Reply(int count, List<Signal> emergencies, List<Integer> missingShards) {}
+    private record Unplaced(
+            String emergency,
+            long time,
+            String identity,
+            @Nullable String name) {}
 
-    private final Supplier<CompletableFuture<Reply>> latest;
+    private record Reply(int count, List<Signal> emergencies, List<Unplaced> unplaced, List<Integer> missingShards) {}
 
-    public EmergencyEndpoint(Picture picture) {
-        latest = Suppliers.memoizeWithExpiration(
-                () -> picture.emergencies().thenApply(EmergencyEndpoint::replyOf), SHARED_FOR_S, TimeUnit.SECONDS);
+    private final Supplier<CompletableFuture<TrackList>> latest;
+    private final CallList calls;
+    private final LongFunction<@Nullable Name> names;
+
+    /** {@code inDistress} is {@link harborwatch.picture.Picture#emergencies}. */
+    public EmergencyEndpoint(
+            Supplier<CompletableFuture<TrackList>> inDistress, CallList calls, LongFunction<@Nullable Name> names) {
+        latest = Suppliers.memoizeWithExpiration(inDistress::get, SHARED_FOR_S, TimeUnit.SECONDS);
+        this.calls = calls;
+        this.names = names;
     }
 
     @Override
@@ -48,14 +59,24 @@ public final class EmergencyEndpoint implements Endpoints {
         routes.get(
                 "/v1/emergencies",
                 Access.READ,
-                request -> Replies.when(request, latest.get(), reply -> Replies.json(request, reply)));
+                request -> Replies.when(request, latest.get(), tracks -> Replies.json(request, replyOf(tracks))));
     }
 
-    private static Reply replyOf(TrackList tracks) {
+    private Reply replyOf(TrackList tracks) {
         List<Signal> signals = IntStream.range(0, Math.min(tracks.size(), MAX_LISTED))
                 .mapToObj(row -> signalOf(tracks.rows(), row, tracks.names()[row]))
                 .toList();
-        return new Reply(tracks.size(), signals, tracks.missingShards());
+        List<Unplaced> unplaced = calls.open().stream()
+                .filter(call ->
+                        signals.stream().noneMatch(signal -> call.identity().equals(signal.identity())))
+                .limit(MAX_LISTED)
+                .map(call -> new Unplaced(
+                        call.emergency().label(),
+                        call.timeMs(),
+                        call.identity(),
+                        titleOf(names.apply(Identity.keyOf(call.identity())))))
+                .toList();
+        return new Reply(tracks.size(), signals, unplaced, tracks.missingShards());
     }
 
     private static Signal signalOf(TrackRows rows, int row, @Nullable Name name) {
@@ -64,6 +85,10 @@ public final class EmergencyEndpoint implements Endpoints {
                 Condition.emergency(rows.condition(row)).label(),
                 rows.time(row),
                 Identity.text(rows.identity(row), rows.identityText(row)),
-                name == null ? null : name.name() == null ? name.callsign() : name.name());
+                titleOf(name));
+    }
+
+    private static @Nullable String titleOf(@Nullable Name name) {
+        return name == null ? null : name.name() == null ? name.callsign() : name.name();
     }
 }

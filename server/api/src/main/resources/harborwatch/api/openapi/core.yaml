@@ -208,7 +208,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [count, emergencies, missing_shards]
+                required: [count, emergencies, unplaced, missing_shards]
                 properties:
                   count: {type: integer}
                   missing_shards: {type: array, items: {type: integer}}
@@ -218,6 +218,48 @@ paths:
                       type: object
                       required: [track, emergency, time]
                       properties: {track: {type: string}, emergency: {type: string}, time: {type: integer, format: int64}, identity: {type: string}, name: {type: string}}
+                  unplaced:
+                    description: Calls from craft whose position nobody knows. `count` leaves them out.
+                    type: array
+                    items:
+                      type: object
+                      required: [emergency, time, identity]
+                      properties: {emergency: {type: string}, time: {type: integer, format: int64}, identity: {type: string}, name: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/calls:
+    post:
+      operationId: postCalls
+      summary: Distress calls that have no position. It is safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [calls]
+              properties:
+                calls:
+                  type: array
+                  maxItems: 50
+                  items:
+                    type: object
+                    required: [sensor, identity, emergency]
+                    properties:
+                      sensor: {type: string, maxLength: 128}
+                      identity: {type: string, maxLength: 128}
+                      emergency: {type: string, description: 'As in an observation, or `cancelled`.'}
+                      age_ms: {type: integer, minimum: 0, description: How long ago it was heard.}
+      responses:
+        '200':
+          description: >-
+            One outcome for each call. `placed` raised the alarm on its identity's track. `listed` is among the `unplaced`
+            emergencies, and should be sent again every few seconds. `over` has been cancelled, or is 15 minutes old.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcomes]
+                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, forbidden, muted]}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/whoami:
     get:

@@ -1,0 +1,113 @@
+package harborwatch.feeds.live;
+
+import harborwatch.client.HarborClient;
+import harborwatch.client.RefusedException;
+import harborwatch.feeds.decode.Calls;
+import harborwatch.feeds.decode.Recent;
+import harborwatch.model.Emergency;
+import harborwatch.model.UnplacedCall;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Passes on the calls that the feed has no position for, and offers each again until its craft has a track. Thread-safe. */
+final class CallForwarder {
+    private static final Logger log = LoggerFactory.getLogger(CallForwarder.class);
+    private static final int CALLS_PER_REQUEST = 50;
+    private static final long OFFER_EVERY_MS = 2_000;
+
+    private enum Stage {
+        UNSENT,
+        LISTED,
+        DONE
+    }
+
+    private record Offer(UnplacedCall call, Stage stage, long dueMs) {}
+
+    private final HarborClient client;
+    private final Calls calls;
+    private final InstantSource clock;
+    private final Map<String, Offer> offers = new Recent<>(10_000);
+
+    CallForwarder(HarborClient client, Calls calls, InstantSource clock) {
+        this.client = client;
+        this.calls = calls;
+        this.clock = clock;
+    }
+
+    /** It is dated by its arrival, so that no wrong clock in a radio can make it lapse. */
+    synchronized void submit(UnplacedCall call) {
+        Offer last = offers.get(call.identity());
+        long dueMs = last != null && last.call.emergency() == call.emergency() ? last.dueMs : 0;
+        var heard = new UnplacedCall(call.sensor(), call.identity(), call.emergency(), clock.millis());
+        offers.put(call.identity(), new Offer(heard, Stage.UNSENT, dueMs));
+    }
+
+    synchronized boolean hasUnsent() {
+        return offers.values().stream().anyMatch(offer -> offer.stage == Stage.UNSENT);
+    }
+
+    /** What cannot be delivered now waits for the next call. */
+    void flush() {
+        List<Offer> due = due();
+        if (due.isEmpty()) {
+            return;
+        }
+        try {
+            byte[] body = JsonMapper.shared()
+                    .writeValueAsBytes(Map.of(
+                            "calls",
+                            due.stream().map(offer -> toJson(offer.call)).toList()));
+            JsonNode outcomes =
+                    JsonMapper.shared().readTree(client.post("/v1/calls", body)).path("outcomes");
+            for (int i = 0; i < due.size(); i++) {
+                settle(due.get(i), outcomes.path(i).asString(""));
+            }
+        } catch (RefusedException e) {
+            due.forEach(offer -> settle(offer, "refused: " + e.getMessage()));
+        } catch (IOException e) {
+            log.warn("calls wait count={} detail=\"{}\"", due.size(), e.getMessage());
+        }
+    }
+
+    private synchronized List<Offer> due() {
+        long nowMs = clock.millis();
+        offers.values().removeIf(offer -> nowMs - offer.call.timeMs() > UnplacedCall.LIFE_MS);
+        // A craft that has given its position since is cancelled by an observation, which the list knows nothing of.
+        offers.replaceAll((identity, offer) -> offer.stage == Stage.LISTED && calls.isCancelled(identity, nowMs)
+                ? new Offer(new UnplacedCall(offer.call.sensor(), identity, Emergency.NONE, nowMs), Stage.UNSENT, 0)
+                : offer);
+        return offers.values().stream()
+                .filter(offer -> offer.stage != Stage.DONE && offer.dueMs <= nowMs)
+                .sorted(Comparator.comparingLong(Offer::dueMs))
+                .limit(CALLS_PER_REQUEST)
+                .toList();
+    }
+
+    private synchronized void settle(Offer sent, String outcome) {
+        UnplacedCall call = sent.call;
+        if (sent.stage == Stage.UNSENT
+                && (sent.dueMs == 0 || !List.of("placed", "listed").contains(outcome))) {
+            log.warn("call-without-position identity=\"{}\" outcome=\"{}\"", call.identity(), outcome);
+        }
+        Stage stage = outcome.equals("listed") ? Stage.LISTED : Stage.DONE;
+        offers.replace(call.identity(), sent, new Offer(call, stage, clock.millis() + OFFER_EVERY_MS));
+    }
+
+    private JsonNode toJson(UnplacedCall call) {
+        return JsonMapper.shared()
+                .createObjectNode()
+                .put("sensor", call.sensor())
+                .put("identity", call.identity())
+                .put(
+                        "emergency",
+                        call.cancels() ? "cancelled" : call.emergency().label())
+                .put("age_ms", Math.clamp(clock.millis() - call.timeMs(), 0, Integer.MAX_VALUE));
+    }
+}

@@ -1,0 +1,142 @@
+package harborwatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.picture.CallEndpoint;
+import harborwatch.api.picture.CallList;
+import harborwatch.api.picture.EmergencyEndpoint;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Name;
+import harborwatch.model.NavStatus;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.UnplacedCall;
+import harborwatch.picture.view.TrackList;
+import harborwatch.stream.gateway.Outcome;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+final class CallsTest {
+    private static final String SHIP = "mmsi:240000123";
+
+    private final TrackRows picture = new TrackRows();
+    private final List<Observations> saved = new CopyOnWriteArrayList<>();
+    private final AtomicLong nowMs = new AtomicLong(1_800_000_000_000L);
+    private final TestServer server;
+
+    CallsTest() throws IOException {
+        InstantSource clock = () -> Instant.ofEpochMilli(nowMs.get());
+        var list = new CallList(new FakeNode(), clock);
+        server = new TestServer(
+                TestServer.ROOMY,
+                new CallEndpoint((_, _) -> listOf(picture), this::save, list, "muted"::equals, clock),
+                new EmergencyEndpoint(() -> listOf(new TrackRows()), list, _ -> null));
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void aCallIsListedUntilItsCraftHasATrackAndThenRaisesTheAlarmThere() {
+        assertThat(call("dsc", "distress", 0)).isEqualTo("listed");
+        assertThat(unplaced()).containsExactly(SHIP);
+        assertThat(saved).isEmpty();
+
+        int row = addTrack();
+        assertThat(call("dsc", "distress", 4000)).isEqualTo("placed");
+        assertThat(unplaced()).isEmpty();
+        assertThat(saved.getFirst().latE7[0]).isEqualTo(391_000_000);
+        assertThat(Condition.emergency(saved.getFirst().condition[0])).isEqualTo(Emergency.DISTRESS);
+
+        picture.setCondition(row, saved.getFirst().condition[0]);
+        assertThat(call("dsc", "cancelled", 0)).isEqualTo("over");
+        assertThat(Condition.navStatus(saved.getLast().condition[0])).isEqualTo(NavStatus.DISTRESS_CANCELLED);
+    }
+
+    @Test
+    void aCancellationEndsACallThatAnotherFeedStillOffersButNotANewOne() {
+        call("north", "distress", 0);
+        nowMs.addAndGet(10_000);
+        call("south", "cancelled", 0);
+        nowMs.addAndGet(2000);
+
+        assertThat(call("north", "distress", 12_000)).isEqualTo("over");
+        assertThat(unplaced()).isEmpty();
+        assertThat(call("north", "distress", 0)).isEqualTo("listed");
+        assertThat(call("south", "cancelled", 2000)).isEqualTo("over");
+        assertThat(unplaced()).containsExactly(SHIP);
+
+        nowMs.addAndGet(UnplacedCall.LIFE_MS + 1);
+        assertThat(unplaced()).isEmpty();
+    }
+
+    @Test
+    void aMutedSensorAndAnOddCallRaiseNothing() {
+        addTrack();
+
+        assertThat(call("muted", "distress", 0)).isEqualTo("muted");
+        assertThat(post("dsc", "none", 0).statusCode()).isEqualTo(400);
+        assertThat(post("dsc", "distress", -1).statusCode()).isEqualTo(400);
+        assertThat(saved).isEmpty();
+    }
+
+    private int addTrack() {
+        int row = picture.add(7);
+        picture.setHead(row, 1, Status.LIVE, Kind.VESSEL, 0);
+        picture.setPosition(row, nowMs.get(), 391_000_000, 230_000_000, 10, Float.NaN);
+        picture.setIdentity(row, Identity.keyOf(SHIP), null);
+        return row;
+    }
+
+    private CompletableFuture<Outcome> save(Observations signals) {
+        saved.add(signals);
+        return CompletableFuture.completedFuture(new Outcome(List.of()));
+    }
+
+    private CompletableFuture<TrackList> listOf(TrackRows rows) {
+        int size = rows.size();
+        return CompletableFuture.completedFuture(
+                new TrackList(rows, new int[size], new long[size], new Name[size], nowMs.get(), List.of()));
+    }
+
+    private HttpResponse<String> post(String sensor, String emergency, int ageMs) {
+        String body = "{\"calls\":[{\"sensor\":\"%s\",\"identity\":\"%s\",\"emergency\":\"%s\",\"age_ms\":%d}]}"
+                .formatted(sensor, SHIP, emergency, ageMs);
+        return server.send(server.post("/v1/calls", TestServer.ADMIN, body));
+    }
+
+    private String call(String sensor, String emergency, int ageMs) {
+        return json(post(sensor, emergency, ageMs))
+                .required("outcomes")
+                .required(0)
+                .asString();
+    }
+
+    private List<String> unplaced() {
+        return json(server.send(server.request("/v1/emergencies", TestServer.ADMIN)))
+                .required("unplaced")
+                .valueStream()
+                .map(call -> call.required("identity").asString())
+                .toList();
+    }
+
+    private static JsonNode json(HttpResponse<String> reply) {
+        return JsonMapper.shared().readTree(reply.body());
+    }
+}
