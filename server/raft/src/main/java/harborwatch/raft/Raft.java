@@ -79,7 +79,7 @@ public final class Raft {
         nowMs = node.nowMs();
         startedMs = nowMs;
         log = new RaftLog(saved, members);
-        writer = new Writer(saved, log, effects);
+        writer = new Writer(self, saved, log, effects);
         term = Math.max(saved.term(), log.end().term());
         writer.saveTerm(term);
         votedFor = self;

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state null if it has not changed. It must be durable before any of the entries is written.
  * @param entries consecutive, and possibly none. If the log already holds the first one's index, it is truncated there.
+ * @param alone this replica is the only voter, so no peer could tell it that it has lost these entries
  */
-public record Write(@Nullable State state, List<Entry> entries) {
+public record Write(@Nullable State state, List<Entry> entries, boolean alone) {
     /**
      * What a replica stores beside its entries. Its vote is not among that: after a start it counts as spent.
      *

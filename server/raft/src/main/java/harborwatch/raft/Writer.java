@@ -1,5 +1,6 @@
 package harborwatch.raft;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class Writer {
     private static final long QUICK_AS_A_RULE_MS = 8;
     private static final long QUICK_NOW_MS = 25;
 
+    private final List<Integer> onlySelf;
     private final RaftLog log;
     private final Effects effects;
     private Write.State saved;
@@ -24,7 +26,8 @@ final class Writer {
     private long begunMs;
     private double usualMs;
 
-    Writer(Saved disk, RaftLog log, Effects effects) {
+    Writer(int self, Saved disk, RaftLog log, Effects effects) {
+        onlySelf = List.of(self);
         this.log = log;
         this.effects = effects;
         saved = new Write.State(disk.term(), disk.incomplete(), false);
@@ -68,7 +71,9 @@ final class Writer {
             underWayUpTo = log.end().index();
             begunMs = nowMs;
             underWay = new Write(
-                    isStateSaved() ? null : wanted, log.slice(log.durableIndex() + 1, underWayUpTo, Long.MAX_VALUE));
+                    isStateSaved() ? null : wanted,
+                    log.slice(log.durableIndex() + 1, underWayUpTo, Long.MAX_VALUE),
+                    log.voters().equals(onlySelf));
             effects.write(underWay);
         }
     }

@@ -7,7 +7,6 @@ import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.KeptFiles;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.stream.log.LogReader;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -375,6 +375,15 @@ class BadDiskTest extends LogFixture {
     @Test
     void theOnlyReplicaGoesOnAfterATornWriteAndKeepsTheFile() throws Exception {
         writeAloneWithoutACheckpointAndReboot();
+        // The power fails before the last write is fsynced, and so before its receipt.
+        start(1, List.of(1));
+        write(1, 3000);
+        Path receipt = files(1, "receipt").findAny().orElseThrow();
+        byte[] earlier = Files.readAllBytes(receipt);
+        write(1, 3000);
+        stop(1);
+        nodes.clearMarks(1);
+        Files.write(receipt, earlier);
         blankSector(1000);
         written.removeLast();
         start(1, List.of(1));
@@ -383,17 +392,39 @@ class BadDiskTest extends LogFixture {
         awaitAbandoned();
     }
 
-    @Test
-    @KnownBug("a5-lost-sector-taken-for-torn-write")
-    void theOnlyReplicaNoticesThatItsLastConfirmedWriteIsLost() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"a sector", "its end", "the file"})
+    void theOnlyReplicaNoticesThatItsLastConfirmedWriteIsLost(String lost) throws Exception {
         writeAloneWithoutACheckpointAndReboot();
-        blankSector(1000);
+        Path file = lastLogFile(1);
+        switch (lost) {
+            case "a sector" -> blankSector(1000);
+            case "its end" -> Files.write(file, Arrays.copyOf(Files.readAllBytes(file), writtenSize(file) - 10_000));
+            default -> Files.delete(file);
+        }
         start(1, List.of(1));
         await(
                 "the reason or a leader",
                 () -> replica(1).status().gate().contains("vouch")
                         || currentLeader().isPresent());
         assertThat(currentLeader()).isEmpty();
+        assertThat(replica(1).status().gate()).contains("its log is damaged after entry");
+
+        nodes.server(1).vouch();
+        leader();
+        stop(1);
+        nodes.clearMarks(1);
+        start(1, List.of(1));
+        write(1, 100);
+    }
+
+    @Test
+    void aReceiptThatIsLostCostsNothing() throws Exception {
+        writeAloneWithoutACheckpointAndReboot();
+        flipByte(files(1, "receipt").findAny().orElseThrow(), 0);
+        start(1, List.of(1));
+        write(1, 100);
+        awaitComplete(1);
     }
 
     private void awaitAbandoned() throws Exception {

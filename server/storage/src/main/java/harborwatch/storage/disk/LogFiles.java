@@ -33,12 +33,14 @@ public final class LogFiles implements Closeable {
 
     // On the writing thread.
     private final ByteBuffer buffer;
+    private final WriteReceipt receipt;
     private @Nullable FileChannel channel;
     private int position;
     private boolean unwritten;
 
     /** The last of the segments is open, and has been scanned. */
-    LogFiles(Path folder, List<Segment> run, int fileBytes, ByteBuffer buffer) {
+    LogFiles(Path folder, List<Segment> run, int fileBytes, ByteBuffer buffer, WriteReceipt receipt) {
+        this.receipt = receipt;
         this.fileBytes = fileBytes;
         this.folder = folder;
         this.buffer = buffer;
@@ -50,8 +52,12 @@ public final class LogFiles implements Closeable {
         return DirectFile.newBuffer(MAX_ENTRY_BYTES + 1024);
     }
 
-    /** The entries are consecutive. They replace whatever the log holds from the first one's index on. */
-    public void write(List<Entry> entries) throws IOException {
+    /**
+     * The entries are consecutive. They replace whatever the log holds from the first one's index on.
+     *
+     * @param alone no other replica is sure to get them, so a {@link WriteReceipt} follows
+     */
+    public void write(List<Entry> entries, boolean alone) throws IOException {
         if (entries.isEmpty()) {
             return;
         }
@@ -82,12 +88,15 @@ public final class LogFiles implements Closeable {
         if (namesChanged) {
             DurableFiles.sync(folder);
         }
+        if (alone) {
+            receipt.raiseTo(entries.getLast().index());
+        }
     }
 
     private void beginFile(long start) throws IOException {
         boolean busy = !segments.isEmpty() && last().soundBytes() > fileBytes / 2;
         force();
-        close();
+        closeLastFile();
         if (!segments.isEmpty()) {
             last().rename(true);
         }
@@ -122,7 +131,7 @@ public final class LogFiles implements Closeable {
 
     /** Removes the entries from this index on. A power cut on the way leaves a run that only ends later. */
     private void truncate(long index) throws IOException {
-        close();
+        closeLastFile();
         while (!segments.isEmpty() && last().start >= index) {
             Files.delete(segments.pollLastEntry().getValue().file());
             DurableFiles.sync(folder);
@@ -193,6 +202,12 @@ public final class LogFiles implements Closeable {
 
     @Override
     public void close() throws IOException {
+        try (receipt) {
+            closeLastFile();
+        }
+    }
+
+    private void closeLastFile() throws IOException {
         try (var _ = channel) {
             channel = null;
         }

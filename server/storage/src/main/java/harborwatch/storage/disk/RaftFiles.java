@@ -47,12 +47,14 @@ final class RaftFiles {
     record Repaired(LogFiles files, List<LogEnd> termEnds, List<Entry.Members> members) {}
 
     private final Path folder;
+    private final WriteReceipt receipt;
     private final ByteBuffer writeBuffer = LogFiles.newBuffer();
 
     /** The names of the folders are those that Ratis gave them, up to 0.5.0. */
     RaftFiles(Path root, int group) {
         folder = root.resolve(new UUID(1, Integer.toUnsignedLong(group)).toString())
                 .resolve("current");
+        receipt = new WriteReceipt(folder);
     }
 
     /**
@@ -79,16 +81,12 @@ final class RaftFiles {
         List<Segment> run = runThrough(checkpoint, all);
         LogEnd end =
                 run.isEmpty() ? checkpoint : end(run.getLast(), run.getLast().nextIndex() - 1);
-        for (Segment segment : all) {
-            boolean holdsLater = !isEmpty(segment) && segment.nextIndex() - 1 > end.index();
-            if (holdsLater || (segment.isCutShort() && segment.nextIndex() > end.index())) {
-                losses.note(
-                        DAMAGED_AFTER + end.index(),
-                        run.stream()
-                                .filter(file -> file.nextIndex() > checkpoint.index() + 1 && !torn.contains(file))
-                                .toList());
-                break;
-            }
+        if (receipt.index() > end.index() || all.stream().anyMatch(segment -> wentBeyond(segment, end))) {
+            losses.note(
+                    DAMAGED_AFTER + end.index(),
+                    run.stream()
+                            .filter(file -> file.nextIndex() > checkpoint.index() + 1 && !torn.contains(file))
+                            .toList());
         }
         Set<Segment> kept = Set.copyOf(run);
         for (Segment segment : all) {
@@ -111,7 +109,17 @@ final class RaftFiles {
             }
         }
         DurableFiles.sync(folder);
-        return describe(run, checkpoint, new LogFiles(folder, run, fileBytes, writeBuffer));
+        return describe(run, checkpoint, new LogFiles(folder, run, fileBytes, writeBuffer, receipt));
+    }
+
+    private static boolean wentBeyond(Segment segment, LogEnd end) {
+        boolean holdsLater = !isEmpty(segment) && segment.nextIndex() - 1 > end.index();
+        return holdsLater || (segment.isCutShort() && segment.nextIndex() > end.index());
+    }
+
+    /** The replica has caught up, or has been vouched to go on with less than it confirmed. */
+    void discardReceipt() throws IOException {
+        receipt.discard();
     }
 
     /** Links the files of the last while into a copy for a peer, so that readers' cursors outlive this replica. */

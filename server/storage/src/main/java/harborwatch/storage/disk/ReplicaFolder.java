@@ -231,7 +231,8 @@ public final class ReplicaFolder implements Closeable {
             raft.saveTerm(state.term());
             savedTerm = OptionalLong.of(state.term());
         }
-        if (state.incomplete().isEmpty()) {
+        if (state.incomplete().isEmpty() && Files.exists(note)) {
+            raft.discardReceipt();
             markComplete();
         }
     }

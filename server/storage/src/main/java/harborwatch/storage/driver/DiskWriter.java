@@ -54,7 +54,7 @@ final class DiskWriter implements Closeable {
                 if (write.state() != null) {
                     folder.save(write.state());
                 }
-                files.write(write.entries());
+                files.write(write.entries(), write.alone());
                 log.onWritten();
                 driver.measureRoom();
             }
