@@ -9,4 +9,4 @@ That fix caused this, and no release had it. At 8 Mbit/s there were 73 resignati
 
 A leader now resigns for that reason only if a majority answers without it. For the same cause, a newcomer that answers but gets no entry is given a minute.
 
-Two runs at 8 Mbit/s then had no resignation, and took 49 and 27 s, where 0.6.0 took 27. The slower one sent its 22 MB twice, which is [still open](catch-up-sends-entries-twice.md).
+Two runs at 8 Mbit/s then had no resignation, and took 49 and 27 s, where 0.6.0 took 27. The slower one [sent its 22 MB twice](catch-up-sends-entries-twice.md).

@@ -8,8 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's dealings with one follower. It streams entries without waiting for answers, up to a limit. After a
- * rejection, a closed link or a long silence it probes, with no entries, until it knows where the logs agree.
+ * A leader's dealings with one follower. It streams entries without waiting for answers, up to a {@link SendWindow}.
+ * After a rejection, a closed link or a long silence it probes, with no entries, until it knows where the logs
+ * agree.
  *
  * <p>What the follower has stored is what it last said, even if that is less than before: it may have lost its disk.
  */
@@ -24,7 +25,6 @@ final class Replication {
     private static final long PROMPT_MS = 500;
     private static final long STALLED_AFTER_SILENCES = 5;
     private static final long CAUGHT_UP_ENTRIES = 8;
-    private static final int MOST_BYTES_AN_APPEND = 2 << 20;
     private static final int MOST_BYTES_UNCONFIRMED = 8 << 20;
 
     private record Sent(long lastIndex, long bytes, long atMs) {}
@@ -34,6 +34,7 @@ final class Replication {
     private final Raft raft;
     private final RaftLog log;
     private final Deque<Sent> unconfirmed = new ArrayDeque<>();
+    private final SendWindow window = new SendWindow();
     private long unconfirmedBytes;
     private boolean voter;
     private boolean probing;
@@ -74,6 +75,7 @@ final class Replication {
         advancedMs = ack.matched() == matched() ? advancedMs : raft.nowMs;
         lastAck = ack;
         stored = ack.stored();
+        window.onArrived(ack.matched(), raft.nowMs);
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().lastIndex <= stored) {
             Sent sent = unconfirmed.removeFirst();
             unconfirmedBytes -= sent.bytes;
@@ -118,6 +120,7 @@ final class Replication {
         askAtMs = raft.nowMs;
         unconfirmed.clear();
         unconfirmedBytes = 0;
+        window.clear();
     }
 
     private void moveTo(long next) {
@@ -177,7 +180,10 @@ final class Replication {
     }
 
     private void stream(long sendable, long commitIfStored) {
-        while (nextIndex <= sendable && unconfirmedBytes < MOST_BYTES_UNCONFIRMED && room() != Room.FULL) {
+        while (nextIndex <= sendable
+                && unconfirmedBytes < MOST_BYTES_UNCONFIRMED
+                && window.isOpen(raft.nowMs)
+                && room() != Room.FULL) {
             List<Entry> entries = fromDisk;
             if (previous == null) {
                 read(nextIndex - 1, nextIndex - 1);
@@ -186,7 +192,7 @@ final class Replication {
                 read(nextIndex, Math.min(sendable, log.firstInMemory() - 1));
                 return;
             } else if (entries.isEmpty()) {
-                entries = log.slice(nextIndex, sendable, MOST_BYTES_AN_APPEND);
+                entries = log.slice(nextIndex, sendable, window.bytesForAnAppend(raft.nowMs));
             }
             raft.send(node, new Message.Append(raft.term(), previous, entries, log.commitIndex(), commitIfStored));
             toldCommit = Math.max(toldCommit, Math.max(log.commitIndex(), commitIfStored));
@@ -204,6 +210,7 @@ final class Replication {
         fromDisk = List.of();
         unconfirmed.add(new Sent(previous.index(), bytes, raft.nowMs));
         unconfirmedBytes += bytes;
+        window.onSent(previous.index(), bytes);
         askAtMs = raft.nowMs + ASK_IF_UNANSWERED_MS;
         heartbeatAtMs = nextBeatMs();
     }
@@ -223,7 +230,7 @@ final class Replication {
 
     private void read(long first, long last) {
         if (reading == null && raft.nowMs >= readAtMs) {
-            reading = new Read(first, last, MOST_BYTES_AN_APPEND);
+            reading = new Read(first, last, window.bytesForAnAppend(raft.nowMs));
             raft.effects.read(reading);
         }
     }

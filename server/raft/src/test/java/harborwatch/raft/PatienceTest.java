@@ -9,9 +9,11 @@ class PatienceTest {
     private final Patience patience = new Patience();
 
     @Test
-    void falseAlarmsStretchItUpToALimitAndForAMinute() {
-        for (long expectedMs : new long[] {1000, 2000, 4000, 4000}) {
-            loseAndHearAgainAfter(1);
+    void nodesThatStutterInTurnStretchItUpToALimitAndForAMinute() {
+        int node = 2;
+        for (long expectedMs : new long[] {500, 1000, 2000, 2000}) {
+            node = 5 - node;
+            loseAndHearAgainAfter(node, 1);
             assertThat(patience.silenceMs(nowMs)).isEqualTo(expectedMs);
         }
         nowMs += 61 * 1000L;
@@ -19,25 +21,38 @@ class PatienceTest {
     }
 
     @Test
-    void oneSilenceCountsOnceForAllLogs() {
-        for (int log = 0; log < 3; log++) {
-            patience.onGivenUp(2, log);
-            patience.onHeard(2, log);
+    void oneNodeThatKeepsStutteringDoesNot() {
+        for (int stutter = 0; stutter < 5; stutter++) {
+            loseAndHearAgainAfter(2, 1);
         }
-        assertThat(patience.silenceMs(3)).isEqualTo(1000);
-    }
-
-    @Test
-    void aRealOutageDoesNot() {
-        loseAndHearAgainAfter(10);
         assertThat(patience.silenceMs(nowMs)).isEqualTo(500);
     }
 
-    private void loseAndHearAgainAfter(int seconds) {
+    @Test
+    void oneSilenceCountsOnceForAllNodesAndLogs() {
+        loseAndHearAgainAfter(2, 1);
+        nowMs += 1000;
+        for (int node = 3; node <= 5; node++) {
+            patience.onGivenUp(node, nowMs);
+        }
+        for (int node = 3; node <= 5; node++) {
+            patience.onHeard(node, ++nowMs);
+        }
+        assertThat(patience.silenceMs(nowMs)).isEqualTo(1000);
+    }
+
+    @Test
+    void realOutagesDoNot() {
+        loseAndHearAgainAfter(2, 10);
+        loseAndHearAgainAfter(3, 10);
+        assertThat(patience.silenceMs(nowMs)).isEqualTo(500);
+    }
+
+    private void loseAndHearAgainAfter(int node, int seconds) {
         nowMs += patience.silenceMs(nowMs);
-        patience.onGivenUp(2, nowMs);
+        patience.onGivenUp(node, nowMs);
         nowMs += seconds * 1000L;
-        patience.onHeard(2, nowMs);
-        patience.onHeard(2, nowMs);
+        patience.onHeard(node, nowMs);
+        patience.onHeard(node, nowMs);
     }
 }

@@ -39,12 +39,11 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
     private final LocalReplicas<SimulatedReplica> replicas;
     private final Map<Integer, SimulatedReplica> started = new HashMap<>();
     private @Nullable Controller controller;
-    private long skippedMs;
 
     NodeReplicas(NodeProcess process, Host host) {
         this.process = process;
         this.host = host;
-        localNode = new LocalNode(host.node, this::clockMs);
+        localNode = new LocalNode(host.node, process::nowMs);
         reviewContact();
         replicas = new LocalReplicas<>(host.node, this, host.groupsOnDisk());
     }
@@ -81,19 +80,6 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
 
     Optional<SimulatedReplica> find(int group) {
         return Optional.ofNullable(replicas.running().get(group));
-    }
-
-    long clockMs() {
-        return process.nowMs() + skippedMs;
-    }
-
-    /** For the logs' clock alone, and not during a write, which would seem to have stalled. */
-    void skip(long ms) {
-        if (all().stream().anyMatch(replica -> replica.driver.isWriting())) {
-            process.after(1, () -> skip(ms));
-        } else {
-            skippedMs += ms;
-        }
     }
 
     void reviewContact() {
@@ -134,7 +120,7 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
 
     @Override
     public SimulatedReplica start(int group, List<Integer> members) {
-        var replica = new SimulatedReplica(process, localNode, this::clockMs, group, members);
+        var replica = new SimulatedReplica(process, localNode, group, members);
         if (group != Topology.CONTROLLER) {
             shards.put(group, new SimulatedShard(process, group, replica));
             replica.start(shards.get(group));

@@ -111,10 +111,7 @@ final class SimulatedCluster {
         var _ = new TrackReader(this, random.nextLong());
         scheduler.runFor(FAULTS_MS);
         faults.endAll();
-        scheduler.runFor(RECOVERY_MS / 4);
-        // False alarms make the logs slower to give up on a leader for a minute, which would be costly to run through.
-        hosts.forEach(host -> host.run(process -> process.replicas.skip(61_000)));
-        scheduler.runFor(RECOVERY_MS / 4);
+        scheduler.runFor(RECOVERY_MS / 2);
         blockOneKindOfLink();
         sensors.stop();
         officer.settleDown();

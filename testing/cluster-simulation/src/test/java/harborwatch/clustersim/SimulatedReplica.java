@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,6 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
 
     private final NodeProcess process;
     private final LocalNode localNode;
-    private final LongSupplier clock;
     private final int group;
     private final List<Integer> members;
     private final List<Awaited> awaited = new ArrayList<>();
@@ -58,10 +56,9 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
     private boolean losesAnAppend;
     private @Nullable ByteBuffer straggler;
 
-    SimulatedReplica(NodeProcess process, LocalNode localNode, LongSupplier clock, int group, List<Integer> members) {
+    SimulatedReplica(NodeProcess process, LocalNode localNode, int group, List<Integer> members) {
         this.process = process;
         this.localNode = localNode;
-        this.clock = clock;
         this.group = group;
         this.members = members;
         SimulatedCluster cluster = process.cluster;
@@ -179,7 +176,7 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
 
     @Override
     public long clockMs() {
-        return clock.getAsLong();
+        return process.nowMs();
     }
 
     @Override
@@ -192,7 +189,7 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
     }
 
     @Override
-    public void send(int to, Consumer<Driver> delivery, boolean bulk) {
+    public void send(int to, Consumer<Driver> delivery, int bulkBytes) {
         process.send(
                 Wires.Kind.LOG,
                 to,

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harborwatch.raft.DivergedException;
 import harborwatch.raft.Raft;
 import harborwatch.raft.Status;
-import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +32,6 @@ class CalmLogTest {
     }
 
     @Test
-    @KnownBug("g4-slow-takeover-after-false-alarms")
     void aFrozenLeaderIsReplacedAfterHalfASecondAlsoAfterFalseAlarms() {
         RaftSimulation log = RaftSimulation.calm(1, 3);
         Server stuttering = Objects.requireNonNull(log.leader());
@@ -44,6 +42,31 @@ class CalmLogTest {
 
         Objects.requireNonNull(log.leader()).pause();
         assertThat(log.runUntil(() -> log.leader() != null, 560)).isTrue();
+    }
+
+    @Test
+    void aFrozenLeaderIsReplacedInTimeThoughEveryLeaderBeforeItStuttered() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        for (int stutter = 0; stutter < 12; stutter++) {
+            Server stuttering = Objects.requireNonNull(log.leader());
+            stuttering.pause();
+            assertThat(log.runUntil(() -> log.leader() != null, 2060)).isTrue();
+            stuttering.resume();
+            log.scheduler.runFor(2000);
+        }
+    }
+
+    @Test
+    void aClusterWhoseNodesAllStutterStopsHoldingElections() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        for (int stutter = 0; stutter < 20; stutter++) {
+            Server stuttering = Objects.requireNonNull(log.leader());
+            stuttering.pause();
+            log.scheduler.runFor(1500);
+            stuttering.resume();
+            log.scheduler.runFor(1000);
+        }
+        assertThat(log.invariants.elections()).isLessThan(12);
     }
 
     @Test
@@ -88,6 +111,45 @@ class CalmLogTest {
         propose(log.server(1));
         log.scheduler.runFor(10_000);
         assertThat(log.invariants.elections()).isOne();
+    }
+
+    @Test
+    void anElectionAmidACatchingUpOverASlowLinkCostsLittleOfIt() {
+        RaftSimulation log = lagging(8_000_000);
+        log.network.bytesPerMs = 625;
+        log.server(3).start();
+        log.scheduler.runFor(3000);
+        log.server(1).tell(raft -> raft.resign(raft.status().term(), "for any reason"));
+
+        assertThat(log.runUntil(() -> hasCaughtUp(log), 17_000 - 3000)).isTrue();
+        assertThat(log.invariants.elections()).isGreaterThan(1);
+        assertThat(log.network.sentBytes).isBetween(8_000_000L, 9_500_000L);
+    }
+
+    @Test
+    void aQuickLinkIsSoonFilled() {
+        RaftSimulation log = lagging(8_000_000);
+        log.network.bytesPerMs = 100_000;
+        log.server(3).start();
+        assertThat(log.runUntil(() -> hasCaughtUp(log), 700)).isTrue();
+    }
+
+    /** Node 3 is down and lacks so many bytes. Node 2 has just died. */
+    private static RaftSimulation lagging(int bytes) {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.server(3).kill();
+        log.scheduler.runFor(1500);
+        for (int entry = 0; entry < 400; entry++) {
+            log.server(1).tell(raft -> raft.propose(raft.status().term(), 0, ByteBuffer.allocate(bytes / 400)));
+            log.scheduler.runFor(20);
+        }
+        log.server(2).kill();
+        log.network.sentBytes = 0;
+        return log;
+    }
+
+    private static boolean hasCaughtUp(RaftSimulation log) {
+        return Objects.requireNonNull(log.server(3).status()).commitIndex() >= 400;
     }
 
     @Test

@@ -33,7 +33,8 @@ public final class Driver implements Effects {
         /** Runs a task later still if the process is paused, and never if it has died. */
         void after(long delayMs, Runnable task);
 
-        void send(int to, Consumer<Driver> delivery, boolean bulk);
+        /** {@code bulkBytes} is 0 for a small message, which waits behind no large one. */
+        void send(int to, Consumer<Driver> delivery, int bulkBytes);
 
         /** How long a write that begins now takes. */
         long writeMs();
@@ -153,10 +154,6 @@ public final class Driver implements Effects {
 
     public long appliedIndex() {
         return applied.index();
-    }
-
-    public boolean isWriting() {
-        return writing != null;
     }
 
     public boolean isOpen() {
@@ -286,7 +283,7 @@ public final class Driver implements Effects {
     public void send(int to, Message message) {
         process.trace(Map.entry(to, message));
         invariants.onSent(node, disk, message);
-        process.send(to, peer -> peer.tell(its -> its.onMessage(node, message)), message instanceof Message.Append);
+        process.send(to, peer -> peer.tell(its -> its.onMessage(node, message)), bulkBytes(message));
         if (message instanceof Message.Vote) {
             process.onMoment(Moment.VOTED);
         } else if (message instanceof Message.Ack ack && ack.stored() > raft.commitIndex()) {
@@ -294,11 +291,22 @@ public final class Driver implements Effects {
         }
     }
 
+    private static int bulkBytes(Message message) {
+        return message instanceof Message.Append append
+                ? 1
+                        + append.entries().stream()
+                                .mapToInt(entry -> entry instanceof Entry.Data data
+                                        ? data.payload().remaining()
+                                        : 0)
+                                .sum()
+                : 0;
+    }
+
     @Override
     public void needsCheckpoint(int leader, long leastIndex) {
         if (process.clockMs() >= copyAtMs) {
             copyAtMs = process.clockMs() + 500;
-            process.send(leader, source -> source.export(node, leastIndex), true);
+            process.send(leader, source -> source.export(node, leastIndex), 1);
         }
     }
 
@@ -306,7 +314,7 @@ public final class Driver implements Effects {
         if (applied.index() >= leastIndex) {
             Disk.Checkpoint copy = capture();
             pinnedUntilMs = process.clockMs() + COPY_PINS_THE_LOG_MS;
-            process.send(to, peer -> peer.install(copy), true);
+            process.send(to, peer -> peer.install(copy), 1);
         }
     }
 

@@ -15,6 +15,8 @@ final class Network {
     private record Link(int from, int to) {}
 
     long sent;
+    long sentBytes;
+    int bytesPerMs = Integer.MAX_VALUE;
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -32,8 +34,10 @@ final class Network {
         lastArrivalMs = new long[nodes + 1][nodes + 1][2];
     }
 
-    void send(int from, int to, boolean bulk, Runnable arrival) {
+    void send(int from, int to, int bulkBytes, Runnable arrival) {
         sent++;
+        sentBytes += bulkBytes;
+        boolean bulk = bulkBytes > 0;
         var link = new Link(from, to);
         if (cut.contains(link) || (bulk && from == losesBulk) || isTroubled()) {
             return;
@@ -46,12 +50,13 @@ final class Network {
         }
         List<Runnable> waiting = held.get(link);
         if (waiting != null) {
-            waiting.add(() -> send(from, to, bulk, arrival));
+            waiting.add(() -> send(from, to, bulkBytes, arrival));
             return;
         }
         long[] lanes = lastArrivalMs[from][to];
         int lane = bulk ? 1 : 0;
         lanes[lane] = Math.max(lanes[lane], scheduler.nowMs() + random.nextInt(1, slowestMs * (1 + lane)));
+        lanes[lane] += bulkBytes / bytesPerMs;
         scheduler.after(lanes[lane] - scheduler.nowMs(), arrival);
     }
 

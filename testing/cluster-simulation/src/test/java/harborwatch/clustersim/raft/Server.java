@@ -66,7 +66,7 @@ final class Server implements Driver.Surroundings {
     void kill() {
         stop();
         for (Server peer : simulation.servers) {
-            send(peer.node, its -> its.tell(raft -> raft.onLinkClosed(node)), false);
+            send(peer.node, its -> its.tell(raft -> raft.onLinkClosed(node)), 0);
         }
     }
 
@@ -149,8 +149,8 @@ final class Server implements Driver.Surroundings {
     }
 
     @Override
-    public void send(int to, Consumer<Driver> delivery, boolean bulk) {
-        simulation.network.send(node, to, bulk, () -> simulation.server(to).deliver(delivery));
+    public void send(int to, Consumer<Driver> delivery, int bulkBytes) {
+        simulation.network.send(node, to, bulkBytes, () -> simulation.server(to).deliver(delivery));
     }
 
     @Override
