@@ -47,6 +47,8 @@ public final class SbsDecoder extends LineDecoder {
     private final Sensor sensor = out.sensor("adsb", "");
     private final Sensor multilateration = out.sensor("adsb", "mlat");
     private final Map<Integer, Aircraft> aircraft = new Recent<>(Aircraft.MAX_REMEMBERED);
+    private long zoneOffsetMs;
+    private long lastMs = NO_TIME;
 
     public SbsDecoder(Decoding out) {
         super(out);
@@ -162,6 +164,18 @@ public final class SbsDecoder extends LineDecoder {
             out.assume("BaseStation times name no zone, so they are taken as UTC; give --zone if they are local");
             return ownMs;
         }
-        return Units.nearest(referenceMs, ownMs, ZONE_STEP_MS);
+        return loggedMs == NO_TIME ? inLinksZone(ownMs, referenceMs) : Units.nearest(referenceMs, ownMs, ZONE_STEP_MS);
+    }
+
+    /** The zone holds while the times run on in it, so that a long backlog does not pass for another zone. */
+    private long inLinksZone(long ownMs, long arrivalMs) {
+        long timeMs = ownMs - zoneOffsetMs;
+        if (lastMs == NO_TIME || timeMs < lastMs - Units.MINUTE || timeMs > arrivalMs + Units.MINUTE) {
+            timeMs = Units.nearest(arrivalMs, ownMs, ZONE_STEP_MS);
+            timeMs -= out.isInBurst() && timeMs > arrivalMs + Units.MINUTE ? ZONE_STEP_MS : 0;
+            zoneOffsetMs = ownMs - timeMs;
+        }
+        lastMs = timeMs;
+        return timeMs;
     }
 }

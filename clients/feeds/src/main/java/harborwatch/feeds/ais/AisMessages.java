@@ -7,6 +7,7 @@ import harborwatch.feeds.decode.Bits;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Sighting;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The binary messages of ITU-R M.1371 that give a craft's position, name or distress. */
 final class AisMessages {
@@ -74,7 +76,7 @@ final class AisMessages {
     private final Outlines outlines = new Outlines();
     private final ShipSignals signals;
     private final List<Undated> undated = new ArrayList<>();
-    private final LinkClock link = new LinkClock();
+    private final LinkClock link = new LinkClock(this::lastSighting);
     private final List<Undated> burst = new ArrayList<>();
     private final List<LinkClock.Arrival> arrivals = new ArrayList<>();
     /** Of the first call in a log that has no date yet, or -1. */
@@ -211,6 +213,10 @@ final class AisMessages {
         if (burst.size() == MAX_BURST) {
             dateBurst();
         }
+    }
+
+    private @Nullable Sighting lastSighting(int mmsi) {
+        return out.signals().lastSighting(AisValues.identity(mmsi));
     }
 
     private void dateBurst() {

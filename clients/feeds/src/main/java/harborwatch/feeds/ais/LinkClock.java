@@ -5,7 +5,9 @@ import static harborwatch.feeds.ais.AisClock.NO_SECOND;
 import harborwatch.feeds.ais.AisClock.Fix;
 import harborwatch.feeds.ais.AisClock.Run;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Sighting;
 import harborwatch.feeds.decode.Units;
+import harborwatch.model.Degrees;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +39,18 @@ final class LinkClock {
     private record Dated(Fix fix, long timeMs, boolean bySecond, boolean wasLive) {}
 
     private final Map<Integer, Dated> lastFixes = new Recent<>(100_000);
+    private final IntFunction<@Nullable Sighting> elsewhere;
+
     /** Above zero only while a backlog comes in. */
     private long delayMs;
 
     private long checkedAtMs;
     private long checkedDelayMs;
+
+    /** {@code elsewhere} gives where the feed last had a ship, as on the connection that this one replaces. */
+    LinkClock(IntFunction<@Nullable Sighting> elsewhere) {
+        this.elsewhere = elsewhere;
+    }
 
     long date(Arrival arrival) {
         Fix fix = arrival.fix;
@@ -70,7 +80,7 @@ final class LinkClock {
         Set<Integer> seen = new HashSet<>();
         for (int i = 0; i < times.length; i++) {
             Fix fix = burst.get(i).fix;
-            Dated last = lastFixes.get(fix.ship());
+            Dated last = lastFixes.containsKey(fix.ship()) ? lastFixes.get(fix.ship()) : heardElsewhere(fix.ship());
             // A fix that was itself dated back would only repeat that guess.
             long sailedMs = seen.add(fix.ship()) && last != null && last.wasLive ? sailedTime(last, fix) : 0;
             if (sailedMs != 0) {
@@ -93,6 +103,21 @@ final class LinkClock {
         checkedDelayMs = nowMs - endOf(times);
         setDelay(checkedDelayMs, nowMs);
         return times;
+    }
+
+    private @Nullable Dated heardElsewhere(int ship) {
+        Sighting seen = elsewhere.apply(ship);
+        if (seen == null) {
+            return null;
+        }
+        var fix = new Fix(
+                ship,
+                NO_SECOND,
+                Degrees.fromE7(seen.latE7()),
+                Degrees.fromE7(seen.lonE7()),
+                seen.speedMps(),
+                seen.courseDeg());
+        return new Dated(fix, seen.timeMs(), true, true);
     }
 
     /** Two ships' seconds may differ because one's clock is off, so it takes many ships, or one that is heard twice. */

@@ -20,31 +20,37 @@ final class SafetyText {
             + "|(NOT|NO|NEVER|CANNOT|(DO|IS|ARE|CA)N ?T)( AN?| IN| LONGER| YET| BEEN| BE)* (" + PRACTICE
             + "|CANCEL\\w*|SINKING|DISTRESS|RECEIVED)"
             + "|(DURING|AFTER)( \\w+){0,2} " + PRACTICE + "|DRILL (SHIP|RIG|FLOOR)"
-            + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS)");
+            + "|(NOT|NEVER|DO ?N ?T) (DISREGARD|IGNORE)|(NOT|NO|NEVER)( YET| BEEN)* (ACKNOWLEDGED|COPIED)"
+            + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS|REQUEST\\w*|NEEDED|REQUIRED)");
 
-    private static final Pattern CANCELS =
-            words("CANCEL\\w*( MY| OUR| THE| OF| LAST| PREVIOUS| EARLIER| FALSE| ACCIDENTAL| DSC| VHF| AIS)* (" + SIGNAL
+    private static final Pattern CANCELS = words(
+            "(CANCEL\\w*|DISREGARD|IGNORE)( MY| OUR| THE| OF| LAST| PREVIOUS| EARLIER| FALSE| ACCIDENTAL| DSC| VHF| AIS)* ("
+                    + SIGNAL
                     + "|ALERT|ALARM)"
                     + "|" + SIGNAL + "( ALERT| CALL| MESSAGE| IS| WAS| HAS| BEEN| NOW| SENT| ACTIVATED| PLEASE)*"
                     + " (CANCEL\\w*(?! (MY|OUR|THE|ALL) (?!" + SIGNAL
-                    + "))|FINI|FEENEE|OFF$|IN ERROR|BY (MISTAKE|ACCIDENT))"
+                    + "))|FINI|FEENEE|IN ERROR|BY (MISTAKE|ACCIDENT))"
+                    + "|^(\\w+ )?" + SIGNAL + "( IS| NOW)* OFF$"
+                    + "|^DISTRESS OVER$|DISTRESS( TRAFFIC)?( IS| NOW)* (ENDED|FINISHED)|DISTRESS IS OVER"
                     + "|^CANCEL$|SEELONCE FEENEE|SILENCE FINI|FALSE AL(ARM|ERT)");
     private static final Pattern EXERCISE = words("^" + PRACTICE + "|" + PRACTICE + "( ONLY)?$|(IS|ONLY|FOR)( AN?)? "
             + PRACTICE + "|" + SIGNAL + "( ALERT| CALL)? " + PRACTICE + "|" + PRACTICE + " " + SIGNAL);
     /** The radio phrases for another ship's distress. */
     private static final Pattern PASSED_ON =
-            words("^SECURITE|" + SIGNAL + " (RELAY|RECEIVED)|(RELAY\\w*|RECEIVED|SEELONCE"
+            words("^SECURITE|" + SIGNAL + " (RELAY|RECEIVED|ACKNOWLEDGED|COPIED)|(RELAY\\w*|RECEIVED|SEELONCE"
+                    + "|^ROGER|^COPY|COPIED|ACKNOWLEDGING|WHO (SENT|CALLED|IS CALLING)"
                     + "|SILENCE|YOUR|HEARD|RESPONDING TO|PROCEEDING TO|ASSISTING)( AN?| THE| OF)? " + SIGNAL);
 
     private static final Pattern CALL = words("MAY ?DAY|SOS|^DISTRESS|DISTRESS (ALERT|CALL)|ABANDON(ING)? SHIP"
             + "|(SART|EPIRB|MOB) ACTIVE|(WE ARE|WE RE|I AM|I M) (SINKING|IN DISTRESS)");
     /** These are a call unless the text is about somebody else, or says that all is well. */
-    private static final Pattern TROUBLE =
-            words("IN DISTRESS|SINKING(?! (CONTAINERS?|BUOY|DEBRIS|OBJECT|WRECK)\\b)|(MAN|PERSON) OVER ?BOARD|^MOB$");
+    private static final Pattern TROUBLE = words(
+            "IN DISTRESS|SINKING(?! (CONTAINERS?|BUOY|DEBRIS|OBJECT|WRECK)\\b)|(MAN|PERSON) OVER ?BOARD|^MOB( MOB)*($| AT| POS\\w*| \\d\\w*)|MOB MOB");
 
-    private static final Pattern ABOUT_OTHERS = words("(PROCEEDING|RESPONDING|EN ?ROUTE|HEADING) TO( AN?| THE| ASSIST)?"
-            + "( VESSEL| SHIP| BOAT| YACHT| CRAFT| SCENE| ASSIST| \\w+$| \\w+ \\w+$)|(PROCEEDING|RESPONDING) TO $"
-            + "|ASSISTING|SEARCHING|STANDING BY|TOWING AN?|(KEEP|STAY) CLEAR OF|LOOK ?OUT FOR|BEWARE OF|REPORTS? OF");
+    private static final Pattern ABOUT_OTHERS = words(
+            "(PROCEEDING|RESPONDING|EN ?ROUTE|HEADING) TO( AN?| THE| ASSIST)?"
+                    + "( VESSEL| SHIP| BOAT| YACHT| CRAFT| SCENE| ASSIST| \\w+$| \\w+ \\w+$)|(PROCEEDING|RESPONDING) TO $"
+                    + "|ASSISTING|SEARCHING(?! FOR (OUR|MY))|STANDING BY|TOWING AN?|(KEEP|STAY) CLEAR OF|LOOK ?OUT FOR|BEWARE OF|REPORTS? OF");
     private static final Pattern RECOVERED = words("OVER ?BOARD( \\w+){0,3} (RECOVERED|RESCUED|BACK ON ?BOARD)");
     private static final Pattern UNFINISHED = words("STILL|MISSING|NEED\\w*|REQUIRE\\w*|HELP|SINKING|IN (THE )?WATER");
     private static final Pattern OVERBOARD = words("MOB|(MAN|PERSON) OVER ?BOARD");

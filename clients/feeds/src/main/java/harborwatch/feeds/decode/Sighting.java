@@ -4,13 +4,14 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import org.jspecify.annotations.Nullable;
 
-/** Where a craft was last reported. {@code errM} and {@code speedMps} may be NaN. */
+/** Where a craft was last reported. {@code errM}, {@code speedMps} and {@code courseDeg} may be NaN. */
 public record Sighting(
         long timeMs,
         int latE7,
         int lonE7,
         float errM,
         float speedMps,
+        float courseDeg,
         Kind kind,
         long identity,
         @Nullable String identityText) {
@@ -25,6 +26,7 @@ public record Sighting(
                 rows.lonE7[row],
                 rows.errM[row],
                 rows.speedMps[row],
+                rows.courseDeg[row],
                 Kind.of(rows.kind[row]),
                 rows.identity[row],
                 rows.identityText[row]);

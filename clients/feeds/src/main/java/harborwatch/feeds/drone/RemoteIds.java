@@ -75,6 +75,7 @@ final class RemoteIds {
     private final Supplier<String> place;
     private final Sensor sensor;
     private final Map<String, Drone> drones = new Recent<>(20_000);
+    private final DroneClocks clocks = new DroneClocks();
     private long lastMs = NO_TIME;
 
     RemoteIds(Decoding out, Supplier<String> place) {
@@ -128,7 +129,8 @@ final class RemoteIds {
             out.skip(Skip.OBSTACLE, place);
             return;
         }
-        long timeMs = timeOf(location.secondOfHour, receivedMs);
+        long timeMs =
+                timeOf(Objects.requireNonNullElse(drone.identity, transmitter), location.secondOfHour, receivedMs);
         if (location.status == EMERGENCY && !Decoding.isPlace(location.latE7 / 1e7, location.lonE7 / 1e7)) {
             onEmergencyWithoutFix(drone, timeMs);
             return;
@@ -163,13 +165,13 @@ final class RemoteIds {
         }
     }
 
-    private long timeOf(float secondOfHour, long receivedMs) {
+    private long timeOf(String drone, float secondOfHour, long receivedMs) {
         boolean isStated = secondOfHour >= 0 && secondOfHour <= 3600;
         long ofHourMs = isStated ? Math.round(secondOfHour * 1000.0) : 0;
         if (receivedMs != NO_TIME) {
             // Transmitters without a clock send zero for ever.
             long earliestMs = out.isInBurst() ? out.earliestMs() : receivedMs;
-            return ofHourMs == 0 ? receivedMs : Units.timeOfFix(earliestMs, receivedMs, ofHourMs, Units.HOUR);
+            return ofHourMs == 0 ? receivedMs : clocks.timeOf(drone, ofHourMs, earliestMs, receivedMs);
         }
         if (lastMs == NO_TIME) {
             lastMs = out.firstMidnightMs("Remote ID has times within the hour, but no hours or dates") + ofHourMs;

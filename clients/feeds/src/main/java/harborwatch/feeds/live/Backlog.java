@@ -1,31 +1,44 @@
 package harborwatch.feeds.live;
 
+import harborwatch.feeds.decode.Units;
+import harborwatch.model.Degrees;
 import harborwatch.model.DistressLane;
+import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 
 /**
- * Holds a burst of reports that only their arrival dates. If one craft is in many places at once, a stalled link held them
- * up, and nothing tells for how long.
+ * Holds a burst of reports that only their arrival dates. If one craft is in many places at once, and seconds apart, a
+ * stalled link held up all that its sender sent, and nothing tells for how long.
  */
 final class Backlog {
     private static final int PLACES = 4;
     private static final long AT_ONCE_MS = 30;
+    /** A bridge that sends in batches holds reports up for less, and does no harm. */
+    private static final long HARMLESS_MS = 2_000;
+
+    private static final float SLOWEST_MPS = 2;
+    private static final float USUAL_ERROR_M = 5;
+    /** The shortest usual times between positions, for a craft that states no speed. */
+    private static final long AIRCRAFT_EVERY_MS = 500;
+
+    private static final long DRONE_EVERY_MS = 100;
 
     private record Craft(String sensor, long identity) {}
 
-    private Observations held = new Observations();
+    private final Map<String, Observations> bySender = new LinkedHashMap<>();
 
-    void add(Observations rows) {
-        held.addAll(rows);
+    void add(String sender, Observations rows) {
+        bySender.computeIfAbsent(sender, _ -> new Observations()).addAll(rows);
     }
 
     boolean isEmpty() {
-        return held.size() == 0;
+        return bySender.isEmpty();
     }
 
     /**
@@ -35,39 +48,66 @@ final class Backlog {
      * @param caughtUp whether the link had no more to give, so that its last reports are new
      */
     Observations release(long fromMs, boolean caughtUp, ObjIntConsumer<Observations> onHeldUp) {
-        Observations rows = held;
-        held = new Observations();
-        int lastOld = lastOldRow(rows, fromMs);
-        int firstNew = lastOld < 0 || caughtUp ? lastOld + 1 : rows.size();
-        var kept = new Observations(rows.size());
-        for (int row = 0; row < rows.size(); row++) {
-            if (row >= firstNew || rows.time[row] < fromMs || DistressLane.isDistress(rows, row)) {
-                kept.add(rows, row);
-            } else {
-                onHeldUp.accept(rows, row);
+        var kept = new Observations();
+        for (Observations rows : bySender.values()) {
+            int lastOld = lastOldRow(rows, fromMs);
+            int firstNew = lastOld < 0 || caughtUp ? lastOld + 1 : rows.size();
+            for (int row = 0; row < rows.size(); row++) {
+                if (row >= firstNew || rows.time[row] < fromMs || DistressLane.isDistress(rows, row)) {
+                    kept.add(rows, row);
+                } else {
+                    onHeldUp.accept(rows, row);
+                }
             }
         }
+        bySender.clear();
         return kept;
     }
 
-    /** The last row that a newer one of a craft in many places follows, or -1. */
+    /** The last row that a newer one of a craft that was held up follows, or -1. */
     private static int lastOldRow(Observations rows, long fromMs) {
-        Map<Craft, Deque<Integer>> places = new HashMap<>();
-        int lastOld = -1;
+        Map<Craft, List<Integer>> placesByCraft = new HashMap<>();
         for (int row = 0; row < rows.size(); row++) {
-            if (rows.time[row] < fromMs || rows.identity[row] == 0) {
-                continue;
+            if (rows.time[row] >= fromMs && rows.identity[row] != 0) {
+                List<Integer> places = placesByCraft.computeIfAbsent(
+                        new Craft(rows.sensor[row], rows.identity[row]), _ -> new ArrayList<>());
+                if (places.isEmpty() || metresBetween(rows, places.getLast(), row) > 0) {
+                    places.add(row);
+                }
             }
-            Deque<Integer> last =
-                    places.computeIfAbsent(new Craft(rows.sensor[row], rows.identity[row]), _ -> new ArrayDeque<>());
-            int before = last.isEmpty() ? -1 : last.getLast();
-            if (before < 0 || rows.latE7[before] != rows.latE7[row] || rows.lonE7[before] != rows.lonE7[row]) {
-                last.add(row);
-                if (last.size() == PLACES && rows.time[row] - rows.time[last.remove()] <= AT_ONCE_MS) {
-                    lastOld = Math.max(lastOld, before);
+        }
+        int lastOld = -1;
+        for (List<Integer> places : placesByCraft.values()) {
+            long arrivingMs = rows.time[places.getLast()] - rows.time[places.getFirst()];
+            if (travelMs(rows, places) - arrivingMs > HARMLESS_MS) {
+                for (int i = PLACES - 1; i < places.size(); i++) {
+                    if (rows.time[places.get(i)] - rows.time[places.get(i - PLACES + 1)] <= AT_ONCE_MS) {
+                        lastOld = Math.max(lastOld, places.get(i - 1));
+                    }
                 }
             }
         }
         return lastOld;
+    }
+
+    /** The least time that a craft took to be in these places. */
+    private static double travelMs(Observations rows, List<Integer> places) {
+        int first = places.getFirst();
+        double mps = Double.NaN;
+        double farthestM = 0;
+        for (int row : places) {
+            mps = Double.isNaN(mps) || rows.speedMps[row] > mps ? rows.speedMps[row] : mps;
+            float errorM = Float.isNaN(rows.errM[row]) ? USUAL_ERROR_M : rows.errM[row];
+            farthestM = Math.max(farthestM, metresBetween(rows, first, row) - errorM);
+        }
+        long everyMs = Kind.of(rows.kind[first]) == Kind.DRONE ? DRONE_EVERY_MS : AIRCRAFT_EVERY_MS;
+        return Double.isNaN(mps) ? (double) (places.size() * everyMs) : 1000 * farthestM / Math.max(mps, SLOWEST_MPS);
+    }
+
+    private static double metresBetween(Observations rows, int one, int other) {
+        double lat = Degrees.fromE7(rows.latE7[one]);
+        double east = Math.IEEEremainder(Degrees.fromE7(rows.lonE7[other]) - Degrees.fromE7(rows.lonE7[one]), 360);
+        return Units.DEGREE_OF_LATITUDE
+                * Math.hypot(Degrees.fromE7(rows.latE7[other]) - lat, east * Math.cos(Math.toRadians(lat)));
     }
 }

@@ -129,7 +129,7 @@ final class Receiver implements Sink {
     @Override
     public void onObservations(Observations batch) {
         if (decoding.isInBurst() && format != null && OFTEN_UNTIMED.contains(format)) {
-            backlog.add(batch);
+            backlog.add(decoding.link(), batch);
         } else if (format == Format.OBSERVATIONS) {
             feed.submit(batch, true);
         } else {

@@ -15,6 +15,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -138,6 +140,51 @@ final class BacklogTest {
                 .allMatch(line -> line.contains("held up"));
     }
 
+    @Test
+    void aBridgeThatSendsInBatchesHasNoBacklog() throws Exception {
+        for (long at = 0; at < 10_000; at += 100) {
+            link.add(Math.ceilDiv(at, 500) * 500, sbs(1, at, ","));
+            link.add(at + 50, sbs(2, at, ","));
+            link.add(at, sbs(3, at, ","));
+        }
+        run();
+
+        assertTrueTimes(300);
+    }
+
+    @Test
+    void aBacklogOfAQuarterOfAnHourDoesNotPassForAnotherZone() throws Exception {
+        var format = DateTimeFormatter.ofPattern("yyyy/MM/dd,HH:mm:ss.SSS").withZone(ZoneOffset.ofHours(2));
+        for (long at = 0; at < 1_000_000; at += 10_000) {
+            link.add(at < 20_000 ? at : 1_000_000, sbs(1, at, format.format(Instant.ofEpochMilli(Heard.NOON + at))));
+        }
+        run();
+
+        assertTrueTimes(100);
+    }
+
+    @Test
+    void aBacklogThatDrainsSlowlyOnANewConnectionKeepsItsTrueTimes() throws Exception {
+        for (long at = 0; at < 120_000; at += 1_000) {
+            for (int ship = 1 + (int) (at / 1000 % 2); ship <= 20; ship += 2) {
+                link.add(at < 15_000 ? at : Math.max(at, 65_000 + (at - 15_000) / 5 + ship * 10L), ais(ship, at, at));
+            }
+        }
+        link.add(60_000, "");
+        run();
+
+        assertTrueTimes(1200);
+    }
+
+    private static String sbs(int craft, long atMs, String dateAndTime) {
+        return String.format(
+                Locale.ROOT,
+                "MSG,3,1,1,4CA00%d,1,%s,,,,1000,19.4,0,%.7f,20.0,,,0,0,0,0%n",
+                craft,
+                dateAndTime,
+                lat(craft, atMs));
+    }
+
     /** {@code arrival} gives when a report comes, or -1 if it never does. Returns how many come. */
     private int sail(int ships, int everyS, int seconds, LongUnaryOperator arrival) throws Exception {
         int sent = 0;
@@ -157,7 +204,13 @@ final class BacklogTest {
         try (var client = new HarborClient(List.of(node.address()), "token");
                 var feed = new Feed(
                         client, spool, "link", () -> Instant.ofEpochMilli(link.nowMs), new SplittableRandom(1))) {
-            feed.run(List.of(new LiveInputs(null, DecodeOptions.NONE).stream("link", link)));
+            Feed.Input connection = new LiveInputs(null, DecodeOptions.NONE).stream("link", link);
+            Feed.Input reconnecting = _ -> {
+                while (!link.pieces.isEmpty()) {
+                    connection.run(feed);
+                }
+            };
+            feed.run(List.of(reconnecting));
         }
     }
 
@@ -177,7 +230,7 @@ final class BacklogTest {
         return craft + SPEED_MPS * atMs / 1000 / Units.DEGREE_OF_LATITUDE;
     }
 
-    /** Gives each piece at its time, which the feed's clock then shows. */
+    /** Gives each piece at its time, which the feed's clock then shows. An empty one ends a connection. */
     private static final class Link extends InputStream {
         private final TreeMap<Long, String> pieces = new TreeMap<>();
         volatile long nowMs = Heard.NOON;
@@ -194,7 +247,7 @@ final class BacklogTest {
         @Override
         public int read(byte[] into, int offset, int length) {
             Map.Entry<Long, String> piece = pieces.pollFirstEntry();
-            if (piece == null) {
+            if (piece == null || piece.getValue().isEmpty()) {
                 return -1;
             }
             nowMs = piece.getKey();

@@ -7,6 +7,7 @@ import harborwatch.feeds.decode.Signals;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +41,26 @@ final class LateSignalsTest {
         }
 
         assertThat(signals.renew(sent, START_MS + Calls.LIFE_MS).size()).isZero();
+    }
+
+    @Test
+    void aCallFromASourceWhoseClockIsFastIsSentAsOfNow() {
+        Observations ahead = word(false, 60_000);
+        signals.note(ahead, START_MS);
+
+        assertThat(signals.renew(ahead, START_MS).time).startsWith(START_MS);
+    }
+
+    @Test
+    void eachOfTwoNamelessCasualtiesIsRenewed() {
+        var rows = new Observations();
+        for (int latE7 : new int[] {391_000_000, 396_000_000}) {
+            int row = rows.add("drone", latE7, START_MS, latE7, 230_000_000);
+            rows.condition[row] = Condition.with(Condition.NONE, Emergency.DISTRESS);
+        }
+        signals.note(rows, START_MS + 40_000);
+
+        assertThat(signals.renew(rows, START_MS + 40_000).size()).isEqualTo(2);
     }
 
     static Observations word(boolean cancels, long afterMs) {
