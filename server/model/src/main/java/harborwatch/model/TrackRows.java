@@ -2,6 +2,7 @@ package harborwatch.model;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -280,6 +281,18 @@ public final class TrackRows {
     /** The id of the track whose reports a suppressed one has taken over, and else zero. */
     public long suppressedFor(int row) {
         return (flags(row) & FLAG_SUPPRESSED) != 0 && (memo(row, 3) & 0xf) >= CORRECTED_MEMO ? memo(row, 0) : 0;
+    }
+
+    /** A copy under other ids, in which a suppressed track names the new id of the track that it was merged into. */
+    public TrackRows renumbered(LongUnaryOperator newIds) {
+        TrackRows copy = copy();
+        for (int row = 0; row < size(); row++) {
+            copy.words[row * WORDS + ID] = newIds.applyAsLong(id(row));
+            if (suppressedFor(row) != 0) {
+                copy.setMemo(row, 1, newIds.applyAsLong(memo(row, 1)));
+            }
+        }
+        return copy;
     }
 
     public long mergedInto(int row) {

@@ -212,7 +212,14 @@ final class World {
     private static Commit.Draft draft(
             Shard shard, long sequence, long logTime, TrackRows changes, LongArrayList released, Lineage lineage) {
         var ledger = new Ledger(
-                0, new IdSet(), shard.transfers, ShardCounters.ZERO, ShardCounters.ZERO, shard.ownership, new byte[0]);
+                0,
+                new IdSet(),
+                shard.transfers,
+                ShardCounters.ZERO,
+                ShardCounters.ZERO,
+                shard.ownership,
+                new byte[0],
+                null);
         return new Commit.Draft(
                 1,
                 sequence - 1,

@@ -26,6 +26,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
     private final ReplicaFolder folder;
     private final MachineThread<M> thread;
     private final Keeper keeper;
+    private final boolean followsReboot;
 
     Replica(
             int group,
@@ -35,6 +36,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
             ProgressMark mark,
             Services services)
             throws IOException {
+        followsReboot = mark.get().isEmpty();
         this.group = group;
         this.folder = folder;
         Optional<Checkpoint> checkpoint = folder.open();
@@ -161,6 +163,11 @@ public final class Replica<M extends LogMachine> implements LogReader {
             if (run != null) {
                 run.append(term, entry);
             }
+        }
+
+        @Override
+        public boolean followsReboot() {
+            return followsReboot;
         }
 
         @Override

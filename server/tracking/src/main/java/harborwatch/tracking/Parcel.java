@@ -6,6 +6,7 @@ import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * What one tracker passes to another. The caller must deliver each parcel exactly once, in the order sent.
@@ -19,9 +20,20 @@ public record Parcel(TrackRows tracks, byte[] detail) {
 
     /** With nothing that only a tracker knows, for what is left of a parcel that a tracker has failed on. */
     public static Parcel bare(TrackRows tracks, Observations forwarded) {
+        return bare(tracks, forwarded, (byte) 0);
+    }
+
+    /** The same, with observations that the receiver must apply itself. */
+    public static Parcel lastHop(TrackRows tracks, Observations forwarded) {
+        return bare(tracks, forwarded, Byte.MAX_VALUE);
+    }
+
+    private static Parcel bare(TrackRows tracks, Observations forwarded, byte hopsMade) {
+        byte[] hops = new byte[forwarded.size()];
+        Arrays.fill(hops, hopsMade);
         var out = new ByteWriter().putByte(BARE_FORMAT);
         ObservationCodec.write(out, forwarded);
-        return new Parcel(tracks, out.putBlob(new byte[forwarded.size()]).toBytes());
+        return new Parcel(tracks, out.putBlob(hops).toBytes());
     }
 
     /** The detail begins with its version and these, so that they can be saved when no tracker can read the rest. */

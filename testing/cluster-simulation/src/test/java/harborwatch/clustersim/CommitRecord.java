@@ -39,6 +39,11 @@ final class CommitRecord {
     private record Release(int shard, long sequence) {}
 
     final Set<ObservationId> applied = new HashSet<>();
+    final Set<ObservationId> mayBeListedAgain = new HashSet<>();
+
+    /** Those that lost records were forwarding. The shard that saved them still takes them for repeats. */
+    final Set<ObservationId> mayBeLost = new HashSet<>();
+
     final TrackTable tracks = new TrackTable();
     final Set<Long> everShown = new LinkedHashSet<>();
     final Set<Long> everReleased = new HashSet<>();
@@ -51,7 +56,7 @@ final class CommitRecord {
     private final Map<Long, Long> lastVersionNotLive = new HashMap<>();
     private final PictureScorer scorer;
     private final WrongClocks clocks;
-    private final Set<Long> mayComeBack = new HashSet<>();
+    private final Set<Long> mayEndAgain = new HashSet<>();
     private final CellMap foundingCells;
     private CellMap cells;
     private int handoffs;
@@ -105,11 +110,18 @@ final class CommitRecord {
         noteLedger(commit.shard(), commit.ledger());
     }
 
-    /** The shard has lost its entries from this index on. Tracks that ended in them may come back, with higher versions. */
-    void rewind(int shard, long firstLostIndex) {
+    /** The shard has lost its entries from this index on. Returns the observations that those listed. */
+    Set<ObservationId> rewind(int shard, long firstLostIndex) {
         List<Commit> log = commits.get(shard);
+        Set<ObservationId> lost = appliedBy(Set.of(shard));
         while (!log.isEmpty() && log.getLast().position().index() >= firstLostIndex) {
-            log.removeLast();
+            for (Transfer transfer : log.removeLast().ledger().transfers()) {
+                if (Cargo.decode(transfer.cargo()) instanceof Cargo.Tracks cargo) {
+                    Observations reports = cargo.parcel().forwarded();
+                    IntStream.range(0, reports.size())
+                            .forEach(row -> mayBeLost.add(new ObservationId(reports.sensor[row], reports.seq[row])));
+                }
+            }
         }
         ownership.set(shard, foundingCells);
         for (Commit kept : log) {
@@ -119,11 +131,13 @@ final class CommitRecord {
         for (int row = 0; row < rows.size(); row++) {
             long id = rows.id(row);
             if (rows.status(row).isFinal() || owners.getOrDefault(id, shard) == shard || inTransit.containsKey(id)) {
-                mayComeBack.add(id);
+                mayEndAgain.add(id);
                 owners.remove(id);
                 inTransit.remove(id);
             }
         }
+        lost.removeAll(appliedBy(Set.of(shard)));
+        return lost;
     }
 
     boolean isSaved(Observations batch, int row) {
@@ -197,7 +211,7 @@ final class CommitRecord {
     private void checkLineage(Lineage lineage) {
         for (int entry = 0; entry < lineage.size(); entry++) {
             var id = new ObservationId(lineage.sensor(entry), lineage.seq(entry));
-            require(applied.add(id), Promise.EXACTLY_ONCE, "%s was applied twice", id);
+            require(applied.add(id) || mayBeListedAgain.remove(id), Promise.EXACTLY_ONCE, "%s was applied twice", id);
         }
     }
 
@@ -209,7 +223,8 @@ final class CommitRecord {
             require(
                     known == TrackTable.ABSENT
                             || (rows.version(row) > tracks.rows().version(known)
-                                    && (mayComeBack.remove(id)
+                                    && ((mayEndAgain.remove(id)
+                                                    && rows.status(row).isFinal())
                                             || !tracks.rows().status(known).isFinal())),
                     Promise.VERSIONS_RISE,
                     "track %x has version %d after a later or final one",
@@ -225,7 +240,7 @@ final class CommitRecord {
             }
         }
         for (long id : commit.released()) {
-            if (commit.ledger().transfers().isEmpty() && !mayComeBack.isEmpty()) {
+            if (commit.ledger().transfers().isEmpty() && !mayEndAgain.isEmpty()) {
                 // A rewound shard gives up a track that is with another.
                 continue;
             }

@@ -40,7 +40,7 @@ class PlantedBugTest {
                     "runRewound"),
             new Bug(
                     "a rewound shard keeps tracks that it had handed over",
-                    "stream/shard/Resumption.java",
+                    "stream/shard/Recalling.java",
                     "> query.sequence()",
                     "< 0",
                     "ONE_OWNER|VERSIONS_RISE",

@@ -2,12 +2,14 @@ package harborwatch.clustersim;
 
 import static harborwatch.clustersim.Promise.require;
 
+import harborwatch.clustersim.CommitRecord.ObservationId;
 import harborwatch.clustersim.raft.Disk;
 import harborwatch.stream.message.Message;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Every copy of one shard is wiped or put back to an old state, after it has exchanged tracks and cells with the others.
@@ -21,10 +23,12 @@ final class RewoundShard {
 
     enum Hardship {
         NONE,
-        /** Tracks and reports are on their way to the shard as it loses its records. */
-        TRANSFERS_UNDER_WAY,
         /** Other shards' word on who owns which cell does not come for some seconds. */
-        SILENT_OWNER
+        SILENT_OWNER,
+        /** Nothing from one other shard, or from any, comes for 15 s. For every other seed the operator vouches for the old disks. */
+        SILENT_SHARD,
+        /** The sensors send all their reports again. */
+        RESENDS
     }
 
     static CommitRecord run(long seed) {
@@ -50,19 +54,24 @@ final class RewoundShard {
         cluster.scheduler.runFor(cluster.random.nextInt(3_000, 10_000));
         cluster.sensors.stop();
         moves.endAll();
-        if (hardship != Hardship.TRANSFERS_UNDER_WAY) {
+        if (hardship == Hardship.RESENDS) {
             cluster.scheduler.runFor(3_000);
-            for (int waitedMs = 0; hasUnconfirmedTransfers(cluster); waitedMs += 10) {
-                require(waitedMs < QUIET_MS, Promise.RECOVERS, "the outboxes never empty");
-                cluster.scheduler.runFor(10);
-            }
         }
 
         cluster.invariants(shard).excuse();
         holders.forEach(host -> host.replaceDisk(shard, old));
+        boolean vouches =
+                hardship == Hardship.SILENT_SHARD && seed % 2 == 1 && old.end().index() >= 0;
+        if (vouches) {
+            holders.forEach(host -> host.disk(shard).markAsDamaged());
+        }
         cluster.scheduler.runFor(OUTAGE_MS);
-        cluster.record.rewind(shard, old.end().index() + 1);
-        cluster.sensors.startAgain();
+        Set<ObservationId> lost = cluster.record.rewind(shard, old.end().index() + 1);
+        // The logs must hold each report once, so they may list again what no log lists any more.
+        cluster.record.mayBeListedAgain.addAll(lost);
+        // A client may see that only if the sensor sends the report again, since nothing tells it from a new one.
+        lost.retainAll(cluster.sensors.startAgain(hardship == Hardship.RESENDS));
+        stream.mayBeListedAgain.addAll(lost);
         stream.expectToLoseItsPlace();
         cluster.hosts.forEach(host -> host.run(process -> process.forgetLeader(shard)));
         holders.forEach(Host::start);
@@ -70,8 +79,22 @@ final class RewoundShard {
             cluster.isLost = message -> message instanceof Message.Claims claims && claims.shard() == shard;
             cluster.scheduler.after(8_000, () -> cluster.isLost = _ -> false);
         }
+        if (vouches) {
+            holders.forEach(host -> host.run(process -> Objects.requireNonNull(process.replicas.shards.get(shard))
+                    .replica
+                    .driver
+                    .tell(raft -> raft.vouch(0))));
+        }
+        if (hardship == Hardship.SILENT_SHARD) {
+            int silent = (shard + cluster.random.nextInt(1, cluster.shards)) % cluster.shards;
+            boolean allAreSilent = cluster.random.nextBoolean();
+            cluster.isLost = message -> IntStream.range(0, cluster.shards)
+                    .anyMatch(other ->
+                            other != shard && (allAreSilent || other == silent) && isBetween(message, other, shard));
+            cluster.scheduler.runFor(15_000);
+            cluster.isLost = _ -> false;
+        }
         moves = Faults.onlyCellMoves(cluster);
-
         cluster.scheduler.runFor(12_000);
         moves.endAll();
         cluster.scheduler.runFor(3_000);
@@ -100,10 +123,12 @@ final class RewoundShard {
         return cluster.record;
     }
 
-    /** Coasting tracks cross edges even while no sensor sends. */
-    private static boolean hasUnconfirmedTransfers(SimulatedCluster cluster) {
-        return cluster.hosts.stream()
-                .flatMap(host -> Objects.requireNonNull(host.process()).replicas.shards.values().stream())
-                .anyMatch(log -> log.machine.report().outboxTransfers() > 0);
+    private static boolean isBetween(Message message, int from, int to) {
+        return switch (message) {
+            case Message.Claims claims -> claims.fromShard() == from && claims.shard() == to;
+            case Message.Recall recall -> recall.fromShard() == from && recall.shard() == to;
+            case Message.Delivery delivery -> delivery.fromShard() == from && delivery.shard() == to;
+            default -> false;
+        };
     }
 }

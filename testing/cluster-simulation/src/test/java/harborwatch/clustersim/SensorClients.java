@@ -37,7 +37,8 @@ final class SensorClients {
     private Predicate<Host> mustAnswer = _ -> false;
     private final Set<ObservationId> neverAgain = new HashSet<>();
     private boolean sending = true;
-    private int unanswered;
+    private final List<Observations> batches = new ArrayList<>();
+    private final Set<Attempt> open = new HashSet<>();
 
     SensorClients(SimulatedCluster cluster, Scenario scenario) {
         this.cluster = cluster;
@@ -54,18 +55,32 @@ final class SensorClients {
         sending = false;
     }
 
-    /** After data was lost, earlier acknowledgements no longer count, and a repeat would rightly be applied again. */
-    void startAgain() {
+    /** After data was lost, earlier acknowledgements no longer count. Returns the earlier reports that it will send again. */
+    Set<ObservationId> startAgain(boolean resendsAll) {
         sending = true;
         acknowledged.clear();
         neverAgain.addAll(firstSentAtMs.keySet());
+        if (resendsAll) {
+            batches.forEach(this::send);
+        }
+        var resent = new HashSet<ObservationId>();
+        for (Attempt attempt : open) {
+            for (int row = 0; row < attempt.batch.size(); row++) {
+                resent.add(attempt.id(row));
+            }
+        }
+        return resent;
     }
 
     /** To be called once the cluster is healthy and has gone quiet. */
     void checkAccounts() {
-        require(unanswered == 0, Promise.RECOVERS, "%d batches never got an answer", unanswered);
+        require(open.isEmpty(), Promise.RECOVERS, "%d batches never got an answer", open.size());
         for (ObservationId id : acknowledged) {
-            require(cluster.record.applied.contains(id), Promise.EXACTLY_ONCE, "%s was saved but never applied", id);
+            require(
+                    cluster.record.applied.contains(id) || cluster.record.mayBeLost.contains(id),
+                    Promise.EXACTLY_ONCE,
+                    "%s was saved but never applied",
+                    id);
         }
         for (ObservationId id : cluster.record.applied) {
             require(
@@ -98,6 +113,7 @@ final class SensorClients {
         if (batch.size() > 0) {
             leaves.add(Cells.leafAt(batch.latE7[0], batch.lonE7[0]));
             addStraggler(batch);
+            batches.add(batch);
             send(batch);
         }
     }
@@ -116,7 +132,7 @@ final class SensorClients {
 
     private void send(Observations batch) {
         var attempt = new Attempt(batch);
-        unanswered++;
+        open.add(attempt);
         Host host = cluster.anyHost();
         if (mustAnswer.test(host)) {
             cluster.scheduler.after(
@@ -155,7 +171,7 @@ final class SensorClients {
         void resendIfUnanswered() {
             if (!over) {
                 over = true;
-                unanswered--;
+                open.remove(this);
                 send(batch);
             }
         }
@@ -169,7 +185,7 @@ final class SensorClients {
             }
             if (!over) {
                 over = true;
-                unanswered--;
+                open.remove(this);
                 if (sending && cluster.random.nextDouble() < NEEDLESS_RESEND_SHARE) {
                     cluster.scheduler.after(cluster.random.nextInt(1_500), () -> send(batch));
                 }

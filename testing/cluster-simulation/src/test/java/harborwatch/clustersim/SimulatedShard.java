@@ -4,7 +4,9 @@ import harborwatch.history.ShardHistory;
 import harborwatch.raft.Entry;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.LogReader;
+import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.shard.ShardReplica;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -17,6 +19,18 @@ final class SimulatedShard implements SimulatedReplica.Driven {
 
     private record State(byte[] machine, SortedMap<byte[], byte[]> store, List<LogReader.Entry> entries) {}
 
+    private record Log(SimulatedReplica replica, boolean followsReboot) implements ReplicatedLog {
+        @Override
+        public void append(long term, ByteBuffer entry) {
+            replica.append(term, entry);
+        }
+
+        @Override
+        public void resign(long term) {
+            replica.resign(term);
+        }
+    }
+
     final SimulatedReplica replica;
     final ShardReplica machine;
 
@@ -27,7 +41,10 @@ final class SimulatedShard implements SimulatedReplica.Driven {
     SimulatedShard(NodeProcess process, int shard, SimulatedReplica replica) {
         this.replica = replica;
         ShardHistory history = process.history.open(shard, store, Runnable::run);
-        machine = process.newShard(shard, replica, history);
+        machine = process.newShard(
+                shard,
+                new Log(replica, !process.cluster.host(process.node).disk(shard).hasMark()),
+                history);
         withHistory = history.around(machine, machine::offer);
     }
 

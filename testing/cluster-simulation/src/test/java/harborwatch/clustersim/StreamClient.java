@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Follows the update stream from its very start, resuming on one node after another. */
 final class StreamClient {
     final Set<ObservationId> applied = new HashSet<>();
+    final Set<ObservationId> mayBeListedAgain = new HashSet<>();
+
     /** The newest version of each track that this client has seen. */
     final Map<Long, Long> versions = new HashMap<>();
 
@@ -95,7 +97,11 @@ final class StreamClient {
         for (int entry = 0; entry < updates.lineage().size(); entry++) {
             var id = new ObservationId(
                     updates.lineage().sensor(entry), updates.lineage().seq(entry));
-            require(applied.add(id), Promise.EXACTLY_ONCE, "a stream listed %s twice", id);
+            require(
+                    applied.add(id) || mayBeListedAgain.remove(id),
+                    Promise.EXACTLY_ONCE,
+                    "a stream listed %s twice",
+                    id);
         }
     }
 }

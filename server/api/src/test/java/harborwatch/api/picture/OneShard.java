@@ -128,7 +128,8 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
             rows.setPosition(row, now, 390_000_000, id * 10_000, 5, Float.NaN);
             rows.setIdentity(row, Identity.mmsi(id), null);
         }
-        var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
+        var ledger =
+                new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0], null);
         ByteBuffer entry = new Commit.Draft(
                         1,
                         sequence - 1,

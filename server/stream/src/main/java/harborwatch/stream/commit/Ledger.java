@@ -25,10 +25,13 @@ public record Ledger(
         ShardCounters received,
         ShardCounters delivered,
         @Nullable CellMap ownership,
-        byte[] sensorModels) {
+        byte[] sensorModels,
+        @Nullable Doubt doubt) {
+    private static final int HAS_OWNERSHIP = 1;
+    private static final int HAS_DOUBT = 2;
 
     public Ledger with(IdSet ids) {
-        return new Ledger(tracksBorn, ids, transfers, received, delivered, ownership, sensorModels);
+        return new Ledger(tracksBorn, ids, transfers, received, delivered, ownership, sensorModels, doubt);
     }
 
     public void write(ByteWriter out) {
@@ -38,9 +41,12 @@ public record Ledger(
         transfers.forEach(transfer -> transfer.write(out));
         received.write(out);
         delivered.write(out);
-        out.putByte(ownership == null ? 0 : 1);
+        out.putByte((ownership == null ? 0 : HAS_OWNERSHIP) | (doubt == null ? 0 : HAS_DOUBT));
         if (ownership != null) {
             ownership.write(out);
+        }
+        if (doubt != null) {
+            doubt.write(out);
         }
         out.putLastBlob(sensorModels);
     }
@@ -54,7 +60,9 @@ public record Ledger(
         }
         ShardCounters received = ShardCounters.read(in);
         ShardCounters delivered = ShardCounters.read(in);
-        CellMap ownership = in.getByte() == 0 ? null : CellMap.read(in);
-        return new Ledger(tracksBorn, savedIds, transfers, received, delivered, ownership, in.getLastBlob());
+        int parts = in.getByte();
+        CellMap ownership = (parts & HAS_OWNERSHIP) == 0 ? null : CellMap.read(in);
+        Doubt doubt = (parts & HAS_DOUBT) == 0 ? null : Doubt.read(in);
+        return new Ledger(tracksBorn, savedIds, transfers, received, delivered, ownership, in.getLastBlob(), doubt);
     }
 }

@@ -7,6 +7,9 @@ public interface ReplicatedLog {
     /** The largest entry that a log must take. */
     int MAX_ENTRY_BYTES = 32 << 20;
 
+    /** A vouch skips at least so many terms, and so begins a new era. */
+    long TERMS_IN_AN_ERA = 100_000;
+
     /**
      * Tries to append an entry, which the log may keep. Never blocks. Entries that land do so in the order of the
      * calls, but any may be lost, or land in a later term: the machine must fence. After a failure the log resigns
@@ -17,6 +20,11 @@ public interface ReplicatedLog {
     /** False while a majority's disks are nearly full. The leader should then take no new load, and append little. */
     default boolean hasRoom() {
         return true;
+    }
+
+    /** True if the machine has rebooted since this replica last ran. If all its peers' have too, nothing shows that their disks were put back. */
+    default boolean followsReboot() {
+        return false;
     }
 
     /** Gives up leading in this term, to an up-to-date peer if there is one. The term is never led again. */

@@ -3,6 +3,7 @@ package harborwatch.stream.message;
 import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
+import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
 
 /** What routers and workers say to each other. A message is never changed once sent. */
@@ -85,13 +86,34 @@ public sealed interface Message {
     record Ghosts(int shard, int fromShard, long sequence, byte[] ghosts) implements ToShard {}
 
     /**
-     * Asks which tracks may have come from commits of {@code fromShard} after {@code sequence}, its last.
+     * Asks what {@code shard} recalls of commits of {@code fromShard} after {@code sequence}.
      *
+     * @param sent the asker knows of no transfer to {@code shard} above this
      * @param received the last transfer of {@code shard} that the asker has consumed
      */
-    record TrackQuery(int shard, int fromShard, long sequence, long received) implements ToShard {}
+    record RecallQuery(int shard, int fromShard, boolean isSecondRound, long sequence, long sent, long received)
+            implements ToShard {}
 
-    record HeldTracks(int shard, int fromShard, long[] ids) implements ToShard {}
+    /**
+     * The answer.
+     *
+     * @param provesLoss the two have exchanged a transfer that the asker has forgotten
+     * @param confirmed the last transfer that the asker has confirmed
+     * @param sent the last transfer to the asker
+     * @param tracks those that may have come from the lost commits, each with its version
+     * @param savedIds of reports that are saved, though the asker may own their cells
+     */
+    record Recall(
+            int shard,
+            int fromShard,
+            boolean isSecondRound,
+            boolean provesLoss,
+            long confirmed,
+            long sent,
+            long[] tracks,
+            long[] versions,
+            IdSet savedIds)
+            implements ToShard {}
 
     record ClaimQuery(int shard, int fromShard, long round) implements ToShard {}
 

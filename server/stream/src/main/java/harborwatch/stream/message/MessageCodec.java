@@ -7,6 +7,7 @@ import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
+import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.ClaimQuery;
@@ -14,11 +15,11 @@ import harborwatch.stream.message.Message.Claims;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
-import harborwatch.stream.message.Message.HeldTracks;
 import harborwatch.stream.message.Message.Inquiry;
+import harborwatch.stream.message.Message.Recall;
+import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
-import harborwatch.stream.message.Message.TrackQuery;
 import java.nio.ByteBuffer;
 
 /** The form that messages take between nodes. */
@@ -58,15 +59,16 @@ public final class MessageCodec {
                 out.putByte('G').putVarint(m.shard()).putVarint(m.fromShard());
                 out.putVarint(m.sequence()).putBlob(m.ghosts());
             }
-            case TrackQuery m ->
-                out.putByte('t')
-                        .putVarint(m.shard())
-                        .putVarint(m.fromShard())
-                        .putVarint(m.sequence())
-                        .putVarint(m.received());
-            case HeldTracks m -> {
-                out.putByte('T').putVarint(m.shard()).putVarint(m.fromShard());
-                out.putVarint(m.ids().length).putLongs(m.ids(), m.ids().length);
+            case RecallQuery m -> {
+                out.putByte('q').putVarint(m.shard()).putVarint(m.fromShard()).putByte(m.isSecondRound() ? 1 : 0);
+                out.putVarint(m.sequence()).putVarint(m.sent()).putVarint(m.received());
+            }
+            case Recall m -> {
+                out.putByte('Q').putVarint(m.shard()).putVarint(m.fromShard()).putByte(m.isSecondRound() ? 1 : 0);
+                out.putByte(m.provesLoss() ? 1 : 0).putVarint(m.confirmed()).putVarint(m.sent());
+                out.putVarint(m.tracks().length).putLongs(m.tracks(), m.tracks().length);
+                out.putVarint(m.versions().length).putLongs(m.versions(), m.versions().length);
+                m.savedIds().write(out);
             }
             case ClaimQuery m ->
                 out.putByte('c').putVarint(m.shard()).putVarint(m.fromShard()).putLong(m.round());
@@ -90,8 +92,25 @@ public final class MessageCodec {
             case 'M' -> new Delivery(in.getVarintAsInt(), in.getVarint(), Transfer.read(in));
             case 'R' -> new Receipt(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
             case 'G' -> new Ghosts(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getBlob());
-            case 't' -> new TrackQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getVarint());
-            case 'T' -> new HeldTracks(in.getVarintAsInt(), in.getVarintAsInt(), readLongs(in));
+            case 'q' ->
+                new RecallQuery(
+                        in.getVarintAsInt(),
+                        in.getVarintAsInt(),
+                        in.getByte() != 0,
+                        in.getVarint(),
+                        in.getVarint(),
+                        in.getVarint());
+            case 'Q' ->
+                new Recall(
+                        in.getVarintAsInt(),
+                        in.getVarintAsInt(),
+                        in.getByte() != 0,
+                        in.getByte() != 0,
+                        in.getVarint(),
+                        in.getVarint(),
+                        readLongs(in),
+                        readLongs(in),
+                        IdSet.read(in));
             case 'c' -> new ClaimQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getLong());
             case 'C' ->
                 new Claims(

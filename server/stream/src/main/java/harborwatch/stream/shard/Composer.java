@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
+import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -94,7 +95,11 @@ final class Composer {
     /** The log entry of a record that has no step. Only before the first step. */
     ByteBuffer compose(Pending record, long clusterTimeMs, Rewrite rewrite) {
         begin(record, clusterTimeMs);
-        return encode(record, Step.of(rewrite.rows()), rewrite.released().toLongArray());
+        record.savedIds.addAll(rewrite.savedIds());
+        Repair.Part repair = record.repair.new Part(this::newTrackId);
+        Step step = Step.of(rewrite.renumbers() ? repair.renumber(rewrite.rows()) : rewrite.rows());
+        repair.finish(step);
+        return encode(record, step, rewrite.released().toLongArray());
     }
 
     /**
@@ -115,8 +120,13 @@ final class Composer {
         for (Ghosts update : input.ghosts()) {
             tracking.acceptGhosts(update.fromShard(), update.ghosts(), logTime);
         }
+        Repair.Part repair = record.repair.new Part(this::newTrackId);
         for (Delivery delivery : input.deliveries()) {
-            take(record, delivery, earlierIds, parcel -> tracking.acceptParcel(delivery.fromShard(), parcel, logTime));
+            take(
+                    record,
+                    delivery,
+                    earlierIds,
+                    parcel -> tracking.acceptParcel(delivery.fromShard(), repair.screen(delivery, parcel), logTime));
         }
         admit(record, input.slices(), earlierIds);
         tracking.observe(admitted, logTime);
@@ -128,6 +138,7 @@ final class Composer {
         if (faulty != null) {
             Salvage.add(faulty, step, this::newTrackId);
         }
+        repair.finish(step);
         long[] released = writeToNeighbours(record, step);
         releasing.forEach(move -> record.transfers.add(move.release(outgoing, logTime)));
         published = step.changes().size() > 0;
@@ -232,6 +243,7 @@ final class Composer {
             tracksBorn = Math.max(tracksBorn, logTime * IDS_PER_SKIPPED_RECORD);
         }
         outgoing.beginRecord(record.sequence);
+        received = received.raise(record.repair.confirmed());
     }
 
     private ByteBuffer encode(Pending record, Step step, long[] released) {
@@ -244,7 +256,8 @@ final class Composer {
                 received,
                 outgoing.delivered(),
                 ownership,
-                step.sensorModels());
+                step.sensorModels(),
+                record.doubt);
         return new Commit.Draft(
                         epoch,
                         record.previous,
@@ -270,6 +283,7 @@ final class Composer {
             case Cargo.Tracks(Parcel parcel, ShardCounters causes) -> {
                 dependencies = dependencies.raise(causes);
                 taker.accept(parcel);
+                noteSaved(parcel.forwarded(), record.savedIds);
             }
             case Cargo.Ids(IdSet savedIds) -> record.savedIds.addUnknown(savedIds, earlierIds.toArray(IdSet[]::new));
             case Cargo.Cell(CellSet cells, IdSet newestIds, long releasedAt) -> {
@@ -280,6 +294,16 @@ final class Composer {
                 }
                 territory.assign(cells, shard);
             }
+        }
+    }
+
+    /** Should their sender lose its records, this shard can tell it that they are saved. */
+    private void noteSaved(Observations forwarded, IdSet ids) {
+        long[] leaves = Cells.leavesOf(forwarded);
+        for (int row = 0; row < forwarded.size(); row++) {
+            long baseCell = Cells.parent(leaves[row], territory.ownership().baseLevel());
+            var group = new IdSet.Group(baseCell, IdSet.Group.sliceOf(forwarded.time[row]), forwarded.sensor[row]);
+            ids.add(group, forwarded.seq[row], IdSet.fingerprint(forwarded, row));
         }
     }
 

@@ -1,9 +1,11 @@
 package harborwatch.stream.shard;
 
+import harborwatch.stream.commit.Doubt;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.ClaimQuery;
+import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.ToShard;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
@@ -29,6 +31,13 @@ final class Pending {
     final List<ClaimQuery> claimQueries = new ArrayList<>();
     /** See {@link TransferSender#onAppend}. */
     ShardCounters announced = ShardCounters.ZERO;
+
+    final List<RecallQuery> recallQueries = new ArrayList<>();
+    boolean takesTransfers = true;
+    Repair repair = Repair.NONE;
+
+    @Nullable
+    Doubt doubt;
 
     long cutAtMs;
     ByteBuffer summaryPiece = ByteBuffer.allocate(0);

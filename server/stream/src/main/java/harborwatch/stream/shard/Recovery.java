@@ -1,10 +1,15 @@
 package harborwatch.stream.shard;
 
 import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.Doubt;
+import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.Claims;
-import harborwatch.stream.message.Message.HeldTracks;
+import harborwatch.stream.message.Message.Recall;
+import harborwatch.stream.message.Message.RecallQuery;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,24 +21,51 @@ final class Recovery {
     private final ShardState state;
     private final ShardContext context;
     private final Stepper stepper;
+    private final OptionalLong rebootedAtMs;
     private final OwnershipCheck ownershipCheck;
     private final Map<Integer, ClaimQuery> claimQueries = new TreeMap<>();
+    private final Map<Integer, RecallQuery> recallQueries = new TreeMap<>();
     private @Nullable Resumption resumption;
+    private @Nullable Doubt doubt;
+    private Repair repair = Repair.NONE;
     private boolean hasStarted;
+    private boolean spansReboot;
     private long skip;
     private long resumesByMs = Long.MIN_VALUE;
 
-    Recovery(int shard, long epoch, ShardState state, ShardContext context, Stepper stepper) {
+    /** {@code rebootedAtMs} is when this replica started, if that followed a reboot. */
+    Recovery(
+            int shard, long epoch, ShardState state, ShardContext context, Stepper stepper, OptionalLong rebootedAtMs) {
+        this.rebootedAtMs = rebootedAtMs;
         this.shard = shard;
         this.state = state;
         this.context = context;
         this.stepper = stepper;
-        ownershipCheck = new OwnershipCheck(shard, state.logTime, epoch << Integer.SIZE, context);
+        boolean isBlank = state.position.sequence() == 0;
+        boolean followsVouch = epoch / ReplicatedLog.TERMS_IN_AN_ERA > state.epoch / ReplicatedLog.TERMS_IN_AN_ERA;
+        doubt = state.doubt;
+        if (isBlank ? context.directory().shardCount() > 1 : followsVouch) {
+            Doubt earlier = doubt == null ? new Doubt(state.position.sequence(), state.logTime, false, null) : doubt;
+            doubt = new Doubt(earlier.sequence(), earlier.logTime(), earlier.isProven(), null);
+            skip = Resumption.SHORTEST_OUTAGE_MS;
+        }
+        long stateTime = doubt == null ? state.logTime : doubt.logTime();
+        ownershipCheck = new OwnershipCheck(shard, stateTime, epoch << Integer.SIZE, context);
     }
 
-    void receive(HeldTracks held) {
+    /** The answer waits for a commit, which a deposed worker never gets, unless the commit would wait for other answers. */
+    void receive(RecallQuery query) {
+        stepper.incoming().forgetEarly(query.fromShard());
+        if (holdsRecords()) {
+            context.send(Recalling.answer(query, state));
+        } else {
+            recallQueries.put(query.fromShard(), query);
+        }
+    }
+
+    void receive(Recall recall) {
         if (resumption != null) {
-            resumption.receive(held);
+            resumption.receive(recall);
         }
     }
 
@@ -52,49 +84,82 @@ final class Recovery {
     boolean mayAppend(long clusterTime, long nowMs) {
         if (!hasStarted) {
             hasStarted = true;
-            skip = Resumption.skipAfter(state.logTime, clusterTime);
+            skip = Math.max(skip, Resumption.skipAfter(state.logTime, clusterTime));
             // The worker that saw the outage may have handed over before its check was done.
             long sinceOutageMs = skip > 0 ? 0 : Math.max(0, clusterTime - state.resumedAtMs);
             resumesByMs = nowMs - sinceOutageMs + Resumption.LONGEST_WAIT_MS;
-            if (skip > 0 && state.tracks().size() > 0) {
-                resumption = new Resumption(shard, state, context, skip);
+            if (skip > 0 || doubt != null) {
+                spansReboot = state.position.sequence() > 0
+                        && rebootedAtMs.isPresent()
+                        && nowMs - rebootedAtMs.getAsLong() < skip;
+                resumption = new Resumption(shard, state, context, clusterTime, doubt, spansReboot);
             }
         }
         ownershipCheck.poll(nowMs, !mayAdmit(nowMs));
-        if (resumption != null && resumption.poll(nowMs)) {
-            stepper.rewrite(resumption.rewrites());
-            resumption = null;
+        if (resumption != null) {
+            boolean isOver = resumption.poll(nowMs);
+            doubt = resumption.doubt();
+            if (isOver) {
+                stepper.rewrite(resumption.rewrites());
+                repair = Objects.requireNonNullElse(resumption.repair(), Repair.NONE);
+                resumption = null;
+            }
+        } else if (doubt != null && isSettled()) {
+            doubt = null;
         }
-        return resumption == null;
+        return !holdsRecords();
+    }
+
+    /** True if requests may have to wait for as long as another shard is silent. */
+    boolean isWaiting() {
+        return doubt != null || (resumption != null && context.monotonicMs() >= resumesByMs);
+    }
+
+    /** A shard that has just been added does not hold up readers for as long as another is silent. */
+    boolean mayAnswerReaders(long nowMs) {
+        return isEmptyForAllItKnows() && nowMs >= resumesByMs;
+    }
+
+    boolean isEmptyForAllItKnows() {
+        return doubt != null && doubt.sequence() == 0 && !doubt.isProven() && shard >= state.ownership.foundingShards();
     }
 
     /** After an outage its cells may be another's, which would then apply a resent report again. */
     boolean mayAdmit(long nowMs) {
-        return ownershipCheck.stateTime() == Claims.NOT_CHECKING
-                || nowMs >= resumesByMs + (ownershipCheck.mayBeWrong() ? LONGEST_DISPUTE_MS : 0);
+        return doubt == null
+                && !isAsking()
+                && (isChecked() || nowMs >= resumesByMs + (ownershipCheck.mayBeWrong() ? LONGEST_DISPUTE_MS : 0));
     }
 
     /** A cell that may be another's must not be passed on: its receiver would admit reports for it. */
     boolean mayMoveCells(long nowMs) {
-        return ownershipCheck.stateTime() == Claims.NOT_CHECKING
-                || (hasStarted && nowMs >= resumesByMs + LONGEST_DISPUTE_MS);
+        return doubt == null
+                && resumption == null
+                && (isChecked() || (hasStarted && nowMs >= resumesByMs + LONGEST_DISPUTE_MS));
     }
 
     boolean wantsRecord() {
-        return !claimQueries.isEmpty();
+        return !claimQueries.isEmpty() || !recallQueries.isEmpty();
     }
 
     Pending recordAfter(long previous) {
-        return new Pending(previous, previous + 1 + skip);
+        var record = new Pending(previous, previous + 1 + skip);
+        record.takesTransfers = resumption == null;
+        record.repair = repair;
+        record.doubt = doubt;
+        return record;
     }
 
     void onAppend(Pending record) {
         skip = 0;
         record.claimQueries.addAll(claimQueries.values());
         claimQueries.clear();
+        record.recallQueries.addAll(recallQueries.values());
+        recallQueries.clear();
     }
 
     void onCommit(Pending record) {
+        record.recallQueries.forEach(query -> context.send(Recalling.answer(query, state)));
         for (ClaimQuery query : record.claimQueries) {
             boolean releasing = state.outbox.transfers().stream().anyMatch(sent -> Cargo.isCell(sent.cargo()));
             context.send(new Claims(
@@ -106,5 +171,26 @@ final class Recovery {
                     ownershipCheck.stateTime(),
                     state.ownership));
         }
+    }
+
+    private boolean isAsking() {
+        return !hasStarted || resumption != null;
+    }
+
+    /** A record would show old tracks, and tell the next worker that there was no outage. */
+    private boolean holdsRecords() {
+        return !hasStarted
+                || (resumption != null && (spansReboot || state.tracks().size() > 0));
+    }
+
+    private boolean isChecked() {
+        return ownershipCheck.stateTime() == Claims.NOT_CHECKING;
+    }
+
+    /** A new shard has no cells to dispute, and the cells that it is given would keep the check from ending. */
+    private boolean isSettled() {
+        return !stepper.hasRewrites()
+                && (isChecked() || isEmptyForAllItKnows())
+                && repair.isDoneBy(stepper.composer().received());
     }
 }

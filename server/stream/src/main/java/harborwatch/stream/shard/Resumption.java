@@ -1,47 +1,80 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.TrackRows;
-import harborwatch.stream.message.Message.HeldTracks;
-import harborwatch.stream.message.Message.TrackQuery;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import harborwatch.stream.commit.Doubt;
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.message.Message.Recall;
+import harborwatch.stream.message.Message.RecallQuery;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * How a shard starts after an outage. Its log may have been rewound meanwhile, by a wipe, old disks or an operator's
- * word, and it cannot tell. So every counter skips more than a lost stretch of log could have used, and tracks that
- * turn out to be with other shards are given up. Neither does any harm if nothing was lost.
+ * How a shard starts after an outage. Its log may have been rewound meanwhile, and it cannot always tell. So every counter skips
+ * more than a lost stretch of log could have used, and it asks the other shards what they recall. Neither does any harm if nothing
+ * was lost. With no sign of a loss it goes on without those that are silent. With one it waits for all, and makes a {@link Repair}.
  */
 final class Resumption {
     /** For other shards, which may be down. */
     static final long LONGEST_WAIT_MS = 2_000;
 
     /** Longer than an election, and shorter than any restart on other disks. */
-    private static final long SHORTEST_OUTAGE_MS = 3_000;
+    static final long SHORTEST_OUTAGE_MS = 3_000;
+
+    private static final Logger log = LoggerFactory.getLogger(Resumption.class);
+
     /** An empty log counts from 2026, which keeps track ids short. */
     private static final long ORIGIN_MS = 1_767_225_600_000L;
 
     private static final long LONGEST_VERSION_SKIP = 1 << 28;
+    private static final long LONGEST_PAUSE_MS = 500;
+    private static final long WARN_EVERY_MS = 10_000;
 
     private final int shard;
     private final ShardState state;
     private final ShardContext context;
-    private final long skip;
     private final long startedAtMs;
+    private final long versionSkip;
     private final BitSet unanswered = new BitSet();
-    private final LongSet heldElsewhere = new LongOpenHashSet();
+    private final Long2LongMap newestElsewhere = new Long2LongOpenHashMap();
+    private final List<IdSet> idsElsewhere = new ArrayList<>();
+    private final Doubt start;
+    private final boolean spansReboot;
+    private ShardCounters inFlight = ShardCounters.ZERO;
+    private ShardCounters confirmed = ShardCounters.ZERO;
+    private boolean isSuspected;
+    private boolean isProven;
+    private boolean isSecondRound;
     private long askAtMs = Long.MIN_VALUE;
+    private long warnAtMs;
 
-    Resumption(int shard, ShardState state, ShardContext context, long skip) {
+    Resumption(
+            int shard,
+            ShardState state,
+            ShardContext context,
+            long clusterTime,
+            @Nullable Doubt doubt,
+            boolean spansReboot) {
+        this.spansReboot = spansReboot;
         this.shard = shard;
         this.state = state;
         this.context = context;
-        this.skip = skip;
+        start = doubt == null ? new Doubt(state.position.sequence(), state.logTime, false, null) : doubt;
+        newestElsewhere.defaultReturnValue(-1);
+        isSuspected = doubt != null;
+        isProven = start.isProven();
+        versionSkip = Math.clamp(clusterTime - start.logTime(), SHORTEST_OUTAGE_MS, LONGEST_VERSION_SKIP);
         startedAtMs = context.monotonicMs();
-        unanswered.set(0, context.directory().shardCount());
-        unanswered.clear(shard);
+        warnAtMs = startedAtMs + 2 * LONGEST_WAIT_MS;
+        beginRound();
     }
 
     /** How many sequence numbers to skip: one a millisecond, which no worker sustains. 0 if there was no outage. */
@@ -50,46 +83,99 @@ final class Resumption {
         return outageMs < SHORTEST_OUTAGE_MS ? 0 : outageMs;
     }
 
-    /** A shard can have tracks from a lost stretch of log only if it depends on a commit in that stretch. */
-    static HeldTracks answer(TrackQuery query, ShardState state) {
-        var ids = new LongArrayList();
-        if (state.dependencies.get(query.fromShard()) > query.sequence()) {
-            ShardSnapshot snapshot = state.snapshot(query.shard());
-            addIds(snapshot.tracks(), ids);
-            // A track that came in the lost stretch may have ended here since, and must not come back there.
-            ids.addAll(state.recentlyFinished());
-            // One that is on its way back there is newer than the asker's copy, unless the asker has taken it already.
-            snapshot.inTransit().stream()
-                    .filter(transit ->
-                            transit.toShard() != query.fromShard() || transit.transferNumber() > query.received())
-                    .forEach(transit -> addIds(transit.tracks(), ids));
+    void receive(Recall recall) {
+        int other = recall.fromShard();
+        if (recall.isSecondRound() != isSecondRound || !unanswered.get(other)) {
+            return;
         }
-        return new HeldTracks(query.fromShard(), query.shard(), ids.toLongArray());
-    }
-
-    void receive(HeldTracks answer) {
-        unanswered.clear(answer.fromShard());
-        heldElsewhere.addAll(LongArrayList.wrap(answer.ids()));
+        unanswered.clear(other);
+        isProven |= recall.provesLoss();
+        isSuspected |= isProven;
+        for (int track = 0; track < recall.tracks().length; track++) {
+            newestElsewhere.mergeLong(recall.tracks()[track], recall.versions()[track], Math::max);
+        }
+        confirmed = confirmed.raise(other, recall.confirmed());
+        if (isSecondRound) {
+            idsElsewhere.add(recall.savedIds());
+        } else {
+            // What was sent after an earlier worker had asked is new.
+            ShardCounters known = start.inFlight();
+            inFlight = inFlight.raise(other, known == null ? recall.sent() : Math.min(recall.sent(), known.get(other)));
+        }
     }
 
     /** Asks the other shards, and returns true once they have answered or had their time. */
     boolean poll(long nowMs) {
-        if (nowMs >= askAtMs) {
-            askAtMs = nowMs + OwnershipCheck.pauseMs(context);
-            unanswered.stream()
-                    .forEach(other -> context.send(
-                            new TrackQuery(other, shard, state.position.sequence(), state.received.get(other))));
+        if (isSuspected && !isSecondRound && unanswered.isEmpty()) {
+            // A track that changed shard between two answers is in neither.
+            isSecondRound = true;
+            askAtMs = nowMs;
+            beginRound();
         }
-        return unanswered.isEmpty() || nowMs - startedAtMs > LONGEST_WAIT_MS;
+        if (nowMs >= askAtMs) {
+            long pauseMs = Math.min((nowMs - startedAtMs) / 4, LONGEST_PAUSE_MS);
+            askAtMs = nowMs + Math.max(OwnershipCheck.pauseMs(context), pauseMs);
+            unanswered.stream().forEach(this::ask);
+        }
+        if (unanswered.isEmpty() || (nowMs - startedAtMs > LONGEST_WAIT_MS && !mustWait())) {
+            return true;
+        }
+        if (nowMs >= warnAtMs) {
+            warnAtMs = nowMs + WARN_EVERY_MS;
+            log.warn("awaits-shards shard={} silent={}", shard, unanswered);
+        }
+        return false;
+    }
+
+    /** Null while there is no sign of a loss. */
+    @Nullable
+    Doubt doubt() {
+        boolean hasAsked = isSecondRound && unanswered.isEmpty();
+        return isSuspected
+                ? new Doubt(start.sequence(), start.logTime(), isProven, hasAsked ? inFlight : start.inFlight())
+                : null;
+    }
+
+    /** Null if there was no sign of a loss. */
+    @Nullable
+    Repair repair() {
+        if (!isSuspected) {
+            return null;
+        }
+        state.recentlyFinished().forEach((long id) -> newestElsewhere.put(id, Long.MAX_VALUE));
+        return new Repair(inFlight, confirmed, newestElsewhere, versionSkip);
     }
 
     List<Rewrite> rewrites() {
-        return Rewrite.of(state.tracks(), heldElsewhere, Math.min(skip, LONGEST_VERSION_SKIP), status -> status);
+        TrackRows tracks = state.tracks();
+        var givenUp = new LongOpenHashSet();
+        IntStream.range(0, tracks.size())
+                .filter(row -> newestElsewhere.get(tracks.id(row)) >= tracks.version(row))
+                .forEach(row -> givenUp.add(tracks.id(row)));
+        // A repair raises the versions itself.
+        var rewrites = new ArrayList<>(Rewrite.of(tracks, givenUp, isSuspected ? 0 : versionSkip, status -> status));
+        rewrites.replaceAll(rewrite -> isSuspected ? rewrite.renumbering() : rewrite);
+        idsElsewhere.forEach(ids -> rewrites.addAll(Rewrite.of(ids)));
+        return rewrites;
     }
 
-    private static void addIds(TrackRows rows, LongArrayList ids) {
-        for (int row = 0; row < rows.size(); row++) {
-            ids.add(rows.id(row));
-        }
+    /** Old disks look sound after a reboot. And it may have forgotten giving a cell to the shard that the controller names for it. */
+    private boolean mustWait() {
+        return isSuspected
+                || spansReboot
+                || ShardTerritory.contested(
+                                shard, state.ownership, context.directory().cells())
+                        .stream()
+                        .anyMatch(run -> unanswered.get(run.owner()));
+    }
+
+    private void beginRound() {
+        unanswered.set(0, context.directory().shardCount());
+        unanswered.clear(shard);
+    }
+
+    private void ask(int other) {
+        long sent = Math.max(state.outbox.lastNumber(other), TransferSender.lowestNumberIn(start.sequence() + 1) - 1);
+        context.send(new RecallQuery(other, shard, isSecondRound, start.sequence(), sent, state.received.get(other)));
     }
 }

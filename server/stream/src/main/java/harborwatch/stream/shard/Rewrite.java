@@ -2,14 +2,16 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.stream.commit.IdSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** One record's worth of changes to committed tracks, made before a tracker is restored from them. */
-record Rewrite(TrackRows rows, LongArrayList released) {
+/** One record's worth of changes to committed tracks and ids, made before a tracker is restored from them. */
+record Rewrite(TrackRows rows, LongArrayList released, IdSet savedIds, boolean renumbers) {
+    private static final int IDS_PER_RECORD = 200_000;
     private static final int TRACKS_PER_RECORD = 50_000;
 
     /** Releases the tracks in {@code givenUp}, and gives each of the others a new version. */
@@ -17,7 +19,7 @@ record Rewrite(TrackRows rows, LongArrayList released) {
         var rewrites = new ArrayList<Rewrite>();
         for (int row = 0; row < tracks.size(); row++) {
             if (row % TRACKS_PER_RECORD == 0) {
-                rewrites.add(new Rewrite(new TrackRows(), new LongArrayList()));
+                rewrites.add(empty());
             }
             Rewrite rewrite = rewrites.getLast();
             if (givenUp.contains(tracks.id(row))) {
@@ -32,5 +34,28 @@ record Rewrite(TrackRows rows, LongArrayList released) {
             }
         }
         return rewrites;
+    }
+
+    /** Learns of ids that another shard has saved. */
+    static List<Rewrite> of(IdSet savedIds) {
+        var rewrites = new ArrayList<Rewrite>();
+        int room = 0;
+        for (IdSet.Group group : savedIds.groupsIn(_ -> true)) {
+            if (room <= 0) {
+                rewrites.add(empty());
+                room = IDS_PER_RECORD;
+            }
+            room -= rewrites.getLast().savedIds.addGroup(savedIds, group);
+        }
+        return rewrites;
+    }
+
+    /** The same, with new ids for the tracks. See {@link Repair}. */
+    Rewrite renumbering() {
+        return new Rewrite(rows, released, savedIds, true);
+    }
+
+    private static Rewrite empty() {
+        return new Rewrite(new TrackRows(), new LongArrayList(), new IdSet(), false);
     }
 }

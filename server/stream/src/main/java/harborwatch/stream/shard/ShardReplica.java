@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class ShardReplica implements LogMachine {
     private final CommitListener listener;
     private ShardState state;
     private volatile @Nullable Worker worker;
+    private final long startedAtMs;
     private long lastEpochLed;
 
     public ShardReplica(ShardConfig config, ReplicatedLog log, ShardContext context, CommitListener listener) {
@@ -43,6 +45,7 @@ public final class ShardReplica implements LogMachine {
         this.log = log;
         this.context = context;
         this.listener = listener;
+        startedAtMs = context.monotonicMs();
         state = new ShardState(config.foundingCells());
     }
 
@@ -68,7 +71,13 @@ public final class ShardReplica implements LogMachine {
         if (term > lastEpochLed) {
             onFollower();
             lastEpochLed = term;
-            worker = new Worker(term, config, state, log, context);
+            worker = new Worker(
+                    term,
+                    config,
+                    state,
+                    log,
+                    context,
+                    log.followsReboot() ? OptionalLong.of(startedAtMs) : OptionalLong.empty());
         }
     }
 
@@ -163,7 +172,7 @@ public final class ShardReplica implements LogMachine {
                 state.logTime,
                 state.liveTracks(),
                 state.outbox.transfers().size(),
-                state.ownership,
+                worker == null ? state.ownership : worker.claimedCells(),
                 worker == null ? null : worker.load());
     }
 

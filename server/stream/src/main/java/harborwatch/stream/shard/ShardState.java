@@ -7,6 +7,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommittedTracks;
+import harborwatch.stream.commit.Doubt;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
@@ -44,6 +45,9 @@ final class ShardState {
     long resumedAtMs;
 
     byte[] sensorModels = {};
+
+    @Nullable
+    Doubt doubt;
 
     ShardState(CellMap foundingCells) {
         ownership = foundingCells;
@@ -108,7 +112,14 @@ final class ShardState {
         Supplier<TrackRows> rows = tracks.capture();
         Consumer<Consumer<IdSet>> ids = savedIds().snapshot();
         var ledger = new Ledger(
-                tracksBorn, new IdSet(), outbox.transfers(), received, outbox.delivered(), ownership, sensorModels);
+                tracksBorn,
+                new IdSet(),
+                outbox.transfers(),
+                received,
+                outbox.delivered(),
+                ownership,
+                sensorModels,
+                doubt);
         return out -> {
             rows.get().write(out.putBytes(head.view()));
             ids.accept(saved -> ledger.with(saved).write(out));
@@ -135,6 +146,7 @@ final class ShardState {
         outbox.trim(ledger.delivered());
         ledger.transfers().forEach(outbox::add);
         received = ledger.received();
+        doubt = ledger.doubt();
         ownership = Objects.requireNonNullElse(ledger.ownership(), ownership);
         sensorModels = ledger.sensorModels().length > 0 ? ledger.sensorModels() : sensorModels;
     }

@@ -1,10 +1,14 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.CellMap.Run;
 import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.tracking.Territory;
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A worker's view of who owns what: its own map decides what is its own, and the cluster's hint names the rest. */
 final class ShardTerritory implements Territory {
@@ -19,6 +23,20 @@ final class ShardTerritory implements Territory {
         this.ownership = ownership;
         this.reachable = reachable;
         hint = ownership;
+    }
+
+    /** The cells that are a shard's by its own map, with the other shard that the hint names for each. */
+    static List<Run> contested(int shard, CellMap ownership, CellMap hint) {
+        return Stream.concat(ownership.assigned().stream(), hint.assigned().stream())
+                .flatMap(run -> ownership.runsIn(run.range()).stream())
+                .filter(run -> run.owner() == shard)
+                .map(Run::range)
+                .collect(Collectors.collectingAndThen(Collectors.toList(), CellSet::of))
+                .ranges()
+                .stream()
+                .flatMap(range -> hint.runsIn(range).stream())
+                .filter(run -> run.owner() != shard)
+                .toList();
     }
 
     /** Following its pointers from shard to shard always ends at a cell's owner. */

@@ -63,6 +63,10 @@ final class Stepper {
         rewrites.addAll(records);
     }
 
+    boolean hasRewrites() {
+        return !rewrites.isEmpty();
+    }
+
     boolean hasWork() {
         return failed != null
                 || !retried.isEmpty()
@@ -96,9 +100,9 @@ final class Stepper {
         if (!rewrites.isEmpty()) {
             return composer.compose(record, clusterTime, rewrites.remove());
         }
+        List<Delivery> deliveries = record.takesTransfers ? incoming.takeTransfers() : List.of();
         StepInput input = quarantine.screen(
-                new StepInput(
-                        incoming.takeGhosts(), incoming.takeTransfers(), retried.isEmpty() ? queue.get() : retried),
+                new StepInput(incoming.takeGhosts(), deliveries, retried.isEmpty() ? queue.get() : retried),
                 context.monotonicMs());
         try {
             ByteBuffer entry = composer.compose(record, clusterTime, input, earlierIds);

@@ -52,6 +52,11 @@ final class TransferReceiver {
         }
     }
 
+    /** A sender that may have lost records will send again all that still counts. */
+    void forgetEarly(int sender) {
+        early.keySet().removeIf(place -> place.sender() == sender);
+    }
+
     /** For a transfer that a record has consumed without its coming through here. */
     void skip(Delivery delivery) {
         queued = queued.raise(delivery.fromShard(), delivery.transfer().number());

@@ -57,8 +57,12 @@ final class TransferSender {
         outbox.transfers().forEach(transfer -> lineTo(transfer.toShard()));
     }
 
+    static long lowestNumberIn(long sequence) {
+        return sequence * NUMBERS_PER_RECORD;
+    }
+
     void beginRecord(long sequence) {
-        lowestNumber = sequence * NUMBERS_PER_RECORD;
+        lowestNumber = lowestNumberIn(sequence);
     }
 
     /** Forgets the numbers of transfers that were composed but will not be appended. */

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.model.StrainedAreas;
 import harborwatch.stream.commit.Commit;
@@ -13,11 +14,11 @@ import harborwatch.stream.message.Message.Claims;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
-import harborwatch.stream.message.Message.HeldTracks;
 import harborwatch.stream.message.Message.Inquiry;
+import harborwatch.stream.message.Message.Recall;
+import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
-import harborwatch.stream.message.Message.TrackQuery;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -27,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,6 +49,10 @@ final class Worker {
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
 
+    private static final long LONGEST_HOLD_MS = 1_000;
+
+    private record Held(Submit submit, long sinceMs) {}
+
     final long epoch;
     final SummaryPieces.Outgoing summaries = new SummaryPieces.Outgoing();
 
@@ -58,6 +64,7 @@ final class Worker {
     private final TransferSender outgoing;
     private final LoadMeter meter;
     private final Deque<Pending> pending = new ArrayDeque<>();
+    private final Deque<Held> held = new ArrayDeque<>();
     private final Stepper stepper;
     private final Recovery recovery;
     private Pending.@Nullable Restored restored;
@@ -67,7 +74,13 @@ final class Worker {
     private long progressAtMs;
     private long commitMs;
 
-    Worker(long epoch, ShardConfig config, ShardState state, ReplicatedLog log, ShardContext context) {
+    Worker(
+            long epoch,
+            ShardConfig config,
+            ShardState state,
+            ReplicatedLog log,
+            ShardContext context,
+            OptionalLong rebootedAtMs) {
         this.epoch = epoch;
         this.config = config;
         this.state = state;
@@ -86,7 +99,7 @@ final class Worker {
                 state,
                 context,
                 () -> new Composer(config.shard(), epoch, state, context, outgoing, meter));
-        recovery = new Recovery(config.shard(), epoch, state, context, stepper);
+        recovery = new Recovery(config.shard(), epoch, state, context, stepper, rebootedAtMs);
         lastRecordAtMs = context.monotonicMs() - IDLE_TICK_MS;
         lastMessageAtMs = context.monotonicMs();
     }
@@ -94,13 +107,13 @@ final class Worker {
     void receive(Message.ToShard message) {
         lastMessageAtMs = context.monotonicMs();
         switch (message) {
-            case Submit submit -> queue.add(submit, context.time().nowMs(), lastMessageAtMs);
+            case Submit submit -> accept(submit);
             case Inquiry inquiry -> reportLost(inquiry);
             case Delivery delivery -> stepper.incoming().add(delivery);
             case Ghosts ghosts -> stepper.incoming().add(ghosts);
             case Receipt receipt -> outgoing.onReceipt(receipt);
-            case TrackQuery query -> context.send(Resumption.answer(query, state));
-            case HeldTracks held -> recovery.receive(held);
+            case RecallQuery query -> recovery.receive(query);
+            case Recall recall -> recovery.receive(recall);
             case ClaimQuery query -> recovery.receive(query);
             case Claims claims -> recovery.receive(claims);
         }
@@ -110,6 +123,7 @@ final class Worker {
     long poll() {
         long now = context.monotonicMs();
         outgoing.send(now);
+        reviewHeld(now);
         if (now >= nextRecordAtMs()) {
             long clusterTime = context.time().nowMs();
             if (clusterTime == 0 || !recovery.mayAppend(clusterTime, now) || !hasRoomInFlight()) {
@@ -167,6 +181,7 @@ final class Worker {
     /** Tells the routers not to wait. */
     void abandon() {
         unanswered().forEach(batch -> context.network().send(batch.submit.replyNode(), batch.dropped()));
+        held.forEach(request -> decline(request.submit()));
     }
 
     /** The caller must not wait for ever: a worker that is dropped says nothing. */
@@ -193,6 +208,14 @@ final class Worker {
                                 pending.stream().map(record -> record.savedIds).toList());
     }
 
+    /** Until it may admit, it claims no cell that the controller gives to another, or routers would send that cell's reports here. */
+    CellMap claimedCells() {
+        return recovery.mayAdmit(context.monotonicMs())
+                ? state.ownership
+                : state.ownership.assign(ShardTerritory.contested(
+                        config.shard(), state.ownership, context.directory().cells()));
+    }
+
     ShardReport.Load load() {
         return meter.load(stepper.composer().isMovingCells(), queue.plan().areas());
     }
@@ -205,11 +228,32 @@ final class Worker {
         return stepper.composer().sensorEstimates();
     }
 
+    private void accept(Submit submit) {
+        if (recovery.isWaiting() && !(submit.leaves().length == 0 && recovery.isEmptyForAllItKnows())) {
+            held.add(new Held(submit, context.monotonicMs()));
+        } else {
+            queue.add(submit, context.time().nowMs(), context.monotonicMs());
+        }
+    }
+
+    /** The wait has no limit, so requests go back to their routers, which give up in time. */
+    private void reviewHeld(long nowMs) {
+        while (!held.isEmpty() && !recovery.isWaiting()) {
+            accept(held.remove().submit());
+        }
+        while (!held.isEmpty() && nowMs - held.element().sinceMs() > LONGEST_HOLD_MS) {
+            decline(held.remove().submit());
+        }
+    }
+
+    private void decline(Submit submit) {
+        context.network().send(submit.replyNode(), submit.declined());
+    }
+
     /** A request that is not here never came, or its answer was lost. The worker cannot tell which. */
     private void reportLost(Inquiry inquiry) {
         var lost = new LongLinkedOpenHashSet(inquiry.requestIds());
-        unanswered()
-                .map(batch -> batch.submit)
+        Stream.concat(unanswered().map(batch -> batch.submit), held.stream().map(Held::submit))
                 .filter(submit -> submit.replyNode() == inquiry.replyNode())
                 .forEach(submit -> lost.remove(submit.requestId()));
         lost.forEach((long id) -> context.network().send(inquiry.replyNode(), new Dropped(id, true)));
@@ -225,6 +269,7 @@ final class Worker {
             return lastRecordAtMs;
         }
         if (!queue.isEmpty()
+                || !held.isEmpty()
                 || restored != null
                 || stepper.hasWork()
                 || recovery.wantsRecord()
@@ -295,7 +340,7 @@ final class Worker {
     }
 
     private List<Slice> takeStep() {
-        if (!recovery.mayAdmit(context.monotonicMs())) {
+        if (!recovery.mayAdmit(context.monotonicMs()) && !recovery.mayAnswerReaders(context.monotonicMs())) {
             return List.of();
         }
         return queue.takeStep(

@@ -72,9 +72,16 @@ class OwnershipCheckTest {
                 new SoleNodeDirectory(cells, 3),
                 Tracker::new);
         var replica = new ShardReplica(new ShardConfig(0, cells, 25), rig, context, _ -> {});
-        replica.onLeader(1);
+        rig.replica.onLeader(1);
+        rig.tick();
+        rig.commitAppended(1);
+        replica.restore(rig.replica.checkpoint());
+        rig.nowMs += 5_000;
+        replica.onLeader(2);
         replica.poll();
+        replica.onCommitted(1, 2, rig.appended.remove());
         rig.nowMs += 9_000;
+        replica.poll();
         assertThat(replica.moveCells(CellSet.of(CELL), 1)).isFalse();
 
         rig.nowMs += 1_000;

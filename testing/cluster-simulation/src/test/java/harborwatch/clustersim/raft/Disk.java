@@ -115,6 +115,10 @@ public final class Disk {
         return !harmed && incomplete.isEmpty();
     }
 
+    public boolean hasMark() {
+        return mark != null;
+    }
+
     public void reboot() {
         mark = null;
     }
@@ -136,6 +140,11 @@ public final class Disk {
         next.mark = mark;
         next.harmed = true;
         return next;
+    }
+
+    /** Its replica will not take it for current until an operator vouches for it. */
+    public void markAsDamaged() {
+        incomplete = "its log is damaged";
     }
 
     /** As a start does on finding a bad entry. */

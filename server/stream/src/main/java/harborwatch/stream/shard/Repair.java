@@ -1,0 +1,79 @@
+package harborwatch.stream.shard;
+
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.message.Message.Delivery;
+import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Step;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.function.LongSupplier;
+
+/**
+ * What a shard that may have lost records does about all that those could have published: its tracks, and the transfers that were
+ * on their way to it. Any of the tracks may have ended there, so each is merged into one with a new id. The reports are
+ * applied here, and not passed on: no new stream begins until that is done, and one that had the lost records cannot go on.
+ *
+ * @param inFlight by sender, the last transfer that the lost records may have taken
+ * @param confirmed by sender, the last that they are known to have taken
+ * @param newestElsewhere by track, the highest version that another shard has
+ */
+record Repair(ShardCounters inFlight, ShardCounters confirmed, Long2LongMap newestElsewhere, long versionSkip) {
+    static final Repair NONE = new Repair(ShardCounters.ZERO, ShardCounters.ZERO, new Long2LongOpenHashMap(), 0);
+
+    boolean isDoneBy(ShardCounters received) {
+        for (int sender = 0; sender < inFlight.shardLimit(); sender++) {
+            if (received.get(sender) < inFlight.get(sender)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The part of the repair that falls in one record. */
+    final class Part {
+        private final LongSupplier newTrackIds;
+        private final TrackRows merged = new TrackRows(0);
+
+        Part(LongSupplier newTrackIds) {
+            this.newTrackIds = newTrackIds;
+        }
+
+        /** What the tracker gets for a parcel. */
+        Parcel screen(Delivery delivery, Parcel parcel) {
+            if (delivery.transfer().number() > inFlight.get(delivery.fromShard())) {
+                return parcel;
+            }
+            TrackRows tracks = parcel.tracks();
+            TrackRows current = Salvage.part(tracks, row -> tracks.version(row) >= newestElsewhere.get(tracks.id(row)));
+            return Parcel.lastHop(renumber(current), parcel.forwarded());
+        }
+
+        TrackRows renumber(TrackRows tracks) {
+            var newIds = new Long2LongOpenHashMap();
+            for (int row = 0; row < tracks.size(); row++) {
+                newIds.put(tracks.id(row), newTrackIds.getAsLong());
+                int last = merged.add(tracks, row);
+                merged.setHead(
+                        last,
+                        tracks.version(row) + versionSkip,
+                        Status.MERGED,
+                        tracks.kind(row),
+                        tracks.flags(row) & ~TrackRows.FLAG_UNCONFIRMED);
+                for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
+                    merged.setMemo(last, word, 0);
+                }
+                merged.setMergedInto(last, newIds.get(tracks.id(row)));
+            }
+            return tracks.renumbered(id -> newIds.getOrDefault(id, id));
+        }
+
+        /** Adds the old ids' last rows. */
+        void finish(Step step) {
+            for (int row = 0; row < merged.size(); row++) {
+                step.changes().add(merged, row);
+            }
+        }
+    }
+}
