@@ -30,6 +30,8 @@ a track came home just as the rewound shard resumed, and that shard published it
 In the 20 s after recovery no request failed, each saved report was applied once, 400 tracks were live, and no version or id had been
 seen twice. The stream got one 410.
 
+A shard that has a sign of loss now [waits for all the others](bugs/a1-applied-twice-after-rewind.md), and [renumbers its tracks](bugs/a2-rewind-repeats-transfers.md).
+
 **The price.** Track ids have 14 hex digits, since a new log cannot tell itself from a wiped one. After an outage of 3 s every track is
 published once more, with a version that is higher by thousands.
 

@@ -25,7 +25,8 @@ meanwhile, and get 503. The worker also claims no cell that the controller gives
 vouch, and the only witness had no worker for 10 s.
 
 **The cost.** After a power cut, a vouch or a wipe, a shard saves nothing until every shard has a worker. The node logs `awaits-shards`. No way round that
-is safe: a shard on old disks sees just what a sound one sees, and only the silent shard knows better. A kill, a pause or a cut costs what it did.
+is safe: a shard on old disks sees just what a sound one sees, and only the silent shard knows better. After a kill, a pause or a cut it waits only if it had got a cell from the dead
+shard so lately that the controller does not know.
 A shard that is added while another is dead gets no cells until that returns.
 
 **What is left.** The reboot is known from the missing mark. If the nodes on old disks are restarted once more while they wait, they have marks, and wait
