@@ -13,7 +13,12 @@ import harborwatch.feeds.text.Fields;
 import harborwatch.feeds.text.LineDecoder;
 import harborwatch.feeds.text.LoggedTime;
 import harborwatch.feeds.text.Timestamps;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** ADS-B as BaseStation lines, as dump1090 and readsb serve them on port 30003, perhaps after a logger's time. */
 public final class SbsDecoder extends LineDecoder {
@@ -36,6 +41,13 @@ public final class SbsDecoder extends LineDecoder {
 
     private static final long ZONE_STEP_MS = 15 * Units.MINUTE;
     private static final long MAX_ZONE_OFFSET_MS = 15 * Units.HOUR;
+
+    /** Those in use somewhere. What may be a backlog is read in the zone that makes it newest. */
+    private static final NavigableSet<Long> ZONE_OFFSETS_MS = ZoneId.getAvailableZoneIds().stream()
+            .map(zone ->
+                    1000L * ZoneId.of(zone).getRules().getOffset(Instant.now()).getTotalSeconds())
+            .collect(Collectors.toCollection(TreeSet::new));
+
     private static final Skip OTHER_LINE = Skip.noPosition("a line that is not a transmission (MSG)");
     private static final Skip BAD_ADDRESS = Skip.damaged("the address is not six hex digits");
     private static final Skip BAD_TIME = Skip.damaged("the date or time is malformed");
@@ -172,7 +184,8 @@ public final class SbsDecoder extends LineDecoder {
         long timeMs = ownMs - zoneOffsetMs;
         if (lastMs == NO_TIME || timeMs < lastMs - Units.MINUTE || timeMs > arrivalMs + Units.MINUTE) {
             timeMs = Units.nearest(arrivalMs, ownMs, ZONE_STEP_MS);
-            timeMs -= out.isInBurst() && timeMs > arrivalMs + Units.MINUTE ? ZONE_STEP_MS : 0;
+            Long zoneMs = ZONE_OFFSETS_MS.ceiling(ownMs - arrivalMs - Units.MINUTE);
+            timeMs = out.isInBurst() && zoneMs != null ? ownMs - zoneMs : timeMs;
             zoneOffsetMs = ownMs - timeMs;
         }
         lastMs = timeMs;

@@ -152,11 +152,12 @@ final class BacklogTest {
         assertTrueTimes(300);
     }
 
-    @Test
-    void aBacklogOfAQuarterOfAnHourDoesNotPassForAnotherZone() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"0", "20000"})
+    void aBacklogOfAQuarterOfAnHourDoesNotPassForAnotherZone(long liveForMs) throws Exception {
         var format = DateTimeFormatter.ofPattern("yyyy/MM/dd,HH:mm:ss.SSS").withZone(ZoneOffset.ofHours(2));
         for (long at = 0; at < 1_000_000; at += 10_000) {
-            link.add(at < 20_000 ? at : 1_000_000, sbs(1, at, format.format(Instant.ofEpochMilli(Heard.NOON + at))));
+            link.add(at < liveForMs ? at : 1_000_000, sbs(1, at, format.format(Instant.ofEpochMilli(Heard.NOON + at))));
         }
         run();
 
