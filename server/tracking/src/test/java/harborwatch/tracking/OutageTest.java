@@ -2,9 +2,11 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Correction;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.DoubleFunction;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +74,51 @@ class OutageTest {
             } else if (second % 10 == 0 && (second < DOWN_S || second > UP_S + 10)) {
                 fix(desk, speedMps * second, speedMps);
             }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(floats = {0.3f, 0.8f})
+    void aSlowShipsNameDoesNotPassToOneThatHasComeToItsPlace(float speedMps) {
+        var slow = new Ship(second -> new Place(speedMps * second, second < UP_S ? 0 : 250));
+        var other = new Ship(second -> new Place(speedMps * second, second < UP_S ? -400 : 0));
+
+        assertNoIdPasses(List.of(slow, other), (desk, second) -> {
+            if (second % 10 == 0 && second < DOWN_S) {
+                fix(desk, speedMps * second, speedMps);
+            }
+        });
+    }
+
+    @Test
+    @KnownBug("b10-name-passes-between-ships")
+    void aNamelessShipsIdDoesNotPassToOneThatHasTurnedAndComeToItsPlace() {
+        var stopped = new Ship(second -> new Place(3 * Math.min(second, DOWN_S), 0));
+        var turned = new Ship(
+                second -> second < UP_S ? new Place(3 * UP_S, 900 + 10 * (second - DOWN_S)) : new Place(3 * second, 0));
+
+        assertNoIdPasses(List.of(stopped, turned), (_, _) -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 100})
+    void aCorrectedShipThatHasCrossedAnEdgeMeanwhileIsNotShownUnderItsOwnName(int downS) {
+        var desk = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 232_040_000 ? 1 : 0);
+        IntConsumer traffic = second -> {
+            if (second % 10 == 0) {
+                fix(desk, 6 * second, 6);
+            }
+        };
+        desk.play(0, 30, traffic);
+        long id = desk.picture.rows().id(desk.liveRows().getFirst());
+        desk.correct(Correction.Action.IDENTIFY, id, 0, "mmsi:250000009");
+        desk.play(30, DOWN_S, traffic);
+
+        desk.failOver(1000L * downS);
+        desk.play(DOWN_S + downS, DOWN_S + downS + 40, second -> {
+            traffic.accept(second);
+            assertThat(Stream.concat(desk.liveRows().stream(), desk.unconfirmedRows().stream()))
+                    .containsExactly(desk.picture.rowOf(id));
         });
     }
 

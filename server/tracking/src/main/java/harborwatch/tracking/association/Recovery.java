@@ -115,6 +115,12 @@ final class Recovery {
                 && !Casualties.excludes(track, plot)
                 && (!track.isInDistress() || plot.signals())
                 && !Identities.hadAFixLast(track)
+                && !Identities.isOffCourseOf(
+                        track,
+                        plot.timeMs,
+                        plot.position.latE7,
+                        plot.position.lonE7,
+                        Math.sqrt(plot.error.ee + plot.error.nn))
                 && !(Math.abs(plot.altM - track.altM) > HEIGHT_M + Tuning.CLIMB_MPS * gapMs * 1e-3)
                 && (plot.kind == Kind.UNKNOWN || track.kind == Kind.UNKNOWN || plot.kind == track.kind);
     }

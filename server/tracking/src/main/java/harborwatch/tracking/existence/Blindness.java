@@ -32,6 +32,7 @@ public final class Blindness {
     /** Call it before a report moves a track on. */
     public static void note(Track track, Report report, long nowMs) {
         track.hadOnlyStaleFixes = report.hasIdentity() && nowMs - report.timeMs > STALE_MS && holds(track, nowMs);
+        track.mayHaveDrifted &= track.hadOnlyStaleFixes;
     }
 
     /** How far from where its course leads a track may be found again. A named one can wait for its fix. */

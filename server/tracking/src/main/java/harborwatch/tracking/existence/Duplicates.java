@@ -80,7 +80,7 @@ final class Duplicates {
         boolean isNew = !track.wasEverLive;
         IntArrayList around = neighbours(track, isNew ? LOST_SEARCH_M + 8 * track.speedMps() : Hull.HALF_LONGEST_M);
         Track lost = isNew ? successions.lostPredecessor(track, around) : null;
-        if (lost != null) {
+        if (lost != null && !leavesItToTheFix(lost, track)) {
             merge(track, lost);
             return false;
         }
@@ -92,13 +92,31 @@ final class Duplicates {
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null && isLiveRival(track, other) && !sightings.isProvenApart(track, other, around)) {
-                if (sightings.judge(track, other, around) == Verdict.ONE_OBJECT) {
+                if (sightings.judge(track, other, around) == Verdict.ONE_OBJECT && !leavesItToTheFix(track, other)) {
                     merge(track, other);
                 }
                 return false;
             }
         }
         return true;
+    }
+
+    /**
+     * Merges a new track into a silent namesake that its fixes carry on, and then returns true. After a restart, a ship's
+     * first fix can come before its track's ghost does.
+     */
+    boolean resumesNamesake(Track track) {
+        Track namesake = track.wasEverLive ? null : tracks.holders.namesake(track);
+        boolean resumes = namesake != null
+                && namesake.isOnScreen()
+                && track.identityIntervalS > 0
+                && !track.lastFixWasFarOff
+                && !Casualties.areApart(track, namesake)
+                && successions.lostPredecessor(track, new IntArrayList()) == namesake;
+        if (namesake != null && resumes) {
+            merge(track, namesake);
+        }
+        return resumes;
     }
 
     /** Merges a live track into a namesake that has carried on from it, and then returns true. */
@@ -143,7 +161,9 @@ final class Duplicates {
             // The junior's owner should act, but it may not be getting our ghosts.
             if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
                     || (overdue && successions.tookOver(other, track) && !sightings.haveKeptCompany(track, other))) {
-                merge(track, other);
+                if (!leavesItToTheFix(track, other)) {
+                    merge(track, other);
+                }
                 return true;
             }
             if ((shares || verdict == Verdict.SELDOM_SEEN_TOGETHER) && (junior || other.isGhost())) {
@@ -282,6 +302,18 @@ final class Duplicates {
 
     private static boolean isLiveRival(Track track, Track other) {
         return other != track && (other.isLive() || other.bars(track)) && !Pair.areKnownApart(track, other);
+    }
+
+    /** True if a merge would put a ship's name on what may be a boat. The ship is doubted instead, until it is heard. */
+    private boolean leavesItToTheFix(Track one, Track other) {
+        Track ship = one.hasIdentity() ? one : other;
+        Track boat = ship == one ? other : one;
+        if (boat.hasIdentity() || !Identities.isOffCourseOf(ship, boat.timeMs, boat.latE7, boat.lonE7, boat.errM)) {
+            return false;
+        }
+        ship.doubtedAwakeMs = clock.awakeMs();
+        tracks.alarms.alert(ship);
+        return true;
     }
 
     private void merge(Track track, Track other) {

@@ -156,6 +156,7 @@ public final class Lifecycle {
                     && LateReports.isOfThePresent(track)
                     // Fixes that proved to be another track's, and one stray plot, are no proof of an object.
                     && (track.wasEverLive || !swaps.undo(track))
+                    && !duplicates.resumesNamesake(track)
                     && isProven(track)
                     && !edges.awaitsGhostsNear(track)
                     && !track.isSuppressed()
@@ -342,6 +343,8 @@ public final class Lifecycle {
             if (!track.isGhost() && !track.isCandidate() && tracing.hasLost(track)) {
                 lost.add(track);
             }
+            track.mayHaveDrifted = tracing.mayHaveDrifted(track);
+            track.distinctUntilMs = tracing.distinctUntilMs(track);
         });
         lost.forEach(track -> changes.finish(track, Status.ENDED, 0));
     }
@@ -351,7 +354,8 @@ public final class Lifecycle {
         long downtimeMs = clock.downtimeSince(track.heardAwakeMs);
         return downtimeMs > OUTAGE_MS
                 && clock.nowMs() - track.timeMs > track.overdueMs()
-                && !(track.speedMps() < Motion.ANCHORED_MPS && Identities.isFresh(track, clock.nowMs()))
+                && (track.mayHaveDrifted
+                        || !(track.speedMps() < Motion.ANCHORED_MPS && Identities.isFresh(track, clock.nowMs())))
                 && (downtimeMs > LONG_OUTAGE_MS || isVague(track));
     }
 

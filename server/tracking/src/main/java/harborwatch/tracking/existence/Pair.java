@@ -7,6 +7,7 @@ import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 
@@ -99,9 +100,16 @@ final class Pair {
                 || (track.label != null && other.label != null && !track.label.equals(other.label))
                 || track.isFarCoarserThan(other)
                 || other.isFarCoarserThan(track)
+                || wereTwoBeforeAnOutage(track, other)
                 || cross(track, other)
                 || overflies(track, other)
                 || overflies(other, track);
+    }
+
+    private static boolean wereTwoBeforeAnOutage(Track track, Track other) {
+        return Math.max(track.timeMs, other.timeMs) < Math.min(track.distinctUntilMs, other.distinctUntilMs)
+                && !(track.hasIdentity() && track.identity == other.identity)
+                && Course.of(track).distanceTo(other) > TOUCHING_M;
     }
 
     /** Two settled tracks that are both being fed, on courses that one object cannot be on. */

@@ -6,6 +6,7 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -20,7 +21,9 @@ final class Tracing {
     private static final long UNSEEN_MS = 50_000;
 
     private static final long DOWNTIME_MS = 30_000;
+    private static final long DISTINCT_MS = 20_000;
     private static final double ERRORS = 3;
+    private static final double AT_ANCHOR_INTERVAL_S = 60;
 
     private final Tracks tracks;
     private final AwakeClock clock;
@@ -37,7 +40,7 @@ final class Tracing {
     boolean hasLost(Track track) {
         long nowMs = clock.nowMs();
         long unseenMs = nowMs - track.timeMs;
-        boolean wasDown = clock.downtimeSince(track.heardAwakeMs) > DOWNTIME_MS;
+        boolean wasDown = wasDown(track);
         if (!(wasDown || unseenMs > UNSEEN_MS)
                 || unseenMs < Blindness.UNSEEN_GAPS * track.usualGapMs
                 || track.hasIdentity()
@@ -65,6 +68,26 @@ final class Tracing {
             }
         }
         return false;
+    }
+
+    /** True for a named ship that is slow but free to move, so that a neighbour may have come to its place in a downtime. */
+    boolean mayHaveDrifted(Track track) {
+        boolean reportsOften = track.identityIntervalS > 0
+                && track.identityIntervalS < AT_ANCHOR_INTERVAL_S
+                && Identities.isFresh(track, track.timeMs);
+        return track.hasIdentity()
+                && wasDown(track)
+                && (!isAtRest(track) || reportsOften)
+                && (!Identities.hadAFixLast(track) || tracks.radarCover.exists(track));
+    }
+
+    /** A downtime leaves no scans that saw two ships together. For a while, their having been live stands in for those. */
+    long distinctUntilMs(Track track) {
+        return track.isPublishedLive() && wasDown(track) ? clock.nowMs() + DISTINCT_MS : track.distinctUntilMs;
+    }
+
+    private boolean wasDown(Track track) {
+        return clock.downtimeSince(track.heardAwakeMs) > DOWNTIME_MS;
     }
 
     private double strayM(Track track) {

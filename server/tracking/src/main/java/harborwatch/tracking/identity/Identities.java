@@ -50,6 +50,7 @@ public final class Identities {
     static final double MISTIMING_S = 4;
 
     private static final double UNSEEN_M = 30;
+    private static final long UNSCANNED_MS = 4_000;
 
     private static final double APART_SIGMAS = 12;
     private static final double STRAY_SHARE = 0.3;
@@ -200,7 +201,22 @@ public final class Identities {
         double seconds = (timeMs - track.timeMs) * 1e-3;
         return track.hasIdentity()
                 && Blindness.holds(track, timeMs)
-                && Tuning.OFF_COURSE_SHARE * track.speedMps() * seconds > UNSEEN_M;
+                && (track.mayHaveDrifted || Tuning.OFF_COURSE_SHARE * track.speedMps() * seconds > UNSEEN_M);
+    }
+
+    /**
+     * True if a ship that is being heard would have had to leave its course to be at a place. Once scans have lost the
+     * ship, as in a shadow, what they see there may as well be a boat, and the next fix will tell.
+     */
+    public static boolean isOffCourseOf(Track ship, long timeMs, int latE7, int lonE7, double errorM) {
+        if (!ship.hasIdentity() || timeMs - ship.timeMs < UNSCANNED_MS || ship.isFlying()) {
+            return false;
+        }
+        Course course = Course.of(ship);
+        return hasSharpFixes(ship)
+                && isFresh(ship, timeMs)
+                && ship.identityIntervalS > 0
+                && course.distanceTo(timeMs, latE7, lonE7) > toleranceM(course, timeMs) + 2 * errorM;
     }
 
     /** True if identity does not forbid that a track has carried on from one that fell silent. */

@@ -95,7 +95,10 @@ public final class Track extends Vitals {
     /** It was settled and live when this tracker took over, so the scans before that had told it from its neighbours. */
     public boolean wasDistinct;
 
-    /** And they had seen it, as far as its row tells. */
+    /** For a track that was live before an outage: until when that tells it from another such; see {@code Pair}. */
+    public long distinctUntilMs;
+
+    /** Scans before a takeover had seen it, as far as its row tells. */
     public boolean wasScanned;
 
     /** How many reports in a row that sensor has given it, up to a few. */

@@ -68,6 +68,9 @@ public abstract sealed class Vitals extends Estimate permits Track {
     /** It had long gone unseen, and the fixes since were old when they came; see {@code Blindness}. */
     public boolean hadOnlyStaleFixes;
 
+    /** It was not surely at anchor when an outage began, and no timely fix has come since; see {@code Tracing}. */
+    public boolean mayHaveDrifted;
+
     /** How well it has foretold its plots in flight. */
     public int foresight = Foresight.UNTRIED;
 
