@@ -38,9 +38,9 @@ public final class NodeProcess {
         return Path.of(firstJar).toAbsolutePath().resolveSibling("node.aot");
     }
 
-    /** Whether the nodes on this host have under half a core each. */
+    /** Whether the nodes on this host have under three quarters of a core each. */
     static boolean isCrowded(NodeConfig node, int cores) {
-        return node.nodesOnThisHost() > 2L * cores;
+        return 3L * node.nodesOnThisHost() > 4L * cores;
     }
 
     static List<String> commandLine(List<String> jvmOptions, List<String> arguments) throws IOException {

@@ -19,8 +19,8 @@ final class NodeProcessTest {
         var folder = ClusterFolder.create(path, hosts, 8400, Map.of());
         NodeConfig sharing = folder.config(1);
 
-        assertThat(NodeProcess.isCrowded(sharing, 1)).isTrue();
-        assertThat(NodeProcess.isCrowded(sharing, 2)).isFalse();
+        assertThat(NodeProcess.isCrowded(sharing, 2)).isTrue();
+        assertThat(NodeProcess.isCrowded(sharing, 3)).isFalse();
         assertThat(NodeProcess.isCrowded(folder.config(4), 1)).isFalse();
     }
 }

@@ -56,7 +56,7 @@ final class Lane {
         waitingRows += part.rows().size();
         if (part.isDistress()) {
             distress.add(part);
-        } else if (part.failedAttempts() > 0) {
+        } else if (!part.isFresh()) {
             resends.add(part);
         } else {
             fresh.add(part);

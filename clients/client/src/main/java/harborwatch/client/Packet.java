@@ -20,10 +20,24 @@ final class Packet {
      * Rows that travel together.
      *
      * @param failedAttempts how many attempts had an unknown outcome; any of them may yet save the rows
-     * @param refusedAttempts how many attempts since then were refused
+     * @param refusedAttempts how many attempts since then were refused; with none failed, 1 marks repeats
      * @param isDistress whether they go ahead of all others, in a request of their own
      */
     record Part(Packet packet, IntList rows, int failedAttempts, int refusedAttempts, boolean isDistress) {
+        /** Rows that the sender would have refused, had the cluster not saved their ids. */
+        static Part ofRepeats(Packet packet, IntList rows) {
+            return new Part(packet, rows, 0, 1, false);
+        }
+
+        boolean isFresh() {
+            return failedAttempts + refusedAttempts == 0;
+        }
+
+        /** Whether only its worker can say what becomes of a row. */
+        boolean needsWorker(int row) {
+            return !isFresh() && (failedAttempts == 0 || packet.isInDoubt(row));
+        }
+
         Part withRows(IntList others, boolean areDistress) {
             return new Part(packet, others, failedAttempts, refusedAttempts, areDistress);
         }

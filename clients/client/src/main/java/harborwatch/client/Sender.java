@@ -9,7 +9,6 @@ import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
-import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -26,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -35,6 +35,7 @@ import java.util.function.LongSupplier;
  */
 public final class Sender implements AutoCloseable {
     private static final long BATCH_INTERVAL_MS = 5;
+    private static final long ASKING_INTERVAL_MS = 100;
     private static final long ROUTES_INTERVAL_MS = 500;
     private static final Duration ROUTES_TIMEOUT = Duration.ofSeconds(2);
     private static final long FIRST_RESEND_DELAY_MS = 10;
@@ -59,6 +60,7 @@ public final class Sender implements AutoCloseable {
     private final DistressLane distress = new DistressLane();
     private final Semaphore room = new Semaphore(MAX_UNSETTLED_ROWS);
     private final Watchdog watchdog;
+    private final Shedding shedding;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("harbor-sender").daemon().factory());
     private volatile Routes routes = Routes.UNKNOWN;
@@ -68,12 +70,14 @@ public final class Sender implements AutoCloseable {
     }
 
     /** {@code silenceClockMs} measures how long a node has been silent. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Both run until the timer is shut down.
+    @SuppressWarnings("FutureReturnValueIgnored") // These run until the timer is shut down.
     Sender(Nodes nodes, Format format, InstantSource clock, LongSupplier silenceClockMs) {
         this.nodes = nodes;
         this.format = format;
         this.clock = clock;
         watchdog = new Watchdog(silenceClockMs);
+        shedding = new Shedding(nodes, clock, this::enqueue);
+        timer.scheduleWithFixedDelay(shedding::ask, 0, ASKING_INTERVAL_MS, MILLISECONDS);
         timer.scheduleWithFixedDelay(this::refreshRoutes, 0, ROUTES_INTERVAL_MS, MILLISECONDS);
         timer.scheduleWithFixedDelay(this::dispatch, 0, BATCH_INTERVAL_MS, MILLISECONDS);
     }
@@ -82,7 +86,8 @@ public final class Sender implements AutoCloseable {
      * Sends a copy of a packet. Its rows for one node stay in one request, so pass a radar's sector in one call.
      * Blocks only while four million rows are unanswered. Overload is reported, not retried; it is also the
      * verdict for rows that have queued here for a second behind a node that is answering, and for those that an
-     * overloaded worker has said that it will not take. Distress goes ahead of all else. A row whose attempt went unanswered is sent until it is saved or late.
+     * overloaded worker has said that it will not take, unless they repeat saved reports. Distress goes ahead of all
+     * else. A row whose attempt went unanswered is sent until it is saved or late.
      *
      * @return fails only with a {@link RefusedException}, as for a bad token
      */
@@ -114,7 +119,7 @@ public final class Sender implements AutoCloseable {
         Observations observations = part.packet().observations;
         Map<Integer, Thinning> thinning = thinningByShard();
         var rowsByWorker = new Int2ObjectOpenHashMap<IntList>();
-        int refused = 0;
+        var unwanted = new IntArrayList();
         for (int i = 0; i < part.rows().size(); i++) {
             int row = part.rows().getInt(i);
             long leaf = Cells.leafAt(observations.latE7[row], observations.lonE7[row]);
@@ -125,26 +130,24 @@ public final class Sender implements AutoCloseable {
             } else if (!thinning.isEmpty()
                     && thinning.getOrDefault(shard, Thinning.NONE).refuses(observations, row, leaf)
                     && !Thinning.isProbe(observations, row)
-                    // Only the worker can settle a row that is in doubt.
-                    && !(part.failedAttempts() > 0 && part.packet().isInDoubt(row))) {
-                part.packet().record(row, Verdict.OVERLOAD, "the worker for this area has no time for it");
-                refused++;
+                    && !part.needsWorker(row)) {
+                unwanted.add(row);
             } else {
                 rowsByWorker
                         .computeIfAbsent(current.workerOf(shard), (int worker) -> new IntArrayList())
                         .add(row);
             }
         }
-        if (refused > 0) {
-            part.packet().settled(refused);
+        split(part, unwanted, piece -> shedding.add(piece, "the worker for this area has no time for it"));
+        rowsByWorker.forEach((worker, rows) -> split(part, rows, laneOf(worker)::add));
+    }
+
+    /** Into pieces that each fit one request. */
+    private static void split(Part part, IntList rows, Consumer<Part> pieces) {
+        for (int from = 0; from < rows.size(); from += ObservationFormat.MAX_PER_REQUEST) {
+            int to = Math.min(rows.size(), from + ObservationFormat.MAX_PER_REQUEST);
+            pieces.accept(part.withRows(rows.subList(from, to), false));
         }
-        rowsByWorker.forEach((worker, rows) -> {
-            Lane lane = laneOf(worker);
-            for (int from = 0; from < rows.size(); from += ObservationFormat.MAX_PER_REQUEST) {
-                int to = Math.min(rows.size(), from + ObservationFormat.MAX_PER_REQUEST);
-                lane.add(part.withRows(rows.subList(from, to), false));
-            }
-        });
     }
 
     private Lane laneOf(int worker) {
@@ -173,8 +176,9 @@ public final class Sender implements AutoCloseable {
         watchdog.quietNodes().forEach(node -> nodes.probe(node, () -> watchdog.onSignOfLife(node)));
         watchdog.abandonSilent();
         lanes.forEach((worker, lane) -> {
-            var _ = new Shipment(lane.takeOverdue(clock.millis()))
-                    .onOverload("the cluster is taking observations more slowly than they come", clock.millis());
+            lane.takeOverdue(clock.millis())
+                    .forEach(part ->
+                            shedding.add(part, "the cluster is taking observations more slowly than they come"));
             for (List<Part> parts = lane.takeRequest(clock.millis());
                     !parts.isEmpty();
                     parts = lane.takeRequest(clock.millis())) {

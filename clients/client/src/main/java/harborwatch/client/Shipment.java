@@ -50,6 +50,9 @@ final class Shipment {
     }
 
     HttpRequest toRequest(HttpRequest.Builder request, Format format) {
+        if (failedAttempts() > 0) {
+            request.header(ObservationFormat.RESENT_HEADER, "1");
+        }
         var batch = new Observations(size);
         for (Part part : parts) {
             part.rows().forEach(row -> batch.add(part.packet().observations, row));

@@ -12,6 +12,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
@@ -304,13 +305,34 @@ class SenderTest {
     }
 
     @Test
-    void rowsInAClosedAreaAreRefusedUnsentUntilThatLapses() {
-        var thinning = new Thinning(Int2IntMaps.EMPTY_MAP, IntSet.of(Thinning.areaOf(Cells.leafAt(0, 10_000_000))));
-        bothNodes(exchange -> {
-            exchange.getResponseHeaders().add(Thinning.HEADER, Thinning.toHeader(Map.of(0, thinning)));
-            save(exchange);
+    void aRepeatInAClosedAreaIsStillConfirmed() {
+        var saved = new ObservationIds();
+        saved.add("radar", 1);
+        closeTheSecondRowsArea(exchange -> {
+            if (attempts.incrementAndGet() == 1) {
+                reply(exchange, 503, "{}");
+            } else {
+                tell(exchange, saved);
+            }
         });
+
         assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
+        assertThat(received).map(Observations::size).containsExactly(3, 2, 1);
+    }
+
+    @Test
+    void whatMayBeARepeatIsUnknownIfNoNodeCanSay() {
+        closeTheSecondRowsArea(exchange -> {
+            now.addAndGet(25_000);
+            reply(exchange, 503, "{}");
+        });
+
+        assertThat(sender.send(packet(3)).join().verdict(1)).isNull();
+    }
+
+    @Test
+    void rowsInAClosedAreaAreRefusedUnsentUntilThatLapses() {
+        closeTheSecondRowsArea(exchange -> tell(exchange, new ObservationIds()));
 
         Receipt receipt = sender.send(packet(3)).join();
         assertThat(IntStream.range(0, 3).mapToObj(receipt::verdict))
@@ -328,6 +350,24 @@ class SenderTest {
                 .cause()
                 .isInstanceOf(RefusedException.class)
                 .hasMessageContaining("revoked");
+    }
+
+    private void closeTheSecondRowsArea(HttpHandler onQuestion) {
+        var thinning = new Thinning(Int2IntMaps.EMPTY_MAP, IntSet.of(Thinning.areaOf(Cells.leafAt(0, 10_000_000))));
+        bothNodes(exchange -> {
+            exchange.getResponseHeaders().add(Thinning.HEADER, Thinning.toHeader(Map.of(0, thinning)));
+            save(exchange);
+        });
+        List.of(first, second).forEach(node -> node.on(Shedding.PATH, onQuestion));
+        assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
+    }
+
+    private static void tell(HttpExchange exchange, ObservationIds saved) throws IOException {
+        ObservationIds asked =
+                ObservationIds.read(new ByteReader(exchange.getRequestBody().readAllBytes()));
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().write(ByteWriter.bytesOf(asked.among(saved)::write));
+        exchange.close();
     }
 
     private void bothNodes(HttpHandler handler) {

@@ -2,20 +2,34 @@ package harborwatch.api;
 
 import static harborwatch.api.TestServer.ADMIN;
 import static harborwatch.api.TestServer.line;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.api.http.Limits;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationFormat;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
-import harborwatch.model.Thinning;
-import harborwatch.testing.KnownBug;
+import harborwatch.stream.gateway.Outcome;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A node with no memory to spare reads no body whole, and so cannot tell a repeat of a saved report from a new one. */
+/** A node with no memory to spare reads no body whole. */
 @Timeout(60)
 class BusyGatewayTest {
     private static final String PATH = "/v1/observations";
@@ -27,14 +41,103 @@ class BusyGatewayTest {
     BusyGatewayTest() throws IOException {}
 
     @Test
-    @KnownBug("b2-repeat-refused-as-overload")
-    void whatMayBeARepeatIsNotRefusedUnread() {
-        assertThat(server.send(post(line("r", 1))).statusCode()).isNotEqualTo(429);
+    void aRepeatIsConfirmedThoughTheLinesBesideItAreRefused() {
+        workersHaveSaved(2, 3);
+
+        assertThat(server.send(post(line("other", 2) + "\n" + line("r", 2) + line("r", 66)))
+                        .body())
+                .isEqualTo("""
+                        {"saved":1,"refused":[{"line":1,"reason":"overload","detail":"no time for it"},\
+                        {"line":4,"reason":"overload","detail":"no time for it"}]}""");
+        assertThat(server.submitted).singleElement().matches(rows -> rows.size() == 1 && rows.seq[0] == 2);
     }
 
     @Test
-    void aRefusalSpeaksOnlyOfThisAttempt() {
-        assertThat(server.send(post(line("r", 1))).body()).contains("this attempt saved nothing");
+    void aBinaryRepeatIsConfirmedToo() {
+        workersHaveSaved(2, 3);
+        var rows = new Observations();
+        rows.add("r", 1, 1_799_100_903_120L, 0, 0);
+        rows.add("r", 2, 1_799_100_903_120L, 0, 0);
+
+        assertThat(server.send(postBytes(PATH, ObservationFormat.BINARY_TYPE, out -> ObservationCodec.write(out, rows)))
+                        .body())
+                .startsWith("{\"saved\":1,\"refused\":[{\"line\":1,\"reason\":\"overload\"");
+    }
+
+    @Test
+    void aBodyWithNoRepeatIsRefusedWhole() {
+        workersHaveSaved(2, 3);
+
+        assertThat(server.send(post(line("r", 1))).statusCode()).isEqualTo(429);
+        assertThat(server.submitted).isEmpty();
+    }
+
+    @Test
+    void moreRepeatsThanThereIsRoomForAreOfUnknownOutcome() {
+        workersHaveSaved(0, 1_000);
+        var held = new CompletableFuture<Outcome>();
+        server.workers = rows -> rows.size() == 1 ? held : CompletableFuture.completedFuture(new Outcome(List.of()));
+        var waiting = server.sendAsync(post(DISTRESS));
+        assertThat(Uninterruptibles.takeUninterruptibly(server.submitted).size())
+                .isEqualTo(1);
+        String body = IntStream.range(0, 1_000).mapToObj(seq -> line("r", seq)).collect(Collectors.joining());
+
+        assertThat(server.send(post(body)).statusCode()).isEqualTo(503);
+        held.complete(new Outcome(List.of()));
+        waiting.join();
+    }
+
+    @Test
+    void distressDoesNotWaitForTheSearchForRepeatsAndNothingIsRefusedIfThatFails() throws InterruptedException {
+        var search = new CompletableFuture<ObservationIds>();
+        server.savedAmong = _ -> search;
+        var reply = server.sendAsync(post(line("r", 1) + DISTRESS));
+
+        assertThat(server.submitted.take().seq[0]).isEqualTo(2);
+        search.completeExceptionally(new TimeoutException());
+        assertThat(reply.join().statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void distressIsStillSavedWhenItsSenderHasGivenUp() throws Exception {
+        var outcome = new CompletableFuture<Outcome>();
+        server.workers = _ -> outcome;
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port)) {
+            socket.getOutputStream()
+                    .write("POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %s\r\n\r\n%s"
+                            .formatted(PATH, ADMIN, DISTRESS.length(), DISTRESS)
+                            .getBytes(UTF_8));
+            server.submitted.take();
+        }
+        while (server.gauge("harborwatch_http_connections") + server.gauge("harborwatch_http_held_bytes") > 0) {
+            Thread.sleep(10);
+        }
+
+        assertThat(outcome).isNotDone();
+    }
+
+    @Test
+    void aClientIsToldOnlyOfTheSensorsThatItMayWriteAs() {
+        server.savedAmong = CompletableFuture::completedFuture;
+        String token = server.issue("{\"name\":\"r\",\"role\":\"sensor\",\"sensors\":[\"r\"]}")
+                .path("token")
+                .asString();
+        var ids = new ObservationIds();
+        ids.add("r", 1);
+        ids.add("other", 1);
+
+        byte[] reply = server.http
+                .sendAsync(
+                        postBytes(PATH + "/saved", ObservationIds.TYPE, ids::write)
+                                .setHeader("Authorization", "Bearer " + token)
+                                .build(),
+                        HttpResponse.BodyHandlers.ofByteArray())
+                .join()
+                .body();
+
+        ObservationIds saved = ObservationIds.read(new ByteReader(reply));
+        assertThat(saved.contains("r", 1)).isTrue();
+        assertThat(saved.contains("other", 1)).isFalse();
     }
 
     @Test
@@ -52,11 +155,16 @@ class BusyGatewayTest {
         assertThat(server.send(post(DISTRESS)).body()).isEqualTo("{\"saved\":1,\"refused\":[]}");
     }
 
-    @Test
-    @KnownBug("b2-java-client-refuses-a-repeat")
-    void whatMayBeARepeatIsNotRefusedToTheJavaClientEither() {
-        assertThat(server.send(post(line("r", 1)).header(Thinning.HEADER, "?")).statusCode())
-                .isNotEqualTo(429);
+    private void workersHaveSaved(int fromSeq, int toSeq) {
+        var saved = new ObservationIds();
+        IntStream.range(fromSeq, toSeq).forEach(seq -> saved.add("r", seq));
+        server.savedAmong = ids -> CompletableFuture.completedFuture(ids.among(saved));
+    }
+
+    private HttpRequest.Builder postBytes(String path, String type, Consumer<ByteWriter> body) {
+        return server.request(path, ADMIN)
+                .header("Content-Type", type)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(ByteWriter.bytesOf(body)));
     }
 
     private HttpRequest.Builder post(String body) {

@@ -203,6 +203,7 @@ class IngestTest {
                 .isEqualTo(429);
         assertThat(postBinary(encode(batchOf(3))).statusCode()).isEqualTo(429);
 
+        server.savedAmong = CompletableFuture::completedFuture;
         for (String sign : List.of(
                 "\"identity\":\"mmsi:972000001\"",
                 "\"identity\":\"mmsi:\\u003970000001\"",
@@ -210,9 +211,12 @@ class IngestTest {
             String body = line("r", 1) + "\n" + line("r", 2).replace("}", "," + sign + "}") + line("r", 3);
             JsonNode reply = Replies.JSON.readTree(post(body).body());
             assertThat(reply.path("saved").asInt())
-                    .as("the other lines may be repeats")
+                    .as("the other lines are repeats")
                     .isEqualTo(3);
-            assertThat(server.submitted.remove().size()).isEqualTo(3);
+            assertThat(server.submitted.remove().size())
+                    .as("the distress goes first")
+                    .isEqualTo(1);
+            assertThat(server.submitted.remove().size()).isEqualTo(2);
         }
         Observations batch = batchOf(3);
         batch.identity[1] = Identity.mmsi(974_000_001);

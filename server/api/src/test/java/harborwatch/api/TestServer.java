@@ -11,6 +11,7 @@ import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.api.tokens.TokenEndpoints;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -47,6 +48,8 @@ final class TestServer implements AutoCloseable {
     final int port;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
             batch -> CompletableFuture.completedFuture(new Outcome(List.of()));
+    volatile Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong =
+            _ -> CompletableFuture.completedFuture(new ObservationIds());
 
     private final Vertx vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
 
@@ -58,7 +61,7 @@ final class TestServer implements AutoCloseable {
 
     TestServer(String host, Limits limits, Endpoints... more) throws IOException {
         var tokens = new Tokens(Tokens.hash(ADMIN), node, node);
-        IngestEndpoints.Workers recorded = (sender, batch, _) -> {
+        IngestEndpoints.Workers recorded = (sender, batch, _, _) -> {
             senders.add(sender);
             CompletableFuture<Outcome> outcome = workers.apply(batch);
             submitted.add(batch);
@@ -66,7 +69,11 @@ final class TestServer implements AutoCloseable {
         };
         List<Endpoints> endpoints = List.of(
                 new IngestEndpoints(
-                        recorded, new SensorLedger(limits.sensors(), InstantSource.system()), limits, metrics),
+                        recorded,
+                        ids -> savedAmong.apply(ids),
+                        new SensorLedger(limits.sensors(), InstantSource.system()),
+                        limits,
+                        metrics),
                 routes -> List.of(more).forEach(group -> group.addTo(routes)),
                 new TokenEndpoints(tokens, InstantSource.system()),
                 new MonitoringEndpoints(metrics, () -> Optional.of("no shard has a worker")),

@@ -16,6 +16,7 @@ import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
 import harborwatch.api.ingest.IngestEndpoints;
+import harborwatch.api.ingest.IngestRehearsal;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.picture.CallEndpoint;
 import harborwatch.api.picture.CallList;
@@ -43,6 +44,7 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** A node's client port, with every endpoint on it. */
@@ -89,7 +91,7 @@ final class HttpFront implements AutoCloseable {
         NodeConfig.Chart chart = config.chart();
         var calls = new CallList(cluster.controller(), clock);
         endpoints = List.of(
-                new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
+                new IngestEndpoints(data.router()::submit, data.router()::savedAmong, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(
@@ -132,6 +134,11 @@ final class HttpFront implements AutoCloseable {
         var _ = ApiServer.start(vertx, api, tokens, metrics, endpoints);
         vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
         recordFoundingToken();
+    }
+
+    /** See {@link IngestRehearsal}. */
+    void rehearse(BooleanSupplier cutShort) {
+        IngestRehearsal.run(vertx, cutShort);
     }
 
     /** Until the controller has it. */

@@ -174,7 +174,7 @@ public final class Node implements Closeable {
         http.open();
         log.info("serving node={} url={} version={}", config.id(), config.self().url(), Release.VERSION);
         var probe = new CommitProbe(this::commitOnEachShardHere, Timers::monotonicMs);
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(rehearsal, probe));
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(http::rehearse, rehearsal, probe));
         removed.join();
         failIfDisplaced();
         log.warn("removed node={}", config.id());

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
     private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
     private static final int LOAD_FOR_A_COLD_WORKER = 10_000;
+    private static final long LONGEST_FOR_PORT_MS = 10_000;
     // A node that never gets prompt is still better than none.
     private static final long LONGEST_PROBE_MS = 30_000;
 
@@ -34,11 +35,13 @@ final class WarmUp {
      * probe, which goes on until it is passed. At a time limit the node is ready if the probe is passed, and rehearses on; if not,
      * the rehearsal gives way to the probe. Both end when real work comes.
      *
+     * @param ofPort comes first, outside the time limit: a cold port cannot even refuse in time
      * @param rehearsal runs until it ends or its argument turns true
      */
-    void run(Consumer<BooleanSupplier> rehearsal, CommitProbe probe) {
+    void run(Consumer<BooleanSupplier> ofPort, Consumer<BooleanSupplier> rehearsal, CommitProbe probe) {
         long startedMs = monotonicMs.getAsLong();
         busy = highestLoad() > LOAD_FOR_A_COLD_WORKER;
+        ofPort.accept(() -> monotonicMs.getAsLong() > startedMs + LONGEST_FOR_PORT_MS);
         if (busy) {
             rehearsal.accept(() -> false);
         } else if (highestLoad() == 0) {
@@ -57,7 +60,7 @@ final class WarmUp {
     }
 
     private void runWhileIdle(Consumer<BooleanSupplier> rehearsal, CommitProbe probe, long startedMs) {
-        long rehearsedAtMs = startedMs + compilation.longestIdleRehearsalMs;
+        long rehearsedAtMs = monotonicMs.getAsLong() + compilation.longestIdleRehearsalMs;
         rehearsal.accept(() -> {
             if (!done) {
                 probe.keepUp();

@@ -31,7 +31,7 @@ final class WarmUpTest {
             String situation, Compilation compilation, int firstLoad, int laterLoad, long expectedMs) {
         var warmUp = new WarmUp(() -> healthAt(rehearsedMs == 0 ? firstLoad : laterLoad), () -> nowMs, compilation);
 
-        warmUp.run(this::rehearse, drillThatIsSlowUntil(0));
+        warmUp.run(_ -> {}, this::rehearse, drillThatIsSlowUntil(0));
 
         assertThat(rehearsedMs).as(situation).isEqualTo(expectedMs);
         assertThat(warmUp.whyNotReady()).isEmpty();
@@ -49,7 +49,7 @@ final class WarmUpTest {
         var warmUp = new WarmUp(() -> healthAt(nowMs < loadFromMs ? 0 : 100), () -> nowMs, Compilation.ON_SPARE_CORES);
         assertThat(warmUp.whyNotReady()).isPresent();
 
-        warmUp.run(this::rehearse, drillThatIsSlowUntil(slowUntilMs));
+        warmUp.run(_ -> {}, this::rehearse, drillThatIsSlowUntil(slowUntilMs));
 
         assertThat(nowMs).as(situation).isBetween(earliestMs, latestMs);
         assertThat(warmUp.whyNotReady()).isEmpty();
@@ -60,6 +60,7 @@ final class WarmUpTest {
         var warmUp = new WarmUp(() -> healthAt(nowMs < 9_000 ? 0 : 100), () -> nowMs, Compilation.ON_SPARE_CORES);
 
         warmUp.run(
+                _ -> {},
                 cutShort -> {
                     for (; !cutShort.getAsBoolean(); nowMs += 100) {
                         rehearsedMs += warmUp.whyNotReady().isPresent() ? 100 : 0;

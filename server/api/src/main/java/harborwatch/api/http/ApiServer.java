@@ -43,9 +43,11 @@ public final class ApiServer implements AutoCloseable {
 
     private final Vertx vertx;
     private final String deployment;
+    private final long timer;
     private final int port;
 
-    private ApiServer(Vertx vertx, String deployment, int port) {
+    private ApiServer(Vertx vertx, String deployment, long timer, int port) {
+        this.timer = timer;
         this.vertx = vertx;
         this.deployment = deployment;
         this.port = port;
@@ -60,7 +62,7 @@ public final class ApiServer implements AutoCloseable {
         var connections = new Connections(config.limits().connections(), memory, options);
         var subscriptions = new Subscriptions(tokens, config.limits().subscriptions());
         tokens.watch(() -> connections.cutRevoked(tokens));
-        vertx.setPeriodic(LOOK_FOR_ABANDONED_MS, _ -> memory.evictAbandoned());
+        long timer = vertx.setPeriodic(LOOK_FOR_ABANDONED_MS, _ -> memory.evictAbandoned());
         registerMetrics(metrics, connections, subscriptions, memory);
 
         var policy = new BrowserPolicy(config);
@@ -93,7 +95,7 @@ public final class ApiServer implements AutoCloseable {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-            return new ApiServer(vertx, deployment, port.get());
+            return new ApiServer(vertx, deployment, timer, port.get());
         } catch (CompletionException e) {
             throw new IOException(
                     "cannot serve HTTP on %s:%d: %s".formatted(config.host(), config.port(), e.getCause()), e);
@@ -106,6 +108,7 @@ public final class ApiServer implements AutoCloseable {
 
     @Override
     public void close() {
+        vertx.cancelTimer(timer);
         vertx.undeploy(deployment).await();
     }
 

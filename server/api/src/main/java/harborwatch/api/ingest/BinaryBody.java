@@ -9,9 +9,8 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One batch of {@link ObservationCodec}. Its rows count as lines. */
 final class BinaryBody implements Body {
@@ -28,22 +27,29 @@ final class BinaryBody implements Body {
 
     @Override
     public Submission read() {
-        return check(decode());
-    }
-
-    @Override
-    public @Nullable Submission readDistress() {
         Observations batch = decode();
-        return IntStream.range(0, batch.size()).anyMatch(row -> DistressLane.isDistress(batch, row))
-                ? check(batch)
-                : null;
-    }
-
-    private static Submission check(Observations batch) {
         int[] lines = new int[batch.size()];
         for (int row = 0; row < lines.length; row++) {
             lines[row] = row + 1;
         }
+        return check(batch, lines);
+    }
+
+    @Override
+    public Skim skim() {
+        Observations batch = decode();
+        var skim = new Skim(batch.size(), lines -> {
+            var chosen = new Observations(lines.length);
+            Arrays.stream(lines).forEach(line -> chosen.add(batch, line - 1));
+            return check(chosen, lines);
+        });
+        for (int row = 0; row < batch.size(); row++) {
+            skim.add(row + 1, batch.sensor[row], batch.seq[row], DistressLane.isDistress(batch, row));
+        }
+        return skim;
+    }
+
+    private static Submission check(Observations batch, int[] lines) {
         var submission = new Submission(batch, IntArrayList.wrap(lines), List.of());
         var rules = new ObservationRules();
         for (int row = 0; row < batch.size(); row++) {

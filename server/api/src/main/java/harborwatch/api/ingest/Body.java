@@ -2,7 +2,6 @@ package harborwatch.api.ingest;
 
 import harborwatch.api.http.ApiException;
 import harborwatch.model.ObservationFormat;
-import org.jspecify.annotations.Nullable;
 
 /** Turns a request's bytes into valid observations and refused lines. */
 sealed interface Body permits BinaryBody, JsonBody {
@@ -10,9 +9,8 @@ sealed interface Body permits BinaryBody, JsonBody {
 
     Submission read();
 
-    /** For a body that there is no time to read. Null if it has no distress; else other lines may be refused unread. */
-    @Nullable
-    Submission readDistress();
+    /** For a body that there is no time to read. */
+    Skim skim();
 
     static void checkCount(long observations) {
         if (observations > ObservationFormat.MAX_PER_REQUEST) {

@@ -12,8 +12,11 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.sensors.SensorLedger;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationFormat;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
@@ -24,18 +27,22 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
 public final class IngestEndpoints implements Endpoints {
     private static final String PATH = "/v1/observations";
+    private static final String SAVED_PATH = PATH + "/saved";
+    private static final int MOST_BYTES_OF_IDS = 2 << 20;
 
     /** The memory of a row in a batch that grows by doubling, with its copy on the way to a worker. */
     private static final int BYTES_PER_ROW = 256;
@@ -43,13 +50,14 @@ public final class IngestEndpoints implements Endpoints {
     /** An event loop that is further behind than this has no time to read bodies itself. */
     private static final long PROMPT_LOOP_LAG_MS = 5;
 
-    private static final int MANY_REFUSALS = 200;
+    private static final int FEW_LINES = 200;
     private static final Executor READERS = threads("ingest-");
     private static final Executor REFUSERS = threads("refusals-");
     private static final ThreadLocal<LoopLag> LOOP_LAG =
             ThreadLocal.withInitial(() -> new LoopLag(IngestEndpoints::monotonicMs));
 
     private final Workers workers;
+    private final RepeatFinder repeats;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
     private final IngestMetrics metrics;
@@ -60,14 +68,18 @@ public final class IngestEndpoints implements Endpoints {
 
     /** See {@link harborwatch.stream.gateway.Router#submit}. */
     public interface Workers {
-        CompletableFuture<Outcome> submit(int sender, Observations batch, long waitedMs);
+        CompletableFuture<Outcome> submit(int sender, Observations batch, long waitedMs, boolean isResent);
     }
 
-    /** A request's lines, on their way to the workers. */
-    private record Submitted(Submission submission, CompletableFuture<Outcome> outcome, long arrivedAtMs) {}
-
-    public IngestEndpoints(Workers workers, SensorLedger sensors, Limits limits, PrometheusRegistry registry) {
+    /** {@code savedAmong} is {@link harborwatch.stream.gateway.Router#savedAmong}. */
+    public IngestEndpoints(
+            Workers workers,
+            Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong,
+            SensorLedger sensors,
+            Limits limits,
+            PrometheusRegistry registry) {
         this.workers = workers;
+        repeats = new RepeatFinder(savedAmong, IngestEndpoints::monotonicMs);
         this.sensors = sensors;
         budget = new MemoryBudget(limits.inFlightBytes(), limits.connections() / 2);
         metrics = new IngestMetrics(registry, budget);
@@ -76,110 +88,160 @@ public final class IngestEndpoints implements Endpoints {
     @Override
     public void addTo(Routes routes) {
         routes.onPostStatus(PATH, metrics::onStatus);
-        routes.post(PATH, Access.WRITE, Limits.MAX_OBSERVATION_BODY_BYTES, this::post);
+        routes.post(PATH, Access.WRITE, Limits.MAX_OBSERVATION_BODY_BYTES, request -> new Post(request).start());
+        routes.post(SAVED_PATH, Access.WRITE, MOST_BYTES_OF_IDS, this::tellSaved);
     }
 
-    private void post(RoutingContext request) {
-        int sender = Senders.idOf(request);
-        Body body = bodyOf(request);
-        MemoryBudget.Claim memory = budget.claim(sender, body.length());
-        Context eventLoop = request.vertx().getOrCreateContext();
-        LOOP_LAG.get().onRequest(task -> eventLoop.runOnContext(_ -> task.run()));
-        Future.succeededFuture()
-                .compose(_ -> Future.fromCompletionStage(admit(request, sender, body, memory), eventLoop))
-                .compose(submitted -> {
-                    request.addEndHandler(_ -> submitted.outcome().cancel(false));
-                    return Future.fromCompletionStage(submitted.outcome(), eventLoop)
-                            .compose(outcome -> reply(request, submitted, outcome, eventLoop));
-                })
-                .andThen(_ -> memory.release())
-                .onSuccess(json -> Replies.bytes(request, "application/json", json))
-                .onFailure(request::fail);
+    /** For a client that is about to refuse reports itself. */
+    private void tellSaved(RoutingContext request) {
+        ObservationIds ids = ObservationIds.read(new ByteReader(Params.body(request)));
+        ids.keepSensors(Routes.caller(request)::mayWriteAs);
+        Replies.when(
+                request,
+                repeats.find(ids),
+                saved -> Replies.bytes(request, ObservationIds.TYPE, ByteWriter.bytesOf(ids.among(saved)::write)));
     }
 
-    private static Body bodyOf(RoutingContext request) {
-        String type = request.request().getHeader(HttpHeaders.CONTENT_TYPE);
-        return type != null && type.startsWith(ObservationFormat.BINARY_TYPE)
-                ? new BinaryBody(Params.body(request))
-                : new JsonBody(Params.body(request));
-    }
+    /** One request. Its steps run one after another, on its event loop or on a reader's thread. */
+    private final class Post {
+        private final RoutingContext request;
+        private final Context eventLoop;
+        private final int sender;
+        private final boolean isResent;
+        private final Body body;
+        private final MemoryBudget.Claim memory;
+        private final long lagMs;
+        /** The time that an upload takes is its sender's, and does not count as waiting. */
+        private final long arrivedAtMs;
 
-    /** The time that an upload takes is its sender's, and does not count as waiting. */
-    private CompletableFuture<Submitted> admit(
-            RoutingContext request, int sender, Body body, MemoryBudget.Claim memory) {
-        Grant caller = Routes.caller(request);
-        long lagMs = LOOP_LAG.get().ms();
-        long arrivedAtMs = monotonicMs() - lagMs;
-        var reading = new CompletableFuture<Supplier<Submission>>();
-        CompletableFuture<Submitted> submitted = reading.thenApply(lines -> {
-            checkStillWaiting(request);
-            Submission submission = lines.get();
-            memory.add((long) submission.batch().size() * BYTES_PER_ROW);
-            Routes.checkAgain(request);
-            screenSensors(submission, caller);
-            return new Submitted(
-                    submission, workers.submit(sender, submission.batch(), monotonicMs() - arrivedAtMs), arrivedAtMs);
-        });
-        Runnable read = () -> reading.complete(body::read);
-        Runnable refuse = () -> {
-            try {
-                checkStillWaiting(request);
-                Submission distress = onlyDistress(sender, body.readDistress());
-                Runnable takeAlone = () -> reading.complete(() -> distress);
-                if (distress.refusals().isEmpty() || memory.isFarOverBudget()) {
-                    takeAlone.run();
-                } else {
-                    // Only a worker can tell which of its other lines are repeats, so it gets a turn of its own first.
-                    unread.addDistress(sender, read, takeAlone);
-                }
-            } catch (RuntimeException e) {
-                reading.completeExceptionally(e);
+        private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+        Post(RoutingContext request) {
+            this.request = request;
+            eventLoop = request.vertx().getOrCreateContext();
+            sender = Senders.idOf(request);
+            isResent = request.request().headers().contains(ObservationFormat.RESENT_HEADER);
+            String type = request.request().getHeader(HttpHeaders.CONTENT_TYPE);
+            body = type != null && type.startsWith(ObservationFormat.BINARY_TYPE)
+                    ? new BinaryBody(Params.body(request))
+                    : new JsonBody(Params.body(request));
+            memory = budget.claim(sender, body.length());
+            LOOP_LAG.get().onRequest(this::onLoop);
+            lagMs = LOOP_LAG.get().ms();
+            arrivedAtMs = monotonicMs() - lagMs;
+        }
+
+        void start() {
+            request.addEndHandler(_ -> ended.complete(null));
+            var turn = new CompletableFuture<Boolean>();
+            CompletableFuture<Verdicts> verdicts = turn.thenCompose(
+                    // The distress of a sender that has gone is still saved.
+                    hasTime -> hasTime && !ended.isDone() ? submit(body.read()) : shed());
+            Future.fromCompletionStage(verdicts.thenApply(this::writeReply), eventLoop)
+                    .andThen(_ -> memory.release())
+                    .onSuccess(json -> reply(verdicts.resultNow(), json))
+                    .onFailure(request::fail);
+            Runnable read = () -> turn.complete(true);
+            if (LOOP_LAG.get().refuses(sender, body.length()) || memory.isOverBudget()) {
+                turn.complete(false);
+            } else if (isResent) {
+                unread.addRepeats(sender, read, () -> turn.complete(false));
+            } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(body.length(), read)) {
+                unread.add(sender, read, () -> turn.complete(false));
             }
-        };
-        if (LOOP_LAG.get().refuses(sender, body.length()) || memory.isOverBudget()) {
-            refuse.run();
-        } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(body.length(), read)) {
-            unread.add(sender, read, refuse);
         }
-        return submitted;
-    }
 
-    private static void checkStillWaiting(RoutingContext request) {
-        if (request.response().closed()) {
-            throw new CancellationException("the sender has gone");
+        /** Reads only the distress, at once, and the lines that the workers know as repeats. The others are refused. */
+        private CompletableFuture<Verdicts> shed() {
+            // What waits for no work must not keep the next bodies from being read. It is still a client's memory.
+            memory.add(-body.length());
+            Skim skim = body.skim();
+            CompletableFuture<Verdicts> distress = submit(takeDistress(skim));
+            if (ended.isDone()) {
+                throw new CancellationException("the sender has gone");
+            }
+            return repeats.find(skim.idsLeft())
+                    .thenComposeAsync(saved -> submitRepeats(skim, skim.maybeAmong(saved)), this::onLoop)
+                    .thenCombine(distress, (repeated, urgent) -> {
+                        if (!skim.hasTaken()) {
+                            throw new ApiException(
+                                    429,
+                                    "this node is receiving more than it can publish in time; none of these is saved");
+                        }
+                        return new Verdicts(0, skim.refuseTheRest(), Map.of())
+                                .plus(urgent)
+                                .plus(repeated);
+                    });
         }
-    }
 
-    private Submission onlyDistress(int sender, @Nullable Submission submission) {
-        if (submission != null) {
+        private Submission takeDistress(Skim skim) {
+            Submission distress = skim.read(skim.maybeDistress());
             DistressLane lane = distressBySender.getUnchecked(sender);
             long nowMs = monotonicMs();
             synchronized (lane) {
-                submission.keepOnly(row -> lane.passes(submission.batch(), row, nowMs));
+                distress.keepOnly(row -> lane.passes(distress.batch(), row, nowMs));
             }
+            distress.lines().forEach(skim::take);
+            return distress;
         }
-        if (submission == null || submission.saved() == 0) {
-            throw new ApiException(
-                    429, "this node is receiving more than it can publish in time; this attempt saved nothing");
+
+        private CompletableFuture<Verdicts> submitRepeats(Skim skim, int[] lines) {
+            Arrays.stream(lines).forEach(skim::take);
+            var turn = new CompletableFuture<Void>();
+            CompletableFuture<Verdicts> verdicts = turn.thenCompose(_ -> submit(skim.read(lines)));
+            Runnable giveUp = () -> turn.completeExceptionally(RepeatFinder.noTime());
+            if (lines.length <= FEW_LINES) {
+                turn.complete(null);
+            } else if (memory.isFarOverBudget() || ended.isDone()) {
+                giveUp.run();
+            } else {
+                unread.addRepeats(sender, () -> turn.complete(null), giveUp);
+            }
+            return verdicts;
         }
-        return submission;
+
+        private CompletableFuture<Verdicts> submit(Submission lines) {
+            if (lines.batch().size() > 0) {
+                memory.add((long) lines.batch().size() * BYTES_PER_ROW);
+                Routes.checkAgain(request);
+                screenSensors(lines, Routes.caller(request));
+            }
+            Observations batch = lines.batch();
+            if (batch.size() == 0) {
+                return CompletableFuture.completedFuture(account(lines, new Outcome(List.of())));
+            }
+            CompletableFuture<Outcome> outcome = workers.submit(sender, batch, monotonicMs() - arrivedAtMs, isResent);
+            var _ = ended.thenRun(() -> {
+                if (!outcome.isDone()
+                        && IntStream.range(0, batch.size()).noneMatch(row -> DistressLane.isDistress(batch, row))) {
+                    outcome.cancel(false);
+                }
+            });
+            // It completes on the links' thread, and a long list of refusals is kept off the event loops too.
+            return outcome.thenCompose(answer -> CompletableFuture.supplyAsync(
+                    () -> account(lines, answer), answer.refusals().size() < FEW_LINES ? this::onLoop : REFUSERS));
+        }
+
+        private byte[] writeReply(Verdicts verdicts) {
+            metrics.onAnswered(verdicts, monotonicMs() - arrivedAtMs);
+            return verdicts.toReply();
+        }
+
+        private void reply(Verdicts verdicts, byte[] json) {
+            if (!verdicts.thinningByShard().isEmpty()
+                    && request.request().headers().contains(Thinning.HEADER)
+                    && !Replies.isOver(request)) {
+                request.response().putHeader(Thinning.HEADER, Thinning.toHeader(verdicts.thinningByShard()));
+            }
+            Replies.bytes(request, "application/json", json);
+        }
+
+        private void onLoop(Runnable task) {
+            eventLoop.runOnContext(_ -> task.run());
+        }
     }
 
-    private Future<byte[]> reply(RoutingContext request, Submitted submitted, Outcome outcome, Context eventLoop) {
-        Supplier<byte[]> answer = () -> {
-            account(submitted.submission(), outcome);
-            metrics.onAnswered(submitted.submission(), monotonicMs() - submitted.arrivedAtMs());
-            return submitted.submission().toReply();
-        };
-        if (!outcome.thinningByShard().isEmpty() && request.request().headers().contains(Thinning.HEADER)) {
-            request.response().putHeader(Thinning.HEADER, Thinning.toHeader(outcome.thinningByShard()));
-        }
-        return outcome.refusals().size() < MANY_REFUSALS
-                ? Future.succeededFuture(answer.get())
-                : Future.fromCompletionStage(CompletableFuture.supplyAsync(answer, REFUSERS), eventLoop);
-    }
-
-    private void account(Submission submission, Outcome outcome) {
+    private Verdicts account(Submission submission, Outcome outcome) {
         long[] times = submission.batch().time;
         List<Outcome.Refusal> refusals = outcome.refusals();
         int end = 0;
@@ -195,6 +257,7 @@ public final class IngestEndpoints implements Endpoints {
                 .refusals()
                 .forEach(refusal ->
                         sensors.onRefused(refusal.sensor(), refusal.lines(), refusal.reason(), refusal.detail()));
+        return new Verdicts(submission.saved(), submission.refusals(), outcome.thinningByShard());
     }
 
     private void screenSensors(Submission submission, Grant caller) {

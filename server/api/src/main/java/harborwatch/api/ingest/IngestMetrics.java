@@ -43,10 +43,9 @@ final class IngestMetrics {
                 .register(registry);
     }
 
-    void onAnswered(Submission submission, long saveMs) {
-        byVerdict.get(Verdict.SAVED.ordinal()).inc(submission.saved());
-        submission
-                .refusals()
+    void onAnswered(Verdicts verdicts, long saveMs) {
+        byVerdict.get(Verdict.SAVED.ordinal()).inc(verdicts.saved());
+        verdicts.refusals()
                 .forEach(refusal -> byVerdict.get(refusal.reason().ordinal()).inc(refusal.lines()));
         saveSeconds.observe(saveMs / 1e3);
     }

@@ -19,8 +19,8 @@ final class ReadingQueue {
     private static final long BURST_MS = 400;
     private static final long STANDING_MS = 100;
     private static final long STANDING_FOR_MS = 1_000;
-    /** A flood keeps its own queue standing, which must not cut the wait of the few bodies that hold distress. */
-    private static final long DISTRESS_MS = 800;
+    /** A flood keeps its own queue standing, which must not cut the wait of the few bodies that hold repeats. */
+    private static final long REPEATS_MS = 800;
 
     // Waking a reader costs as much as reading a usual body. So the caller reads one itself, for up to a quarter of the
     // time.
@@ -68,8 +68,8 @@ final class ReadingQueue {
         dispatch(enqueue(sender, false, read, refuse));
     }
 
-    /** For a body with distress that was refused once. These take turns as a sender of their own. */
-    void addDistress(int sender, Runnable read, Runnable refuse) {
+    /** For what is likely to hold repeats. These take turns as a sender of their own. */
+    void addRepeats(int sender, Runnable read, Runnable refuse) {
         dispatch(enqueue(~sender, true, read, refuse));
     }
 
@@ -81,7 +81,7 @@ final class ReadingQueue {
         }
     }
 
-    private synchronized List<Job> enqueue(int sender, boolean isDistress, Runnable read, Runnable refuse) {
+    private synchronized List<Job> enqueue(int sender, boolean areRepeats, Runnable read, Runnable refuse) {
         long nowMs = TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
         awakeMs += Math.clamp(nowMs - lastAddedAtMs, 0, STANDING_MS);
         lastAddedAtMs = nowMs;
@@ -89,7 +89,7 @@ final class ReadingQueue {
         queue.add(new Job(awakeMs, read, refuse));
         var overdue = new ArrayList<Job>(0);
         while (awakeMs - queue.getFirst().sinceMs()
-                > (isDistress ? DISTRESS_MS : nowMs < standingUntilMs ? STANDING_MS : BURST_MS)) {
+                > (areRepeats ? REPEATS_MS : nowMs < standingUntilMs ? STANDING_MS : BURST_MS)) {
             overdue.add(queue.removeFirst());
             standingUntilMs = nowMs + STANDING_FOR_MS;
         }

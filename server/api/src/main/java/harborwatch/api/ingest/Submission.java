@@ -1,25 +1,17 @@
 package harborwatch.api.ingest;
 
-import harborwatch.model.JsonBytes;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
-/** One request's lines. Each is either a row of the batch, or refused. */
+/** Lines that have been read. Each is either a row of the batch, or refused. */
 final class Submission {
-    private static final byte[] SAVED = JsonBytes.literal("{\"saved\":");
-    private static final byte[] REFUSED = JsonBytes.literal(",\"refused\":[");
-    private static final byte[] FIRST_LINE = JsonBytes.literal("{\"line\":");
-    private static final byte[] NEXT_LINE = JsonBytes.literal(",{\"line\":");
-    private static final byte[] REASON = JsonBytes.literal(",\"reason\":");
-    private static final byte[] DETAIL = JsonBytes.literal(",\"detail\":");
-
     private final List<Refusal> refusals;
     private final BitSet refusedRows = new BitSet();
     private Observations batch;
@@ -56,16 +48,17 @@ final class Submission {
         }
     }
 
-    /** Refuses the other rows for overload. */
+    /** Forgets the other rows, which are then neither saved nor refused. */
     void keepOnly(IntPredicate isKept) {
-        int from = 0;
-        for (int row = 0; row <= batch.size(); row++) {
-            if (row == batch.size() || isKept.test(row)) {
-                refuse(from, row, Verdict.OVERLOAD, Refusal.NO_TIME);
-                from = row + 1;
-            }
-        }
+        IntStream.range(0, batch.size()).filter(isKept.negate()).forEach(refusedRows::set);
         dropRefused();
+    }
+
+    /** Each line that is a row or refused. */
+    IntStream lines() {
+        return IntStream.concat(
+                lineOfRow.intStream(),
+                refusals.stream().flatMapToInt(run -> IntStream.range(run.firstLine(), run.firstLine() + run.lines())));
     }
 
     void dropRefused() {
@@ -81,23 +74,6 @@ final class Submission {
         batch = kept;
         lineOfRow = keptLines;
         refusedRows.clear();
-    }
-
-    byte[] toReply() {
-        refusals.sort(Comparator.comparingInt(Refusal::firstLine));
-        JsonBytes out = new JsonBytes().put(SAVED).putNumber(saved()).put(REFUSED);
-        var scratch = new JsonBytes();
-        byte[] opening = FIRST_LINE;
-        for (Refusal refusal : refusals) {
-            scratch.put(REASON).putString(refusal.reason().reason());
-            byte[] cause =
-                    scratch.put(DETAIL).putString(refusal.detail()).put('}').take();
-            for (int i = 0; i < refusal.lines(); i++) {
-                out.put(opening).putNumber(refusal.firstLine() + i).put(cause);
-                opening = NEXT_LINE;
-            }
-        }
-        return out.put(']').put('}').take();
     }
 
     private boolean followsOn(int row) {

@@ -70,6 +70,22 @@ paths:
         '429': {$ref: '#/components/responses/Error', description: 'Overload. This attempt saved nothing.'}
         '503': {$ref: '#/components/responses/Error', description: 'The outcome is unknown: send it again.'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/observations/saved:
+    post:
+      operationId: findSavedIds
+      summary: Tells which ids were saved in about the last minute, for a client that is about to refuse reports itself
+      requestBody:
+        required: true
+        content:
+          application/vnd.harborwatch.ids:
+            schema: {type: string, format: binary}
+      responses:
+        '200':
+          description: Those that are saved, of the sensors that the token may write as.
+          content:
+            application/vnd.harborwatch.ids:
+              schema: {type: string, format: binary}
+        default: {$ref: '#/components/responses/Error'}
   /v1/tracks/{id}:
     get:
       operationId: getTrack

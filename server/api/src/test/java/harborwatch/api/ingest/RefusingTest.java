@@ -3,17 +3,20 @@ package harborwatch.api.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.ObservationIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway does when it has no time to read. */
 class RefusingTest {
     private static final String LINE = "{\"sensor\":\"ais\",\"seq\":%d,\"time\":1799100903120,\"lat\":39,\"lon\":23%s}";
+    private static final String REST = "\"time\":1799100903120,\"lat\":39,\"lon\":23";
 
     private final Queue<Runnable> loop = new ArrayDeque<>();
     private long nowMs = 1_000_000;
@@ -28,12 +31,58 @@ class RefusingTest {
                 LINE.formatted(2, ",\"identity\":\"mmsi:972000001\""),
                 LINE.formatted(3, ""));
 
-        Submission submission = Objects.requireNonNull(new JsonBody(body.getBytes(UTF_8)).readDistress());
+        Skim skim = skim(body);
+        Submission submission = skim.read(skim.maybeDistress());
+        submission.lines().forEach(skim::take);
 
         assertThat(submission.batch().seq[0]).isEqualTo(2);
-        assertThat(new String(submission.toReply(), UTF_8)).isEqualTo("""
-                {"saved":1,"refused":[{"line":1,"reason":"overload","detail":"no time for it"},\
-                {"line":4,"reason":"overload","detail":"no time for it"}]}""");
+        assertThat(new String(new Verdicts(submission.saved(), skim.refuseTheRest(), Map.of()).toReply(), UTF_8))
+                .isEqualTo("""
+                        {"saved":1,"refused":[{"line":1,"reason":"overload","detail":"no time for it"},\
+                        {"line":4,"reason":"overload","detail":"no time for it"}]}""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"sensor\":\"ré\",\"seq\":70,%s}",
+                " { \"seq\" : 70 ,\t\"sensor\" : \"r\\u00e9\" , %s }\r",
+                "{%s,\"note\":\"\\\",\\\"seq\\\":1\",\"sensor\":\"ré\",\"seq\":70}"
+            })
+    void anIdIsFoundInAnyOrderAndSpelling(String form) {
+        Skim skim = skim(LINE.formatted(70, "") + "\n" + form.formatted(REST));
+
+        assertThat(skim.maybeAmong(new ObservationIds())).isEmpty();
+        assertThat(skim.maybeAmong(savedId())).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"sensor\":\"ré\",\"seq\":7e1,%s}",
+                "{\"seq\":7.0e1,\"sensor\":\"ré\",%s}",
+                "{\"from\":{\"at\":1,\"sensor\":\"x\",\"seq\":1},\"sensor\":\"ré\",\"seq\":70,%s}",
+                "{\"sensor\":\"ré\",\"s\\u0065q\":70,%s}",
+                "\ufeff{\"sensor\":\"ré\",\"seq\":70,%s}"
+            })
+    void aLineWhoseIdIsNotPlainIsRead(String form) {
+        Skim skim = skim(LINE.formatted(70, "") + "\n" + form.formatted(REST));
+
+        Submission read = skim.read(skim.maybeAmong(savedId()));
+
+        assertThat(read.lines()).containsExactly(2);
+        assertThat(read.batch().seq[0]).isEqualTo(70);
+    }
+
+    @Test
+    void aLineThatIsCutAnywhereIsAccountedForOnce() {
+        String line = "{\"a\":\"\\\\\",\"b\":1,\"sensor\":\"r\\u00e9\",\"seq\":70}";
+        for (int end = 1; end <= line.length(); end++) {
+            String cut = line.substring(0, end);
+            assertThat(skim(cut + "\n" + cut).refuseTheRest())
+                    .map(Refusal::lines)
+                    .containsExactly(2);
+        }
     }
 
     @Test
@@ -41,20 +90,20 @@ class RefusingTest {
         for (String gap : List.of(":", ": ", "\t:\r", " ".repeat(30) + ":" + " ".repeat(30))) {
             for (String field : List.of("\"identity\"%s\"mmsi:974000001\"", "\"emergency\"%s\"sart\"")) {
                 assertThat(distressIn(LINE.formatted(1, "," + field.formatted(gap))))
-                        .isNotNull();
+                        .isNotEmpty();
             }
             String usual = ",\"identity\"%1$s\"mmsi:240000097\",\"emergency\"%1$s\"none\"".formatted(gap);
-            assertThat(distressIn(LINE.formatted(1, usual))).isNull();
+            assertThat(distressIn(LINE.formatted(1, usual))).isEmpty();
         }
         assertThat(distressIn(LINE.formatted(1, ",\"emergenc\\u0079\":\"sart\"")))
-                .isNotNull();
+                .isNotEmpty();
     }
 
     @Test
     void aBodyMayBeCutAnywhereInASign() {
         String body = "y\" \"identity\" : \"mmsi:24\",\"name\":\"\\u00e9\",\"emergency\":null";
         for (int end = 0; end <= body.length(); end++) {
-            assertThat(distressIn(body.substring(0, end))).isNull();
+            assertThat(distressIn(body.substring(0, end))).isEmpty();
         }
     }
 
@@ -85,13 +134,13 @@ class RefusingTest {
     }
 
     @Test
-    void aBodyWithDistressKeepsItsTurnBesideAStandingFlood() {
+    void repeatsKeepTheirTurnBesideAStandingFlood() {
         var queue = new ReadingQueue(loop::add, () -> nowMs * 1_000_000);
         var fates = new ArrayList<String>();
         for (int tenth = 0; tenth < 12; tenth++, nowMs += 100) {
             queue.add(1, () -> {}, () -> {});
             if (tenth == 6 || tenth == 11) {
-                queue.addDistress(1, () -> fates.add("read"), () -> fates.add("refused"));
+                queue.addRepeats(1, () -> fates.add("read"), () -> fates.add("refused"));
             }
         }
         loop.forEach(Runnable::run);
@@ -109,8 +158,18 @@ class RefusingTest {
         assertThat(lag.refuses(1, 100_000)).isFalse();
     }
 
-    private static @Nullable Submission distressIn(String body) {
-        return new JsonBody(body.getBytes(UTF_8)).readDistress();
+    private static int[] distressIn(String body) {
+        return skim(body).maybeDistress();
+    }
+
+    private static Skim skim(String body) {
+        return new JsonBody(body.getBytes(UTF_8)).skim();
+    }
+
+    private static ObservationIds savedId() {
+        var ids = new ObservationIds();
+        ids.add("ré", 70);
+        return ids;
     }
 
     private void turn(long ms) {

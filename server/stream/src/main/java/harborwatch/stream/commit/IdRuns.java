@@ -2,9 +2,12 @@ package harborwatch.stream.commit;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.ObservationIds;
 import harborwatch.stream.commit.IdSet.Match;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,26 @@ final class IdRuns {
 
     Match find(long seq, int fingerprint) {
         return seq > highest || seq < lowest ? Match.NEW : search(seq, fingerprint);
+    }
+
+    /** Adds to {@code found} those of a sensor's numbers that are here. It goes through the shorter of the two. */
+    void findAmong(ObservationIds.Numbers sought, String sensor, ObservationIds found) {
+        if (!sought.mayLieIn(lowest, highest)) {
+            return;
+        }
+        Long2LongMap bitsByWord = sought.bitsByWord();
+        if (runs <= bitsByWord.size()) {
+            for (int run = 0; run < runs; run++) {
+                found.add(sensor, words[run], bitmaps[run] & bitsByWord.get(words[run]));
+            }
+            return;
+        }
+        Long2IntOpenHashMap index = index();
+        Long2LongMaps.fastForEach(bitsByWord, word -> {
+            for (int run = index.get(word.getLongKey()); run != NO_RUN; run = earlierRunOfWord[run]) {
+                found.add(sensor, words[run], bitmaps[run] & word.getLongValue());
+            }
+        });
     }
 
     void add(long seq, int fingerprint) {

@@ -2,6 +2,7 @@ package harborwatch.stream.commit;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import java.util.Comparator;
@@ -100,6 +101,18 @@ public final class IdSet {
             match = there.compareTo(match) > 0 ? there : match;
         }
         return match;
+    }
+
+    /** Those of the ids that are here, in whatever cell and slice. */
+    public ObservationIds among(ObservationIds sought) {
+        var found = new ObservationIds();
+        groups.forEach((group, runs) -> {
+            ObservationIds.Numbers numbers = sought.of(group.sensor());
+            if (numbers != null) {
+                runs.findAmong(numbers, group.sensor(), found);
+            }
+        });
+        return found;
     }
 
     /** True for every id that has expired from this set, and for few others. */

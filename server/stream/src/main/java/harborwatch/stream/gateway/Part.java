@@ -12,14 +12,27 @@ import java.util.function.IntUnaryOperator;
  * The rows of a request that go to one shard.
  *
  * @param requestRows for each row here, its row in the caller's batch
- * @param inDoubt whether an earlier attempt may have saved these rows
+ * @param doubtedUntil the last epoch of this shard in which an earlier attempt may yet save these rows
  */
-record Part(Request request, int shard, Observations observations, long[] leaves, int[] requestRows, boolean inDoubt) {
+record Part(
+        Request request, int shard, Observations observations, long[] leaves, int[] requestRows, long doubtedUntil) {
     /** Leaves a row out of a {@link #split}. */
     static final int NO_SHARD = -1;
 
-    Part doubted() {
-        return new Part(request, shard, observations, leaves, requestRows, true);
+    static final long NO_DOUBT = -1;
+
+    static Part empty(Request request, int shard) {
+        return new Part(request, shard, new Observations(0), new long[0], new int[0], NO_DOUBT);
+    }
+
+    Part doubtedUntil(long epoch) {
+        return new Part(request, shard, observations, leaves, requestRows, Math.max(doubtedUntil, epoch));
+    }
+
+    /** For sending on to other shards, whose epochs say nothing of an attempt here. */
+    Part answeredIn(long epoch) {
+        return new Part(
+                request, shard, observations, leaves, requestRows, epoch > doubtedUntil ? NO_DOUBT : Long.MAX_VALUE);
     }
 
     /** Divides the rows by shard and keeps their order, so that a sensor's packet stays together. */
@@ -48,7 +61,7 @@ record Part(Request request, int shard, Observations observations, long[] leaves
     private Part select(Int2ObjectMap.Entry<IntArrayList> shardRows) {
         IntArrayList rows = shardRows.getValue();
         if (rows.size() == observations.size()) {
-            return new Part(request, shardRows.getIntKey(), observations, leaves, requestRows, inDoubt);
+            return new Part(request, shardRows.getIntKey(), observations, leaves, requestRows, doubtedUntil);
         }
         var chosen = new Observations(rows.size());
         long[] chosenLeaves = new long[rows.size()];
@@ -59,6 +72,6 @@ record Part(Request request, int shard, Observations observations, long[] leaves
             chosenLeaves[i] = leaves[row];
             chosenRequestRows[i] = requestRows[row];
         }
-        return new Part(request, shardRows.getIntKey(), chosen, chosenLeaves, chosenRequestRows, inDoubt);
+        return new Part(request, shardRows.getIntKey(), chosen, chosenLeaves, chosenRequestRows, doubtedUntil);
     }
 }

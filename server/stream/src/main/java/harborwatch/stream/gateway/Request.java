@@ -1,5 +1,6 @@
 package harborwatch.stream.gateway;
 
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Thinning;
 import harborwatch.stream.gateway.Outcome.Refusal;
 import harborwatch.stream.message.Message.Answered;
@@ -17,14 +18,20 @@ final class Request {
 
     final CompletableFuture<Result> result = new CompletableFuture<>();
     final int sender;
+    final boolean isResent;
     final long arrivedAtMs;
     final long deadlineMs;
+    final ObservationIds sought;
+    /** Whole once the result has come. */
+    final ObservationIds found = new ObservationIds();
 
     private final List<Refusal> refusals = new ArrayList<>();
     private final Map<Integer, Thinning> thinning = new HashMap<>(0);
     private int openParts;
 
-    Request(int sender, long arrivedAtMs, long deadlineMs) {
+    Request(int sender, boolean isResent, long arrivedAtMs, long deadlineMs, ObservationIds sought) {
+        this.isResent = isResent;
+        this.sought = sought;
         this.arrivedAtMs = arrivedAtMs;
         this.sender = sender;
         this.deadlineMs = deadlineMs;
@@ -37,6 +44,7 @@ final class Request {
     void close(int shard, List<Refusal> refused, Answered answer) {
         synchronized (this) {
             refusals.addAll(refused);
+            found.addAll(answer.found());
             if (!answer.thinning().isEmpty()) {
                 thinning.put(shard, answer.thinning());
             }

@@ -2,6 +2,7 @@ package harborwatch.stream.gateway;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.Directory;
@@ -24,12 +25,14 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Takes observations to the workers that own their cells, through elections, cell moves and lost messages. Thread-safe: whoever
  * removes an attempt from the table decides what happens to it next.
  *
- * <p>A refusal must be true. Once an attempt's outcome is unknown, its rows end as saved or as unavailable.
+ * <p>A refusal must be true. Once an attempt's outcome is unknown, its rows end as saved or as unavailable, unless a
+ * later worker answers. That one knows what the attempt saved, and the attempt can save no more.
  * Futures fail with {@link UnavailableException}, and complete on the thread of {@link #receive} or {@link #poll}.
  */
 public final class Router {
@@ -77,7 +80,7 @@ public final class Router {
 
     /** For a batch that has only just come. */
     public CompletableFuture<Outcome> submit(int sender, Observations batch) {
-        return submit(sender, batch, 0);
+        return submit(sender, batch, 0, false);
     }
 
     /**
@@ -86,8 +89,9 @@ public final class Router {
      *
      * @param sender the same on every node for one sender: see {@link Submit}
      * @param waitedMs since the batch reached this node's socket
+     * @param isResent see {@link Submit}
      */
-    public CompletableFuture<Outcome> submit(int sender, Observations batch, long waitedMs) {
+    public CompletableFuture<Outcome> submit(int sender, Observations batch, long waitedMs, boolean isResent) {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new Outcome(List.of()));
         }
@@ -97,8 +101,8 @@ public final class Router {
             rows[row] = row;
         }
         CellMap cells = directory.cells();
-        var request = new Request(sender, nowMs() - waitedMs, nowMs() + DEADLINE_MS);
-        var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, false);
+        var request = new Request(sender, isResent, nowMs() - waitedMs, nowMs() + DEADLINE_MS, new ObservationIds());
+        var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, Part.NO_DOUBT);
         start(request, whole.split(row -> cells.ownerOf(leaves[row])));
         CompletableFuture<Outcome> outcome = request.result.thenApply(Request.Result::outcome);
         var _ = outcome.whenComplete((_, _) -> request.result.cancel(false));
@@ -107,9 +111,23 @@ public final class Router {
 
     /** The sequence of a commit that was appended after this call, and so covers all that any client has seen. */
     public CompletableFuture<Long> barrier(int shard) {
-        var request = new Request(Submit.UNKNOWN_SENDER, nowMs(), nowMs() + DEADLINE_MS);
-        start(request, List.of(new Part(request, shard, new Observations(0), new long[0], new int[0], false)));
+        var request = emptyRequest(new ObservationIds());
+        start(request, List.of(Part.empty(request, shard)));
         return request.result.thenApply(Request.Result::sequence);
+    }
+
+    /**
+     * Those of the ids that any worker had saved before this call, and still knows as repeats. An id does not tell its cell, so
+     * every shard is asked. The caller must not change them afterwards.
+     */
+    public CompletableFuture<ObservationIds> savedAmong(ObservationIds sought) {
+        var request = emptyRequest(sought);
+        start(
+                request,
+                IntStream.range(0, Math.max(1, directory.shardCount()))
+                        .mapToObj(shard -> Part.empty(request, shard))
+                        .toList());
+        return request.result.thenApply(_ -> request.found);
     }
 
     public void receive(Message.ToRouter reply) {
@@ -119,8 +137,9 @@ public final class Router {
         }
         Part part = attempt.part();
         switch (reply) {
-            case Answered answered -> settle(part, answered);
-            case Dropped dropped -> hold(dropped.appended() ? part.doubted() : part, attempt.epoch());
+            case Answered answered -> settle(part.answeredIn(attempt.epoch()), answered);
+            case Dropped dropped ->
+                hold(dropped.appended() ? part.doubtedUntil(attempt.epoch()) : part, attempt.epoch());
         }
     }
 
@@ -133,7 +152,7 @@ public final class Router {
                     || (!attempt.sent() && now - attempt.sinceMs() >= RETRY_DECLINED_AFTER_MS)
                     || directory.leader(part.shard()).epoch() > attempt.epoch();
             if (due && attempts.remove(id) != null) {
-                send(attempt.sent() ? part.doubted() : part);
+                send(attempt.sent() ? part.doubtedUntil(attempt.epoch()) : part);
             } else {
                 askForPoll(attempt);
             }
@@ -160,6 +179,10 @@ public final class Router {
                 network.send(directory.leader(shard).node(), new Inquiry(shard, node, ids.toLongArray())));
     }
 
+    private Request emptyRequest(ObservationIds sought) {
+        return new Request(Submit.UNKNOWN_SENDER, false, nowMs(), nowMs() + DEADLINE_MS, sought);
+    }
+
     private void start(Request request, List<Part> parts) {
         request.open(parts.size());
         parts.forEach(this::send);
@@ -181,11 +204,14 @@ public final class Router {
                             part.shard(),
                             node,
                             id,
+                            leader.epoch(),
                             part.request().sender,
+                            part.request().isResent,
                             (int) (now - part.request().arrivedAtMs),
                             now,
                             part.observations(),
-                            part.leaves()));
+                            part.leaves(),
+                            part.request().sought));
         }
     }
 
@@ -214,7 +240,7 @@ public final class Router {
                 refusals.add(new Refusal(row, Verdict.of(answer), answered.logTime()));
             }
         }
-        if (part.inDoubt() && !refusals.isEmpty()) {
+        if (part.doubtedUntil() != Part.NO_DOUBT && !refusals.isEmpty()) {
             part.request().fail("shard " + part.shard() + " may have saved these observations in an earlier attempt");
             return;
         }

@@ -1,6 +1,7 @@
 package harborwatch.stream.message;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.stream.commit.IdSet;
@@ -21,20 +22,26 @@ public sealed interface Message {
     /**
      * Observations to admit. With none, it asks only for a fresh commit.
      *
+     * @param epoch that of the worker that it is meant for. A later one declines it, so its doubt ends with that epoch
      * @param sender tells apart those between whom an overloaded worker shares its time
+     * @param isResent whether their sender knows no outcome of an earlier request, so that only saving them settles them
      * @param waitedMs how long they have been at their gateway
      * @param sentAtMs by the gateway's monotonic clock
      * @param leaves each row's leaf cell, which the router has already worked out
+     * @param sought ids of other reports, of which the answer lists those that are saved here
      */
     record Submit(
             int shard,
             int replyNode,
             long requestId,
+            long epoch,
             int sender,
+            boolean isResent,
             int waitedMs,
             long sentAtMs,
             Observations observations,
-            long[] leaves)
+            long[] leaves,
+            ObservationIds sought)
             implements ToShard {
         public static final int UNKNOWN_SENDER = 0;
 
@@ -52,8 +59,16 @@ public sealed interface Message {
      *
      * @param thinning what this sender need not send for now
      * @param answers for each listed row, a verdict's code, or {@link #redirectTo} a shard that should know better
+     * @param found those of the sought ids that were saved when the question came
      */
-    record Answered(long requestId, long sequence, long logTime, Thinning thinning, int[] rows, int[] answers)
+    record Answered(
+            long requestId,
+            long sequence,
+            long logTime,
+            Thinning thinning,
+            int[] rows,
+            int[] answers,
+            ObservationIds found)
             implements ToRouter {
         public static int redirectTo(int shard) {
             return ~shard;

@@ -5,6 +5,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.stream.commit.IdSet;
@@ -38,7 +39,9 @@ public final class MessageCodec {
                 out.putByte('S').putVarint(m.shard()).putVarint(m.replyNode()).putLong(m.requestId());
                 ObservationCodec.write(out, m.observations());
                 out.putLongs(m.leaves(), rows);
-                out.putInt(m.sender()).putInt(m.waitedMs()).putLong(m.sentAtMs());
+                out.putVarint(m.epoch()).putInt(m.sender()).putByte(m.isResent() ? 1 : 0);
+                out.putInt(m.waitedMs()).putLong(m.sentAtMs());
+                m.sought().write(out);
             }
             case Inquiry m -> {
                 out.putByte('I').putVarint(m.shard()).putVarint(m.replyNode());
@@ -49,6 +52,7 @@ public final class MessageCodec {
                 m.thinning().write(out);
                 out.putVarint(m.rows().length).putInts(m.rows(), m.rows().length);
                 out.putInts(m.answers(), m.rows().length);
+                m.found().write(out);
             }
             case Dropped m -> out.putByte('D').putLong(m.requestId()).putByte(m.appended() ? 1 : 0);
             case Delivery m ->
@@ -132,7 +136,18 @@ public final class MessageCodec {
         Observations observations = ObservationCodec.read(in);
         long[] leaves = new long[observations.size()];
         in.getLongs(leaves, leaves.length);
-        return new Submit(shard, replyNode, requestId, in.getInt(), in.getInt(), in.getLong(), observations, leaves);
+        return new Submit(
+                shard,
+                replyNode,
+                requestId,
+                in.getVarint(),
+                in.getInt(),
+                in.getByte() != 0,
+                in.getInt(),
+                in.getLong(),
+                observations,
+                leaves,
+                ObservationIds.read(in));
     }
 
     private static long[] readLongs(ByteReader in) {
@@ -150,6 +165,6 @@ public final class MessageCodec {
         int[] answers = new int[rows.length];
         in.getInts(rows, rows.length);
         in.getInts(answers, rows.length);
-        return new Answered(requestId, sequence, logTime, thinning, rows, answers);
+        return new Answered(requestId, sequence, logTime, thinning, rows, answers, ObservationIds.read(in));
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Thinning;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
@@ -24,10 +25,12 @@ final class Batch {
     /** How many of those had not been held up before they were sent. */
     int liveRows;
 
+    private final ObservationIds found;
     private final IntArrayList unsavedRows = new IntArrayList();
     private final IntArrayList answers = new IntArrayList();
 
-    Batch(Submit submit, long arrivedAtMs, long logTime) {
+    Batch(Submit submit, ObservationIds found, long arrivedAtMs, long logTime) {
+        this.found = found;
         this.submit = submit;
         this.arrivedAtMs = arrivedAtMs;
         this.logTime = logTime;
@@ -44,7 +47,13 @@ final class Batch {
 
     Answered answer(long sequence, long answeredAt, Thinning thinning) {
         return new Answered(
-                submit.requestId(), sequence, answeredAt, thinning, unsavedRows.toIntArray(), answers.toIntArray());
+                submit.requestId(),
+                sequence,
+                answeredAt,
+                thinning,
+                unsavedRows.toIntArray(),
+                answers.toIntArray(),
+                found);
     }
 
     Dropped dropped() {

@@ -1,14 +1,17 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.DistressLane;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.stream.shard.Triage.Plan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -53,6 +56,9 @@ final class Intake {
     /** A longer step, or gap between steps, was a pause of the process or the log, which says nothing of capacity. */
     private static final long LONGEST_GAP_MS = 500;
 
+    /** Two such steps in a row are no pause: the worker is short of CPU, and so is all that follows it on its node. */
+    private static final long SLOW_STEP_MS = 250;
+
     private static final double CAPACITY_MEMORY_MS = 1_000;
     private static final double BEST_CAPACITY_MEMORY_MS = 15_000;
     private static final double SHARES_MEMORY_MS = 60_000;
@@ -62,17 +68,24 @@ final class Intake {
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
     private static final class Queue {
-        /** Oldest first, though after a takeover they come in any order. */
+        /** What is resent, and then the oldest. After a takeover they come in any order. */
         final PriorityQueue<Batch> batches =
-                new PriorityQueue<>(Comparator.<Batch>comparingLong(batch -> batch.arrivedAtMs)
+                new PriorityQueue<>(Comparator.<Batch, Boolean>comparing(batch -> !batch.submit.isResent())
+                        .thenComparingLong(batch -> batch.arrivedAtMs)
                         .thenComparingLong(batch -> batch.submit.requestId()));
 
         final DistressLane distress = new DistressLane();
+        /** For batches of distress alone. */
+        final DistressLane urgent = new DistressLane();
+
         long addedAtMs;
     }
 
     /** The one that was served longest ago comes first. */
     private final LinkedHashMap<Integer, Queue> senders = new LinkedHashMap<>();
+
+    /** Batches with no rows, or only distress, which wait for no turn. */
+    private final Deque<Batch> urgent = new ArrayDeque<>();
 
     private final Transit transit = new Transit();
     private final Demand demand;
@@ -100,6 +113,10 @@ final class Intake {
     /** For how long every step has left rows behind. */
     private long backloggedMs;
 
+    private double lastStepMs;
+    /** How long the last step took, if it and the one before were slow. Else 0. */
+    private long slowStepMs;
+
     private boolean wasAsked;
     private long steppedAtMs;
     private long warmAtMs = Long.MAX_VALUE;
@@ -122,12 +139,12 @@ final class Intake {
         }
     }
 
-    void add(Submit submit, long logTime, long nowMs) {
+    void add(Submit submit, ObservationIds found, long logTime, long nowMs) {
         long waitedMs = transit.waitedMs(submit, nowMs);
-        var batch = new Batch(submit, nowMs - waitedMs, logTime - waitedMs);
+        var batch = new Batch(submit, found, nowMs - waitedMs, logTime - waitedMs);
         demand.add(batch, plan.forSender(submit.sender()), familiar, nowMs);
         Queue queue = senders.computeIfAbsent(submit.sender(), _ -> new Queue());
-        queue.batches.add(batch);
+        (isUrgent(submit.observations(), queue, nowMs) ? urgent : queue.batches).add(batch);
         queue.addedAtMs = nowMs;
         warmAtMs = batch.rows() > 0 ? Math.min(warmAtMs, nowMs + COLD_FOR_MS) : warmAtMs;
         count(batch, 1);
@@ -151,7 +168,7 @@ final class Intake {
     }
 
     Stream<Batch> waiting() {
-        return senders.values().stream().flatMap(queue -> queue.batches.stream());
+        return Stream.concat(urgent.stream(), senders.values().stream().flatMap(queue -> queue.batches.stream()));
     }
 
     /**
@@ -173,7 +190,17 @@ final class Intake {
         wasAsked = true;
         stepWork = 0;
         takenRows = 0;
-        long longestWaitMs = hasRoom ? longestMs - pathMs : -1;
+        long longestWaitMs = !hasRoom
+                ? -1
+                : Math.min(longestMs - pathMs, slowStepMs == 0 ? Long.MAX_VALUE : LONGEST_MS - 2 * slowStepMs);
+        while (!urgent.isEmpty() && stepWork < MOST_STEP_ROWS / 4) {
+            Batch batch = urgent.remove();
+            batch.next = batch.rows();
+            slices.add(new Slice(batch, 0, batch.rows(), Verdict.SAVED));
+            stepWork += batch.rows();
+            takenRows += batch.rows();
+            count(batch, -1);
+        }
         senders.forEach((sender, queue) -> {
             if (plan.spared().contains((int) sender)) {
                 serve(queue, MOST_STEP_ROWS / 2, hasRoom ? Math.max(LONGEST_MS, longestMs) : -1, slices, nowMs);
@@ -181,7 +208,7 @@ final class Intake {
         });
         // The others fill the step up. They always get some of it, since their refusals and distress wait in line.
         int fullWork = Math.min(Math.max(stepRows, stepWork + stepRows / 4), MOST_STEP_ROWS);
-        while (batches > 0 && stepWork < fullWork) {
+        while (batches > urgent.size() && stepWork < fullWork) {
             var turns = senders.entrySet().stream()
                     .filter(sender -> !sender.getValue().batches.isEmpty())
                     .toList();
@@ -203,6 +230,8 @@ final class Intake {
             return;
         }
         wasAsked = false;
+        slowStepMs = lastStepMs > SLOW_STEP_MS && tookMs > SLOW_STEP_MS ? Math.round(tookMs) : 0;
+        lastStepMs = tookMs;
         long gapMs = Math.min(nowMs - steppedAtMs, LONGEST_GAP_MS);
         double fading = StrictMath.exp(-gapMs / CAPACITY_MEMORY_MS);
         servedRows = servedRows * fading + takenRows;
@@ -242,7 +271,8 @@ final class Intake {
                 ? 0
                 : slowMs + Math.min(nowMs - plannedAtMs, LONGEST_GAP_MS);
         boolean isExcused = nowMs < warmAtMs && waitMs <= (backloggedMs > STANDING_AFTER_MS ? BURST_MS : COLD_WAIT_MS);
-        if (!isStrained && ((isGrowing && !isExcused) || slowMs > STANDING_AFTER_MS)) {
+        boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;
+        if (!isStrained && ((isGrowing && !isExcused) || isStarved || slowMs > STANDING_AFTER_MS)) {
             beginStrain(waitMs + aheadMs, nowMs);
         }
         double perSecond = 1_000 / (workedMs + 1);
@@ -318,7 +348,8 @@ final class Intake {
         Batch batch = queue.batches.element();
         Observations rows = batch.submit.observations();
         Thinning thinning = plan.forSender(batch.submit.sender());
-        boolean takesAll = thinning.isEmpty() && leftMs >= STALE_SOONER_MS;
+        // Refusing what is resent settles nothing: it would come again until the flood had ended.
+        boolean takesAll = batch.submit.isResent() ? leftMs >= 0 : thinning.isEmpty() && leftMs >= STALE_SOONER_MS;
         int from = batch.next;
         Verdict run = Verdict.SAVED;
         for (; batch.next < batch.rows() && stepWork < untilWork; batch.next++) {
@@ -339,6 +370,15 @@ final class Intake {
         if (batch.next == batch.rows()) {
             count(queue.batches.remove(), -1);
         }
+    }
+
+    private static boolean isUrgent(Observations rows, Queue queue, long nowMs) {
+        for (int row = 0; row < rows.size(); row++) {
+            if (!queue.urgent.passes(rows, row, nowMs)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private int weightOf(long leaf) {

@@ -120,7 +120,7 @@ public final class ShardReplica implements LogMachine {
     }
 
     public void receive(Message.ToShard message) {
-        if (worker != null) {
+        if (worker != null && !(message instanceof Submit stale && stale.epoch() < worker.epoch)) {
             worker.receive(message);
         } else if (message instanceof Submit submit) {
             context.network().send(submit.replyNode(), submit.declined());

@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.StrainedAreas;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
@@ -232,7 +233,7 @@ final class Worker {
         if (recovery.isWaiting() && !(submit.leaves().length == 0 && recovery.isEmptyForAllItKnows())) {
             held.add(new Held(submit, context.monotonicMs()));
         } else {
-            queue.add(submit, context.time().nowMs(), context.monotonicMs());
+            queue.add(submit, savedAmong(submit.sought()), context.time().nowMs(), context.monotonicMs());
         }
     }
 
@@ -248,6 +249,11 @@ final class Worker {
 
     private void decline(Submit submit) {
         context.network().send(submit.replyNode(), submit.declined());
+    }
+
+    /** It leaves with the next commit, which shows that no other worker had saved more by now. */
+    private ObservationIds savedAmong(ObservationIds sought) {
+        return sought.isEmpty() ? sought : state.savedIds().among(sought);
     }
 
     /** A request that is not here never came, or its answer was lost. The worker cannot tell which. */
@@ -290,7 +296,9 @@ final class Worker {
     /** Group commit: a slow log gets fewer records, unless there is a full one to be made. */
     private boolean hasRoomInFlight() {
         return pending.isEmpty()
-                || (pending.size() < MAX_PENDING_RECORDS && stepper.composer().hasTracker() && queue.hasFullStep());
+                || (pending.size() < MAX_PENDING_RECORDS
+                        && stepper.composer().hasTracker()
+                        && queue.hasFullStep());
     }
 
     private Stream<Batch> unanswered() {

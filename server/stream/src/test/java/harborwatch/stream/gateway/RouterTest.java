@@ -3,6 +3,7 @@ package harborwatch.stream.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
@@ -58,8 +59,31 @@ class RouterTest {
     }
 
     @Test
-    void neverRefusesWhatAnEarlierAttemptMayHaveSaved() {
+    void refusesOnceALaterWorkerHasFencedTheEarlierAttempt() {
         leader = new Leader(2, 6);
+        router.poll();
+        answer(new int[] {0}, Verdict.OVERLOAD.code());
+
+        assertThat(sent).map(Submit::epoch).containsExactly(5L, 6L);
+        assertThat(outcome).isCompletedWithValue(new Outcome(List.of(new Refusal(0, Verdict.OVERLOAD, 0))));
+    }
+
+    @Test
+    void aDoubtThatLeavesItsShardIsNotEndedByAnothersEpoch() {
+        router.receive(new Dropped(sent.getLast().requestId(), true));
+        nowMs += 50;
+        router.poll();
+        leader = new Leader(2, 9);
+        answer(new int[] {1}, Answered.redirectTo(3));
+        answer(new int[] {0}, Verdict.OVERLOAD.code());
+
+        assertThat(outcome.exceptionNow()).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void neverRefusesWhatAnEarlierAttemptMayHaveSaved() {
+        router.receive(new Dropped(sent.getLast().requestId(), true));
+        nowMs += 50;
         router.poll();
         answer(new int[] {0}, Verdict.OVERLOAD.code());
 
@@ -112,8 +136,25 @@ class RouterTest {
         assertThat(sent).hasSize(1);
     }
 
+    @Test
+    void asksEveryShardWhichIdsAreSavedAndWaitsForAll() {
+        var sought = new ObservationIds();
+        sought.add("radar", 1);
+        sent.clear();
+        CompletableFuture<ObservationIds> saved = router.savedAmong(sought);
+
+        assertThat(sent).map(Submit::shard).containsExactly(0, 1, 2, 3);
+        for (Submit question : sent) {
+            assertThat(saved).isNotDone();
+            ObservationIds found = question.shard() == 2 ? question.sought() : new ObservationIds();
+            router.receive(new Answered(question.requestId(), 1, 0, Thinning.NONE, new int[0], new int[0], found));
+        }
+        assertThat(saved.resultNow().contains("radar", 1)).isTrue();
+    }
+
     private void answer(int[] rows, int... answers) {
-        router.receive(new Answered(sent.getLast().requestId(), 1, 0, Thinning.NONE, rows, answers));
+        router.receive(
+                new Answered(sent.getLast().requestId(), 1, 0, Thinning.NONE, rows, answers, new ObservationIds()));
     }
 
     private static Observations twoReports() {

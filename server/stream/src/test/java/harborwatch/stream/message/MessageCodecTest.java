@@ -2,14 +2,15 @@ package harborwatch.stream.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.stream.message.Message.Submit;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
-    private final ByteBuffer bytes =
-            MessageCodec.encode(new Submit(3, 1, 9, -42, 7, 8, new Observations(), new long[0]));
+    private final ByteBuffer bytes = MessageCodec.encode(
+            new Submit(3, 1, 9, 5, -42, true, 7, 8, new Observations(), new long[0], new ObservationIds()));
 
     @Test
     void aSubmitNamesItsSender() {

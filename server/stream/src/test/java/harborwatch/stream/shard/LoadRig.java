@@ -6,6 +6,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.TrackRows;
+import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.gateway.Outcome;
 import harborwatch.stream.gateway.Router;
@@ -47,7 +48,11 @@ final class LoadRig {
     /** Above 1 for code that is not compiled yet. */
     double slowness = 1;
 
+    /** What a birth costs over the next seconds, in which it is associated and reviewed. */
+    double laterRowsPerBirth;
+
     long upkeepMsPerStep;
+    private double owedForBirths;
     private long logStalledUntilMs;
     private final List<Feed> feeds = new ArrayList<>();
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atMs));
@@ -63,7 +68,7 @@ final class LoadRig {
         random = new SplittableRandom(seed);
         router = new Router(
                 1,
-                new SoleNodeDirectory(new CellMap(9, 1), 1),
+                new SoleNodeDirectory(new CellMap(9, 1), 1, () -> new Directory.Leader(1, term)),
                 (_, message) -> toWorker.add((Message.ToShard) message),
                 () -> nowMs * 1_000_000,
                 0);
@@ -84,6 +89,9 @@ final class LoadRig {
         boolean heedsThinning;
 
         long saved;
+        /** Of those, how many took over 3 s. */
+        long savedLate;
+
         long refusedUnsent;
         long refusedByWorker;
         long longestWaitMs;
@@ -155,11 +163,16 @@ final class LoadRig {
         }
 
         void submit(Observations batch) {
+            submit(batch, false);
+        }
+
+        void submit(Observations batch, boolean isResent) {
             long sentAtMs = nowMs;
-            var _ = router.submit(sender, batch).whenComplete((outcome, failure) -> {
+            var _ = router.submit(sender, batch, 0, isResent).whenComplete((outcome, failure) -> {
                 int refused = failure == null ? outcome.refusals().size() : batch.size();
                 lastAnswer = failure == null ? outcome : lastAnswer;
                 saved += batch.size() - refused;
+                savedLate += nowMs - sentAtMs > 3_000 ? batch.size() - refused : 0;
                 refusedByWorker += refused;
                 longestWaitMs = Math.max(longestWaitMs, nowMs - sentAtMs);
             });
@@ -267,12 +280,16 @@ final class LoadRig {
     private void charge(Step step) {
         double rows = step.lineage().size()
                 + ROWS_PER_TRACK_SECOND * tracks.size() * Math.min(shard.nowMs - chargedUntilMs, 1_000) / 1e3;
+        double due = owedForBirths * -Math.expm1((chargedUntilMs - shard.nowMs) / 3_000.0);
+        owedForBirths -= due;
+        rows += due;
         chargedUntilMs = shard.nowMs;
         for (int row = 0; row < step.changes().size(); row++) {
             if (step.changes().status(row).isFinal()) {
                 tracks.remove(step.changes().id(row));
             } else if (tracks.add(step.changes().id(row))) {
                 rows += ROWS_PER_BIRTH;
+                owedForBirths += laterRowsPerBirth;
             }
         }
         shard.nowMs += upkeepMsPerStep + Math.round(rows * MS_PER_ROW * slowness * random.nextDouble(0.7, 1.3));

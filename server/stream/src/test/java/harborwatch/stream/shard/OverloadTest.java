@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.testing.KnownBug;
 import static harborwatch.stream.shard.LoadRig.CAPACITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -262,6 +263,42 @@ class OverloadTest {
 
         assertThat(sender.refusedByWorker).isGreaterThan(50_000);
         assertThat(sender.lastAnswer.refusals()).isEmpty();
+    }
+
+    /** The first attempt lies in a frozen node. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void whatIsResentInAFloodIsSavedAtOnce(long seed) {
+        var rig = new LoadRig(seed);
+        Feed flood = rig.feed(500, 0, 1).at(50_000);
+        Feed resender = rig.feed(500, 0, 1).at(0).sentBy(flood);
+        resender.sensor = flood.sensor;
+        rig.run(5_000);
+        var rows = new Observations();
+        for (int row = 0; row < 3_000; row++) {
+            rows.add(flood.sensor, 1_000_000_000L + row, rig.shard.nowMs - 2_500, 30_000 * (1 + row % 50), 0);
+        }
+
+        resender.submit(rows, true);
+        rig.run(1_000);
+
+        assertThat(resender.saved).isEqualTo(3_000);
+    }
+
+    /** A birth is cheap in its own step and dear in the next ones, and these steps have a tenth of a core. */
+    @ParameterizedTest
+    @ValueSource(longs = {6, 7, 8})
+    @KnownBug("e2-flood-goes-unanswered")
+    void aStarvedWorkerAnswersTheOnsetOfAFloodOfShipsInTime(long seed) {
+        var rig = new LoadRig(seed);
+        rig.slowness = 1 + seed;
+        rig.laterRowsPerBirth = 40;
+        Feed known = rig.feed(100, 0, 1).at(200);
+        rig.run(12_000);
+        rig.feed(20_000, 10, 40).at(20_000).sentBy(known);
+        rig.run(15_000);
+
+        assertThat(rig.longestWaitMs()).isLessThan(2_800);
     }
 
     @Test

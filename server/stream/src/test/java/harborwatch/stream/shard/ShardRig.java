@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.SoleNodeDirectory;
@@ -80,7 +81,23 @@ final class ShardRig implements ReplicatedLog {
         long[] leaves = IntStream.range(0, batch.size())
                 .mapToLong(row -> Cells.leafAt(batch.latE7[row], batch.lonE7[row]))
                 .toArray();
-        replica.receive(new Submit(0, 1, requestId, sender, 0, nowMs, batch, leaves));
+        replica.receive(new Submit(
+                0, 1, requestId, Long.MAX_VALUE, sender, false, 0, nowMs, batch, leaves, new ObservationIds()));
+    }
+
+    void ask(long requestId, ObservationIds sought) {
+        replica.receive(new Submit(
+                0,
+                1,
+                requestId,
+                Long.MAX_VALUE,
+                Submit.UNKNOWN_SENDER,
+                false,
+                0,
+                nowMs,
+                new Observations(),
+                new long[0],
+                sought));
     }
 
     void tick() {
