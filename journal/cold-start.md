@@ -45,7 +45,7 @@ on two cores, with the checker and 3,000 objects:
 | **In place of that, each such node is told that it has one core, and so rehearses for 15 s** | 35 s | none | 0.7 s |
 
 The dropped rule also made three nodes on two cores wait 32 s for `ready`, where 18 s had been enough. The quick compiler
-alone is a lasting loss of speed, so it is kept for nodes with under half a core, where nobody is after throughput.
+alone is a lasting loss of speed, so it is kept for nodes with under three quarters of a core ([E7](bugs/e7-cold-cluster-is-late.md)), where nobody is after throughput.
 
 **The wrong guess** was that the rehearsal was too short or too narrow. It was both, but most of the gain came from giving the
 compiler and the collector less to do.
@@ -72,7 +72,7 @@ Crowded nodes keep their 15 s, since they have no optimising compiler to wait fo
 cutting its deadline to 1.3 s. We lifted both for a worker's first 10 s. In two pairs of runs below capacity it lost 64% against
 41%, and 36% against 14%, so it was dropped.
 
-**Still cold:** the HTTP server, and the client's own JVM. The first seconds of a heavy load take up to 1.6 s.
+**Still cold:** the views, the sending of streams, and the client's own JVM. The first seconds of a heavy load take up to 1.6 s.
 
 ## The ahead-of-time cache
 

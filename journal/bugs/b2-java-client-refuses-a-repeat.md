@@ -1,13 +1,16 @@
-# In overload, the Java client can give `overload` for a report that its caller sends again after it was saved
+# In overload, the Java client could give `overload` for a report that its caller sent again after it was saved
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: reading the client, while mending the gateway
-- Test: `BusyGatewayTest.whatMayBeARepeatIsNotRefusedToTheJavaClientEither`
+- Test: `SenderTest.aRepeatInAClosedAreaIsStillConfirmed`
 
-The client refuses rows itself when a worker says that it is thinning, or when they have queued for a second. A busy gateway also answers it 429.
-Neither can tell a repeat. The client's own resends are safe, since a row in doubt stays so until it is saved or late. A caller's second `send` of the
-same report is not known as one.
+The client refuses rows itself when a worker says that it is thinning, or when they have queued for a second. It could not tell a repeat.
 
-Answering it 503 would put every shed row in doubt, to be sent for 30 s. That once took the p99 to 26 s (see [overload](../overload.md)). A fix needs a way for
-the caller to say that rows may be repeats, which are then in doubt from the start. It was not tried.
+It now posts their ids to `/v1/observations/saved` first, which [asks the workers](b2-repeat-refused-as-overload.md). Rows whose ids are saved are sent, and
+the others refused. If no node can say for a minute, the verdict is unknown.
+
+Remembering what this sender has had saved would miss a feed that restarts on its spool, and a second path from the same sensor. Letting the caller mark possible repeats
+would leave the default wrong.
+
+Such a refusal now comes about 100 ms and one commit later. A cluster of 0.7.0 answers 404, and the client then refuses as before.

@@ -1,13 +1,25 @@
-# A busy node can refuse a repeat of a saved report as `overload`
+# A busy node could refuse a repeat of a saved report as `overload`
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: the outside audit
-- Test: `BusyGatewayTest.whatMayBeARepeatIsNotRefusedUnread`
+- Test: `BusyGatewayTest.aRepeatIsConfirmedThoughTheLinesBesideItAreRefused`, `UrgentBatchesTest`
 
-A gateway that is behind answers 429, or takes a body's distress alone and refuses the other lines unread. Only a cell's worker knows what is saved,
-and the first attempt may have gone through another node. The reply now says only that this attempt saved nothing, which is true.
+A gateway that was behind answered 429, or took a body's distress alone and refused the other lines unread. Only a cell's worker knows what is saved,
+and the first attempt may have gone through another node.
 
-One fix was tried and undone: 503, an unknown outcome, for all that a gateway sheds. It left a plain sender with no explicit refusal in a flood,
-against the third promise, and had it send the same rows again into that flood. That was worse than this bug. What remains to try is to read a shed
-body's ids alone, and ask the workers.
+**The fix.** Such a body is now skimmed for each line's `sensor` and `seq`. The ids of all bodies that came meanwhile go to every shard in one question,
+as bitmaps. A worker answers with its next commit, which proves that it still is the worker. The lines whose ids are saved, or could not be made out, are then read and
+submitted as usual, and only the rest is refused. If a shard does not answer, or a large body of repeats gets no turn in 800 ms, the answer is 503.
+
+**What failed or was ruled out.**
+
+- 503 for all that a gateway sheds was tried and undone. It left a plain sender with no explicit refusal, and had it send the same rows into the flood again.
+- Reading whole lines, to route each id to its cell's worker, costs 900 to 1,500 ns a line on a busy machine. The search for distress costs 40.
+- One verdict for each body would not do, since the simulated sensors repeat one packet in 200, and a body has dozens.
+- With at most two questions open, a body waited for two rounds, and up to 4.9 s on starved nodes. Now a further one leaves every 100 ms.
+
+**What it costs.** A 429 waits for a commit on every shard. While one shard has no majority, all that a gateway sheds gets 503. Messages between nodes have new fields.
+
+**Still unread.** A token that holds all the connections or memory that it may gets 429 before its body is received. That speaks only of its own attempt.
+A line that names `sensor` or `seq` twice is skimmed by the first and read by the last.

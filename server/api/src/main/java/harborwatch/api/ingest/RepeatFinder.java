@@ -1,10 +1,10 @@
 package harborwatch.api.ingest;
 
-import java.util.function.LongSupplier;
 import harborwatch.api.http.ApiException;
 import harborwatch.model.ObservationIds;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ final class RepeatFinder {
     private long askedAtMs;
 
     RepeatFinder(Function<ObservationIds, CompletableFuture<ObservationIds>> workers, LongSupplier monotonicMs) {
- this.monotonicMs = monotonicMs;
+        this.monotonicMs = monotonicMs;
         this.workers = workers;
     }
 
@@ -59,12 +59,13 @@ final class RepeatFinder {
         Question question;
         synchronized (this) {
             question = next;
-            if (question == null || (open >= USUAL_OPEN_QUESTIONS && monotonicMs.getAsLong() - askedAtMs < INTERVAL_MS)) {
+            if (question == null
+                    || (open >= USUAL_OPEN_QUESTIONS && monotonicMs.getAsLong() - askedAtMs < INTERVAL_MS)) {
                 return;
             }
             next = null;
             open++;
- askedAtMs = monotonicMs.getAsLong();
+            askedAtMs = monotonicMs.getAsLong();
         }
         var _ = workers.apply(question.ids).whenComplete((saved, failure) -> {
             synchronized (this) {

@@ -296,9 +296,7 @@ final class Worker {
     /** Group commit: a slow log gets fewer records, unless there is a full one to be made. */
     private boolean hasRoomInFlight() {
         return pending.isEmpty()
-                || (pending.size() < MAX_PENDING_RECORDS
-                        && stepper.composer().hasTracker()
-                        && queue.hasFullStep());
+                || (pending.size() < MAX_PENDING_RECORDS && stepper.composer().hasTracker() && queue.hasFullStep());
     }
 
     private Stream<Batch> unanswered() {

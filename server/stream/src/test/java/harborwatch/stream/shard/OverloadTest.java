@@ -1,12 +1,12 @@
 package harborwatch.stream.shard;
 
-import harborwatch.testing.KnownBug;
 import static harborwatch.stream.shard.LoadRig.CAPACITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.shard.LoadRig.Feed;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
