@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One object that is reported in two places, or under two names. Everything sails or flies east. */
 class SizeTest {
     private static final String SHIP = "mmsi:240000123";
+    private static final int ESCORTS = 4;
     private static final int LONG_HULL = Outline.of(320, 60, 25, 25);
 
     /** The border runs north and south, about 850 m east of the origin. */
@@ -46,14 +47,24 @@ class SizeTest {
         desk.assertAllApplied();
     }
 
+    @ParameterizedTest
+    @CsvSource({"7,true", "7,false", "0,true"})
+    void thePlotsOfAShipsEchoAreListedOnItsTrack(double speedMps, boolean statesSize) {
+        assertEchoListedOnShip(speedMps, statesSize ? LONG_HULL : Outline.NONE);
+    }
+
     @KnownBug("b9-echo-plots-on-hidden-track")
     @Test
-    void thePlotsOfAShipsEchoAreListedOnItsTrack() {
+    void soAreThoseOfAShipAtAnchorThatStatesNoSize() {
+        assertEchoListedOnShip(0, Outline.NONE);
+    }
+
+    private void assertEchoListedOnShip(double speedMps, int outline) {
         IntConsumer traffic = second -> {
             if (second % 10 == 0) {
-                ship(7 * second, 7, LONG_HULL);
+                ship(speedMps * second, speedMps, outline);
             }
-            plot(second, 7 * second + 130, 0);
+            plot(second, speedMps * second + 130, 0);
         };
         desk.play(0, 40, traffic);
 
@@ -64,6 +75,97 @@ class SizeTest {
             }
         };
         desk.play(40, 60, traffic);
+    }
+
+    @ParameterizedTest(name = "{0} m ahead at {1} m/s, size stated: {2}")
+    @CsvSource({"130,7,false", "-90,5,false", "55,7,false", "130,7,true", "130,0,true"})
+    void aShipInACrowdHasOneTrackAtItsAntenna(double aheadM, double speedMps, boolean statesSize) {
+        IntConsumer traffic = second -> {
+            if (speedMps == 0 ? second == 20 : second % 10 == 0) {
+                ship(speedMps * second, speedMps, statesSize ? LONG_HULL : Outline.NONE);
+            }
+            plot(second, speedMps * second + aheadM, 0);
+            escort(second, speedMps * second);
+        };
+        desk.play(0, 50, traffic);
+        for (int second = 50; second < 160; second++) {
+            desk.play(second, second + 1, traffic);
+            assertThat(desk.unconfirmedRows()).as("at %d s", second).isEmpty();
+            assertThat(desk.liveRows()).as("at %d s", second).hasSize(1 + ESCORTS);
+        }
+        var rows = desk.picture.rows();
+        assertThat(desk.liveRows())
+                .filteredOn(row -> rows.identity(row) == Identity.keyOf(SHIP))
+                .singleElement()
+                .matches(row -> desk.missM(row, speedMps * 158, 0) < 25);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 130, 190})
+    void aBoatInLineWithAShipThatScansSeeTooIsAnother(int aheadM) {
+        desk.play(0, 120, second -> {
+            if (second % 10 == 0) {
+                ship(7 * second, 7, Outline.NONE);
+            }
+            plot(second, 7 * second, 0);
+            plot(second, 7 * second + aheadM, 0);
+        });
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @Test
+    void aNamelessHullInACrowdIsOneShipThoughScansSplitIt() {
+        IntConsumer traffic = second -> {
+            hull(second, second > 20 && second % 14 >= 6);
+            escort(second, 6 * second);
+        };
+        desk.play(0, 20, traffic);
+        assertThat(secondsWithLive(2 + ESCORTS, 20, 200, traffic)).isZero();
+        assertThat(desk.everLive).hasSize(1 + ESCORTS);
+    }
+
+    @Test
+    void theEndsOfAHullThatWasFirstSeenSplitBecomeOneShip() {
+        IntConsumer traffic = second -> {
+            hull(second, second < 14 || second % 8 >= 6);
+            escort(second, 6 * second);
+        };
+        desk.play(0, 14, traffic);
+        assertThat(desk.liveRows()).hasSize(2 + ESCORTS);
+        desk.play(14, 21, traffic);
+        assertThat(desk.unconfirmedRows()).isEmpty();
+        assertThat(secondsWithLive(2 + ESCORTS, 21, 100, traffic)).isZero();
+    }
+
+    @Test
+    void twoBoatsThatPartInLineAreNotTakenForAHullForLong() {
+        desk.play(0, 80, second -> hull(second, second > 30));
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @Test
+    void aShipThatScansHaveLongMissedDoesNotLendItsNameToANewcomer() {
+        desk.play(0, 100, second -> {
+            if (second < 60) {
+                plot(second, 3 * second, 0);
+                if (second % 10 == 0) {
+                    ship(3 * second, 3, Outline.NONE);
+                }
+            } else if (second >= 80) {
+                plot(second, 3 * second, 200);
+            }
+            plot(second, 0, 3_000);
+            if (second % 2 == 1 && (second < 60 || second >= 80)) {
+                desk.report("other radar", 3 * second, second < 60 ? 0 : 200);
+                desk.stateError(8);
+            }
+            desk.report("other radar", 0, second % 2 == 1 ? 3_000 : -3_000);
+            desk.stateError(8);
+        });
+        assertThat(desk.liveRows())
+                .filteredOn(row -> desk.missM(row, 297, 200) < 30)
+                .singleElement()
+                .matches(row -> desk.picture.rows().identity(row) == Identity.NONE);
     }
 
     @Test
@@ -178,6 +280,20 @@ class SizeTest {
             seconds += desk.liveRows().size() >= tracks ? 1 : 0;
         }
         return seconds;
+    }
+
+    private void hull(int second, boolean isSplit) {
+        plot(second, 6 * second + (isSplit ? 90 : 0), 0);
+        if (isSplit) {
+            plot(second, 6 * second - 90, 0);
+        }
+    }
+
+    /** Boats that keep abreast of a place, and make a crowd of it. */
+    private void escort(int second, double eastM) {
+        for (int boat = 0; boat < ESCORTS; boat++) {
+            plot(second, eastM + 100 * (boat / 2) - 50, boat % 2 == 0 ? 170 : -170);
+        }
     }
 
     private void ship(double eastM, double speedMps, int outline) {

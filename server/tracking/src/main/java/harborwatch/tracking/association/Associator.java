@@ -197,7 +197,9 @@ public final class Associator {
         weighTracks();
         strays.clear();
         for (Straddles.Straddle both : straddles.find(plots)) {
-            updater.apply(both.track(), both.middle(), contest.unopposed(Straddles.EVIDENCE));
+            if (both.middle() != null) {
+                updater.apply(both.track(), both.middle(), contest.unopposed(Straddles.EVIDENCE));
+            }
             updater.list(both.track(), both.spare());
         }
         for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {

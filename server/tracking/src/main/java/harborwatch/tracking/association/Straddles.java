@@ -1,5 +1,8 @@
 package harborwatch.tracking.association;
 
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Room;
@@ -23,29 +26,31 @@ import org.jspecify.annotations.Nullable;
 final class Straddles {
     static final double EVIDENCE = 4;
 
-    /** Plots are in the order of the beam, so the other end is among the next few. */
-    private static final int ROWS_APART = 24;
-
-    /** With more plots than this around one, it lies in a crowd, where no search for a hull is worth its time. */
-    private static final int MOST_NEAR = 2;
+    /** In the first turn of a radar with more plots than this, every one is unclaimed. */
+    private static final int BUSY_PLOTS = 24;
+    /** With more tracks than this around a plot, no long hull has room there. */
+    private static final int MOST_NEAR = 12;
 
     private static final double SHORTEST_M = 35;
     private static final double LONGEST_M = 1.6 * Hull.HALF_LONGEST_M;
-    private static final int LONGEST_LAT_E7 = (int) (LONGEST_M / 0.011);
     private static final double FITTING_SQUARED = 8;
     private static final double BETTER_SQUARED = 1.5;
+    /** In a crowd, a plot beside a track's own is more often a newcomer's. */
+    private static final double BETTER_IN_A_CROWD_SQUARED = 6;
 
-    /** The two plots of one hull. The first has been moved to the middle. */
-    record Straddle(Track track, Report middle, Report spare) {}
+    private static final double SLID_SHARE = 0.5;
+
+    /** The two plots of one hull. The first has been moved to the middle, or is missing. */
+    record Straddle(Track track, @Nullable Report middle, Report spare) {}
 
     private final Tracks tracks;
     private final Assignment assignment;
     private final Columns columns;
     private final Gate gate;
+    private final Room room;
     private final Offset apart = new Offset();
     private final Measurement span = new Measurement();
-    private final Room room;
-    private final IntArrayList near = new IntArrayList();
+    private final Measurement reach = new Measurement().spread(square(LONGEST_M / 2), 0, square(LONGEST_M / 2));
     private final Position end = new Position();
 
     Straddles(Tracks tracks, Assignment assignment, Columns columns) {
@@ -59,51 +64,61 @@ final class Straddles {
     /** Call it once the scan is assigned. The plots that it returns are marked as fused, and their winners go without. */
     List<Straddle> find(List<Report> plots) {
         List<Straddle> found = List.of();
-        // In a busy radar's first turn, every plot is unclaimed.
-        if (plots.size() > ROWS_APART && plots.getFirst().sensor.rhythm.periodMs() == 0) {
+        if (plots.size() < 2
+                || (plots.size() > BUSY_PLOTS && plots.getFirst().sensor.rhythm.periodMs() == 0)) {
             return found;
         }
         for (int row = 0; row < plots.size(); row++) {
             Report plot = plots.get(row);
-            if (!isUnclaimed(row) || plot.clutter != null || plot.isCoarse()) {
+            if (plot.isFused || isClaimed(row) || plot.clutter != null || plot.isCoarse()) {
                 continue;
             }
-            findNear(plots, row);
-            for (int i = 0; i < near.size() && !plot.isFused; i++) {
-                Report mate = plots.get(near.getInt(i));
-                Track track = mate.isFused ? null : straddled(plot, mate, row, near.getInt(i), found);
-                if (track != null) {
-                    found = found.isEmpty() ? new ArrayList<>() : found;
-                    found.add(new Straddle(track, plot, mate));
-                    plot.isFused = mate.isFused = true;
-                    plot.fit.slot = Track.NONE;
+            IntArrayList slots = tracks.index.near(plot.position, plot.timeMs, reach, 1);
+            for (int i = 0; i < slots.size() && slots.size() <= MOST_NEAR && !plot.isFused; i++) {
+                Track track = tracks.at(slots.getInt(i));
+                if (track != null && mayHaveEndAt(track, plot, winner(row))) {
+                    Straddle straddle = take(plots, row, track, found);
+                    if (straddle != null) {
+                        found = found.isEmpty() ? new ArrayList<>() : found;
+                        found.add(straddle);
+                    }
                 }
             }
         }
         return found;
     }
 
-    private void findNear(List<Report> plots, int row) {
-        Position at = plots.get(row).position;
-        int lonE7 = (int) Math.min(LONGEST_M / Earth.metresPerLonE7(at.latE7), Earth.POLE_E7);
-        near.clear();
-        for (int other = Math.max(row - ROWS_APART, 0); other <= row + ROWS_APART && other < plots.size(); other++) {
-            Position there = plots.get(other).position;
-            if (Math.abs(there.latE7 - at.latE7) < LONGEST_LAT_E7
-                    && Math.abs((long) there.lonE7 - at.lonE7) < lonE7
-                    && other != row) {
-                near.add(other);
-            }
+    /** Call it with the way from the track to the row's plot in the gate. */
+    private @Nullable Straddle take(List<Report> plots, int row, Track track, List<Straddle> found) {
+        if (found.stream().anyMatch(one -> one.track == track)) {
+            return null;
         }
+        Report plot = plots.get(row);
+        // The other end may come in another packet, or fall in a neighbour's cell.
+        boolean isAnEnd = !hasPlot(track)
+                && Hull.hasEndsApart(track, 2 * gate.residual.length(), plot.timeMs)
+                && Hull.liesAlong(track, gate.residual)
+                && !plot.signals();
+        int mate = otherEnd(plots, row, track);
+        if (mate >= 0 && fuse(track, plot, plots.get(mate))) {
+            return new Straddle(track, plot, plots.get(mate));
+        }
+        plot.isFused = isAnEnd;
+        return isAnEnd ? new Straddle(track, null, plot) : null;
     }
 
-    private boolean isUnclaimed(int row) {
-        int chosen = assignment.chosenEdge(row);
-        if (chosen == Assignment.NONE) {
-            return true;
-        }
-        int column = assignment.column(chosen);
-        return !columns.isLive(column) && !room.wasCrowded(columns.track(column));
+    private boolean hasPlot(Track track) {
+        return track.column >= 0 && assignment.isTaken(track.column);
+    }
+
+    /** A track that scans often miss may itself be living on a hull's end. */
+    private boolean isClaimed(int row) {
+        Track winner = winner(row);
+        return winner != null && isWellKnown(winner);
+    }
+
+    private static boolean isWellKnown(Track track) {
+        return track.isLive() && ((track.hits >= Tuning.SETTLED_HITS && !track.isLean) || track.mooring != null);
     }
 
     private @Nullable Track winner(int row) {
@@ -111,58 +126,91 @@ final class Straddles {
         return chosen == Assignment.NONE ? null : columns.track(assignment.column(chosen));
     }
 
-    /** If there is a track between two plots, moves the first there. */
-    private @Nullable Track straddled(Report plot, Report mate, int row, int mateRow, List<Straddle> found) {
-        apart.between(plot.position.latE7, plot.position.lonE7, mate.position.latE7, mate.position.lonE7);
-        if (apart.length() < SHORTEST_M || apart.length() > LONGEST_M) {
-            return null;
-        }
-        span.at(apart.east, apart.north);
-        Track own = winner(row);
-        Track mates = winner(mateRow);
-        end.set(plot.position.latE7, plot.position.lonE7);
-        plot.position.move(apart.east / 2, apart.north / 2);
-        Track between = null;
-        if (mates != null && mates.isLive()) {
-            between = liesBetween(mates, plot, own, mates) ? mates : null;
-        } else if (near.size() <= MOST_NEAR && row < mateRow && isUnclaimed(mateRow)) {
-            IntArrayList slots = gate.candidates(plot);
-            for (int i = 0; i < slots.size() && between == null; i++) {
-                Track track = tracks.at(slots.getInt(i));
-                boolean isBetween = track != null && liesBetween(track, plot, own, mates);
-                between = isBetween && found.stream().noneMatch(one -> one.track == track) ? track : null;
-            }
-        }
-        if (between != null && room.allowsLong(between)) {
-            return between;
-        }
-        plot.position.set(end.latE7, end.lonE7);
-        return null;
-    }
-
-    private boolean liesBetween(Track track, Report middle, @Nullable Track own, @Nullable Track mates) {
-        boolean hasAnotherPlot =
-                track != own && track != mates && track.column != Track.NONE && assignment.isTaken(track.column);
-        if (hasAnotherPlot
+    /** Leaves the way from the track to the plot in the gate. */
+    private boolean mayHaveEndAt(Track track, Report plot, @Nullable Track winner) {
+        if (track == winner
+                || !Room.mayBeLong(track)
                 || !Hull.mayBeShip(track)
-                || !room.mayAllowLong(track)
                 || track.isBeacon()
-                || Casualties.excludes(track, middle)
-                || !isBetterKnown(track, own)
-                || !isBetterKnown(track, mates)
-                || !Hull.liesAlong(track, span)
-                || tracks.detections.isTaken(track, middle)) {
+                || !isBetterKnown(track, winner)
+                || (track.hits < Tuning.CONVERGED_HITS && !room.mayAllowLong(track))
+                || tracks.detections.isTaken(track, plot)) {
             return false;
         }
-        gate.compare(track, middle);
+        gate.compare(track, plot);
+        return gate.residual.length() < Math.max(LONGEST_M / 2, track.endsApartM) + 2 * track.errM;
+    }
+
+    /** The row of the plot that lies most nearly opposite, if it is the track's own or nobody better has it. */
+    private int otherEnd(List<Report> plots, int row, Track track) {
+        Position at = plots.get(row).position;
+        end.set(at.latE7, at.lonE7).move(-2 * gate.residual.east, -2 * gate.residual.north);
+        double nearestM = gate.residual.length() + SHORTEST_M;
+        int latE7 = (int) (nearestM / Earth.metresPerLatE7(at.latE7));
+        boolean hasPlot = hasPlot(track);
+        int nearest = -1;
+        for (int other = 0; other < plots.size(); other++) {
+            Position there = plots.get(other).position;
+            if (Math.abs(there.latE7 - end.latE7) < latE7
+                    && other != row
+                    && apart.between(end.latE7, end.lonE7, there.latE7, there.lonE7)
+                                    .length()
+                            < nearestM
+                    && !plots.get(other).isFused
+                    && (hasPlot ? winner(other) == track : isBetterKnown(track, winner(other)))) {
+                nearestM = apart.length();
+                nearest = other;
+            }
+        }
+        return nearest;
+    }
+
+    /** If the track lies between two plots, moves the first there. */
+    private boolean fuse(Track track, Report plot, Report mate) {
+        apart.between(plot.position.latE7, plot.position.lonE7, mate.position.latE7, mate.position.lonE7);
+        span.at(apart.east, apart.north);
+        if (span.length() < SHORTEST_M
+                || span.length() > Math.min(LONGEST_M, Hull.longestM(track) + 2 * plot.errorM)
+                || !Hull.liesAlong(track, span)) {
+            return false;
+        }
+        end.set(plot.position.latE7, plot.position.lonE7);
+        plot.position.move(span.east / 2, span.north / 2);
+        gate.compare(track, plot);
         Measurement residual = gate.residual;
         double pull = residual.weigh(residual.east, residual.north, span.east, span.north);
         // How much worse the nearer end fits than the middle does.
         double gain = residual.weigh(span.east, span.north, span.east, span.north) / 4 - Math.abs(pull);
-        return gate.distanceSquared < FITTING_SQUARED && gain > BETTER_SQUARED;
+        boolean isPlain = gain > BETTER_IN_A_CROWD_SQUARED
+                && track.hits >= Tuning.CONVERGED_HITS
+                && (Hull.hasAxis(track) || Hull.isKnownLong(track));
+        boolean liesBetween =
+                gate.distanceSquared < FITTING_SQUARED && gain > BETTER_SQUARED && (isPlain || room.allowsLong(track));
+        // A few unfused scans draw a track towards one end.
+        if (!(liesBetween
+                        || (Hull.hasEndsApart(track, span.length(), plot.timeMs)
+                                && residual.length() < SLID_SHARE * span.length()))
+                || Casualties.excludes(track, plot)
+                || !Hull.mayBeSplitAgain(track)) {
+            plot.position.set(end.latE7, end.lonE7);
+            return false;
+        }
+        plot.isFused = mate.isFused = true;
+        plot.fit.slot = Track.NONE;
+        track.splitsInARow++;
+        if (liesBetween && (isPlain || !room.wasCrowded(track))) {
+            Hull.noteEnds(track, span.length(), plot.timeMs);
+        }
+        return true;
     }
 
     private static boolean isBetterKnown(Track track, @Nullable Track rival) {
-        return rival == null || rival == track || (!rival.wasEverLive && rival.hits <= track.hits);
+        return rival == null
+                || (!rival.wasEverLive && rival.hits <= track.hits)
+                || (Hull.isKnownLong(track)
+                        && isWellKnown(track)
+                        && !isWellKnown(rival)
+                        && !rival.hasIdentity()
+                        && !rival.isInDistress());
     }
 }

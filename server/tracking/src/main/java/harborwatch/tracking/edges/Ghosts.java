@@ -9,6 +9,7 @@ import harborwatch.model.Correction.Target;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.Detections;
+import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Vigilance;
@@ -191,7 +192,7 @@ public final class Ghosts {
             out.putLong(track.fixSensors);
         }
         tracks.detections.write(
-                track, out.putVarint(track.outline).putVarint(track.part == null ? 0 : track.part.peerId));
+                track, out.putVarint(Hull.pack(track)).putVarint(track.part == null ? 0 : track.part.peerId));
     }
 
     void readNote(Track track, ByteReader in) {
@@ -199,7 +200,10 @@ public final class Ghosts {
         track.vouchedUntilAwakeMs = clock.awakeMs() + (standing >> 2);
         track.fixSensors = (standing & HAS_RECEIVERS) == 0 ? 0 : in.getLong();
         track.statedVelocity = (standing & BELIED) == 0 ? null : StatedVelocity.belied(track);
-        track.outline = in.getVarintAsInt();
+        Hull.unpack(track, in.getVarint());
+        if (track.hasEcho()) {
+            tracks.index.follow(track);
+        }
         long peerId = in.getVarint();
         track.part = peerId == 0 ? null : new Part(peerId);
         tracks.detections.read(track, in);

@@ -35,6 +35,7 @@ final class Duplicates {
     /** A track this far behind is being fed from a backlog, if at all. */
     private static final long BACKLOG_MS = 3_000;
 
+    private static final long NEWCOMER_MS = 20_000;
     private static final long PART_SEARCH_MS = 3_000;
     private static final double LOST_SEARCH_M = 400;
     private static final long FIRST_PLOTS_MS = 60_000;
@@ -48,6 +49,7 @@ final class Duplicates {
     private final Sightings sightings;
     private final Successions successions;
     private final Parts parts;
+    private final Ends ends;
     private final Pair pair;
     private final Measurement reach = new Measurement();
     private final Position centre = new Position();
@@ -62,6 +64,7 @@ final class Duplicates {
         sightings = new Sightings(tracks, sensors);
         successions = new Successions(tracks, sensors);
         parts = new Parts(tracks, sensors, changes, edges, clock);
+        ends = new Ends(tracks, sensors, changes);
         pair = new Pair(tracks);
     }
 
@@ -75,6 +78,11 @@ final class Duplicates {
         return track.part != null;
     }
 
+    /** Call it when a hidden track has had a report. True if it has shown two others to be a hull's ends, and is gone. */
+    boolean joinsEnds(Track track) {
+        return !track.wasEverLive && ends.join(track);
+    }
+
     /** True if a track may be shown. If it carries on a track that lost its object, the two are merged instead. */
     boolean admit(Track track) {
         boolean isNew = !track.wasEverLive;
@@ -84,7 +92,7 @@ final class Duplicates {
             merge(track, lost);
             return false;
         }
-        if (parts.bars(track, around)) {
+        if (parts.joinsEcho(track, around) || parts.bars(track, around)) {
             return false;
         }
         // A search that was cut short may lack the nearest.
@@ -134,11 +142,13 @@ final class Duplicates {
 
     /** Merges a live track with a live neighbour that is the same object. Returns true if one may be. */
     boolean review(Track track, IntArrayList aroundNow) {
-        boolean overdue =
-                track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
+        boolean overdue = isOverdue(track);
         boolean inQuestion = false;
         boolean waiting = false;
         IntArrayList around = overdue ? neighbours(track, LOST_SEARCH_M / 2) : within(track, aroundNow, reachM(track));
+        if (parts.joinsEcho(track, around)) {
+            return true;
+        }
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other == null || !isLiveRival(track, other)) {
@@ -160,7 +170,7 @@ final class Duplicates {
             waiting |= doubled;
             // The junior's owner should act, but it may not be getting our ghosts.
             if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
-                    || (overdue && successions.tookOver(other, track) && !sightings.haveKeptCompany(track, other))) {
+                    || (overdue && hasTakenOver(other, track))) {
                 if (!leavesItToTheFix(track, other)) {
                     merge(track, other);
                 }
@@ -180,6 +190,54 @@ final class Duplicates {
         track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
         inQuestion |= parts.review(track, around);
         return inQuestion;
+    }
+
+    /** Merges a track that is on the screen, though not live, with a live one that has its object. */
+    void reviewUnproven(Track track) {
+        boolean overdue = isOverdue(track);
+        IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
+        if (parts.joinsEcho(track, around) || track.mooring != null) {
+            return;
+        }
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null
+                    && isLiveRival(track, other)
+                    && !Identities.conflict(track, other)
+                    && mayHaveSprungFrom(track, other)
+                    && (track.hasIdentity() == other.hasIdentity() || mayBeOneShip(track, other))
+                    && (sightings.judge(track, other, around) == Verdict.ONE_OBJECT
+                            || (overdue && hasTakenOver(other, track)))
+                    && !leavesItToTheFix(track, other)) {
+                merge(track, other);
+                return;
+            }
+        }
+    }
+
+    /**
+     * Two tracks that have each long had an object are two, however poorly scans now tell them apart. And a newcomer beside
+     * a ship that has room for no second track is more likely another ship.
+     */
+    private boolean mayHaveSprungFrom(Track unproven, Track live) {
+        return live.spanMs() < NEWCOMER_MS
+                || (unproven.hasIdentity() && live.hasIdentity())
+                || (unproven.spanMs() < NEWCOMER_MS && (unproven.hasIdentity() || Hull.isKnownLong(live)));
+    }
+
+    /** The name would go with the merge, so the nameless one must lie where the other's fix leads. */
+    private static boolean mayBeOneShip(Track track, Track other) {
+        Track named = track.hasIdentity() ? track : other;
+        return Identities.liesWhereFixLeads(named == track ? other : track, named)
+                && Identities.liesWhereItsFixLeads(named);
+    }
+
+    private boolean isOverdue(Track track) {
+        return track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
+    }
+
+    private boolean hasTakenOver(Track fed, Track silent) {
+        return successions.tookOver(fed, silent) && !sightings.haveKeptCompany(silent, fed);
     }
 
     /** A nameless track that keeps with a beacon is most likely the raft or boat that carries it. */
@@ -265,7 +323,7 @@ final class Duplicates {
     double reachM(Track track) {
         // A ship's own review finds its parts, but cannot hide another shard's.
         boolean mayBePart = (track.neighbours.length > 0 || !track.isAtEase) && track.crowding < Hull.MOST_CROWDING;
-        double hullM = Hull.isStatedLong(track)
+        double hullM = Hull.isKnownLong(track)
                 ? Hull.reachM(track)
                 : mayBePart && track.mooring == null && clock.awakeMs() >= track.crowdedUntilAwakeMs
                         ? Hull.HALF_LONGEST_M
@@ -324,7 +382,7 @@ final class Duplicates {
             }
         } else if (other.isGhost()) {
             edges.sendToMerge(track, other);
-        } else {
+        } else if (!parts.mergesAsEcho(track, other)) {
             changes.merge(track, other);
         }
     }

@@ -4,6 +4,8 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.existence.Parts.Match;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
@@ -16,6 +18,8 @@ final class Echoes {
     private static final int WINDOW_MS = 12_000;
     private static final int WINDOW_SCANS = 16;
     private static final double UNSEEN_SHARE = 0.75;
+    private static final double STANDS_FOR_SHARE = 0.6;
+    private static final double STANDS_FOR_TOGETHER = 0.25;
     private static final int AFTER_OUTAGE_MS = 20_000;
     private static final int NEWCOMER_MS = 25_000;
     private static final double COARSE_M = 60;
@@ -37,6 +41,8 @@ final class Echoes {
     private final AwakeClock clock;
     private final Room room;
     private final Pair pair;
+    private final Antennas antennas;
+    private final Position place = new Position();
     private final Offset offset = new Offset();
 
     Echoes(Tracks tracks, Sensors sensors, Room room) {
@@ -45,11 +51,12 @@ final class Echoes {
         this.room = room;
         clock = tracks.clock;
         pair = new Pair(tracks);
+        antennas = new Antennas(tracks);
     }
 
     /** For a track that is not a part yet. The peer is the whole, or one of its parts. */
     Match test(Track track, Track peer, Track whole, IntArrayList around) {
-        boolean isSized = Hull.isStatedLong(whole);
+        boolean isSized = Hull.isKnownLong(whole);
         if (!isSized && !Room.mayBeLong(whole)) {
             return Match.NONE;
         }
@@ -70,6 +77,37 @@ final class Echoes {
             match = isUnseen ? Match.DOUBTFUL : Match.NONE;
         }
         return match == Match.NONE || isBesideAnEcho(track, peer, whole) ? Match.NONE : match;
+    }
+
+    /** True if scans see a nameless track in place of a named ship, on whose hull it keeps station. */
+    boolean standsFor(Track track, Track ship) {
+        if (track.hasIdentity()
+                || !ship.hasIdentity()
+                || track.hits < Tuning.CONVERGED_HITS
+                || (ship.identityIntervalS == 0 && !Hull.isStatedLong(ship))
+                || Hull.reachM(ship) == 0
+                || !Hull.mayReach(ship, ship, track, offset)
+                || (track.part == null
+                        && Pace.recentPlots(ship, clock.awakeMs())
+                                > STANDS_FOR_SHARE * Pace.recentPlots(track, clock.awakeMs()))
+                || clock.downtimeSince(clock.awakeMs() - AFTER_OUTAGE_MS) > Lifecycle.OUTAGE_MS
+                || !Hull.mayBeShip(track)
+                || track.lastErrorM > COARSE_M
+                || track.isMoored()
+                || !Identities.isFresh(ship, clock.nowMs())
+                || !Identities.liesWhereItsFixLeads(ship)
+                || tracks.holders.namesake(ship) != null
+                || !pair.of(ship, track).moveAsOne()
+                || !Antennas.mayLeadToEcho(ship, pair.gap)) {
+            return false;
+        }
+        double echoM = pair.gap.length();
+        Detections.Overlap overlap = tracks.detections.overlap(track, ship, sensors, WINDOW_MS, WINDOW_SCANS);
+        return overlap.either() >= (Hull.isStatedLong(ship) ? SCANS_TO_HIDE : SCANS_OF_DOUBT)
+                && overlap.both() <= STANDS_FOR_TOGETHER * overlap.either()
+                && Passage.judge(track, ship, tracks, pair) == Passage.Finding.KEEPS_STATION
+                && !isBesideAnEcho(track, ship, ship)
+                && antennas.isOnlyEcho(ship.positionAt(track.timeMs, place), track.timeMs, echoM, ship, track);
     }
 
     Match match(Track track, Track peer, Track whole, double slack, IntArrayList around) {

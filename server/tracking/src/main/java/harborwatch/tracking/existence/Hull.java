@@ -6,6 +6,8 @@ import harborwatch.model.Kind;
 import harborwatch.model.Outline;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 
 /** Where, around a ship's track, other echoes of that ship can lie. */
@@ -16,6 +18,14 @@ public final class Hull {
     /** A hull of unknown size cannot lie where plots have more rivals than this; see {@code Contest}. */
     static final double MOST_CROWDING = 0.6;
 
+    private static final int STRADDLES_TO_BE_LONG = 2;
+    private static final double MIDDLE_M = 20;
+    private static final double MIDDLE_SHARE = 0.1;
+    private static final int STRADDLES_REMEMBERED = 6;
+    private static final long ENDS_HOLD_MS = 90_000;
+    private static final double ENDS_SLACK = 0.2;
+    private static final int MOST_SPLITS_IN_A_ROW = 8;
+    private static final int FIELD_BITS = 11;
     private static final double KEEL_M = 10;
     /** A shorter hull lies within the errors of its plots. */
     private static final int SHORTEST_M = 40;
@@ -42,6 +52,55 @@ public final class Hull {
         return Outline.lengthM(ship.outline) >= SHORTEST_M;
     }
 
+    /** True if it has said so, or its reports have shown it. */
+    public static boolean isKnownLong(Track ship) {
+        return isStatedLong(ship) || ship.hasEcho() || ship.straddles >= STRADDLES_TO_BE_LONG;
+    }
+
+    /** Notes that a scan has plainly seen both ends of a hull. */
+    public static void noteEnds(Track ship, double apartM, long timeMs) {
+        if (!areAsFarApart(ship, apartM)) {
+            ship.straddles /= 2;
+        }
+        ship.straddles = Math.min(ship.straddles + 1, STRADDLES_REMEMBERED);
+        ship.endsApartM += (float) ((apartM - ship.endsApartM) / ship.straddles);
+        ship.straddledMs = timeMs;
+    }
+
+    /** True if scans have lately seen a ship's ends about this far apart. */
+    public static boolean hasEndsApart(Track ship, double apartM, long timeMs) {
+        return ship.straddles >= STRADDLES_TO_BE_LONG
+                && timeMs - ship.straddledMs < ENDS_HOLD_MS
+                && areAsFarApart(ship, apartM);
+    }
+
+    private static boolean areAsFarApart(Track ship, double apartM) {
+        return Math.abs(apartM - ship.endsApartM) < ENDS_SLACK * ship.endsApartM + 2 * ship.lastErrorM;
+    }
+
+    /** Two boats give two plots in scan after scan, and never one between them. So do not take them for a hull again. */
+    public static boolean mayBeSplitAgain(Track ship) {
+        if (ship.splitsInARow < MOST_SPLITS_IN_A_ROW || isStatedLong(ship)) {
+            return true;
+        }
+        ship.straddles = 0;
+        return false;
+    }
+
+    /** Call it for each plot that a track wins. */
+    public static void notePlot(Track ship, Report plot) {
+        if (ship.splitsInARow > 0
+                && plot.fit.slot == ship.slot
+                && Math.hypot(plot.fit.east, plot.fit.north) < Math.max(ship.endsApartM / 4, plot.errorM)) {
+            ship.splitsInARow = 0;
+        }
+    }
+
+    /** Its stated length, or else that of the longest ships. */
+    public static double longestM(Track ship) {
+        return Outline.lengthM(ship.outline) == 0 ? 2 * HALF_LONGEST_M : Outline.lengthM(ship.outline);
+    }
+
     /** How far from the track its echoes can lie. */
     static double reachM(Track ship) {
         if (Outline.lengthM(ship.outline) == 0) {
@@ -60,7 +119,7 @@ public final class Hull {
     }
 
     /** True if the direction of the keel is known. */
-    static boolean hasAxis(Track ship) {
+    public static boolean hasAxis(Track ship) {
         return ship.headingDeg() >= 0 || ship.speedMps() > STEERAGE_MPS + 2 * ship.errMps;
     }
 
@@ -106,6 +165,74 @@ public final class Hull {
         double aheadM = gap.east * Math.sin(bearing) + gap.north * Math.cos(bearing);
         double abeamM = gap.east * Math.cos(bearing) - gap.north * Math.sin(bearing);
         return Math.hypot(aheadM - Outline.centreAheadM(ship.outline), SLENDERNESS * abeamM);
+    }
+
+    /** True for a place close to the line of the keel, by the heading or else the course of the ship's last fix. */
+    static boolean liesOnKeel(Track ship, Measurement gap) {
+        Course fix = ship.fixCourse;
+        double bearing =
+                ship.headingDeg() >= 0 || fix == null ? bearingRad(ship) : Math.atan2(fix.eastMps(), fix.northMps());
+        double abeamM = Math.abs(gap.east * Math.cos(bearing) - gap.north * Math.sin(bearing));
+        return abeamM < KEEL_M + COURSE_SLACK * gap.length();
+    }
+
+    /** False for a place that is too far from the stated middle of the hull to be its main echo. */
+    static boolean mayHaveEchoAt(Track ship, Measurement gap) {
+        return !Outline.placesAntenna(ship.outline)
+                || offMiddleM(ship, gap) < MIDDLE_M + MIDDLE_SHARE * Outline.lengthM(ship.outline);
+    }
+
+    /** How far a place is from the stated middle of the hull, or with no heading from where that may be. */
+    static double offMiddleM(Track ship, Measurement gap) {
+        double aheadM = Outline.centreAheadM(ship.outline);
+        if (!hasAxis(ship)) {
+            return Math.abs(gap.length() - Math.abs(aheadM));
+        }
+        double bearing = bearingRad(ship);
+        return Math.hypot(gap.east - aheadM * Math.sin(bearing), gap.north - aheadM * Math.cos(bearing));
+    }
+
+    /** Call it once the survivor has the state that it keeps, and before it gets the other's name. */
+    public static void merge(Track merged, Track survivor, boolean tookOver) {
+        Track named = merged.hasEcho() && (tookOver || !survivor.hasEcho()) ? merged : survivor;
+        float eastM = named.echoEastM;
+        float northM = named.echoNorthM;
+        if (named.hasEcho() && !(tookOver ? merged : survivor).hasIdentity()) {
+            survivor.moveAntenna(-eastM, -northM);
+        }
+        survivor.setEcho(eastM, northM);
+        if (merged.straddles > survivor.straddles) {
+            survivor.straddles = merged.straddles;
+            survivor.endsApartM = merged.endsApartM;
+            survivor.straddledMs = merged.straddledMs;
+        }
+    }
+
+    /** All that is known of a hull: its outline, and above that in whole metres the way to its echo and its ends' gap. */
+    public static long pack(Track ship) {
+        float apartM = hasEndsApart(ship, ship.endsApartM, ship.timeMs) ? ship.endsApartM : 0;
+        return ship.outline | inField(ship.echoEastM, 0) | inField(ship.echoNorthM, 1) | inField(apartM, 2);
+    }
+
+    public static void unpack(Track ship, long packed) {
+        ship.outline = (int) packed & ((1 << Outline.BITS) - 1);
+        ship.setEcho(field(packed, 0), field(packed, 1));
+        knowEnds(ship, field(packed, 2));
+    }
+
+    /** Sets how far apart a ship's ends are, or with zero that they have not been seen. */
+    static void knowEnds(Track ship, double apartM) {
+        ship.endsApartM = (float) apartM;
+        ship.straddles = apartM > 0 ? STRADDLES_TO_BE_LONG : 0;
+        ship.straddledMs = ship.timeMs;
+    }
+
+    private static long inField(float metres, int place) {
+        return (Math.round(metres) & ((1L << FIELD_BITS) - 1)) << (Outline.BITS + FIELD_BITS * place);
+    }
+
+    private static int field(long packed, int place) {
+        return (int) (packed << (Long.SIZE - Outline.BITS - FIELD_BITS * (place + 1)) >> (Long.SIZE - FIELD_BITS));
     }
 
     private static double bearingRad(Track ship) {

@@ -151,6 +151,7 @@ public final class Lifecycle {
             if (tracks.holds(track)
                     && !track.isGhost()
                     && !track.isLive()
+                    && !duplicates.joinsEnds(track)
                     && !duplicates.staysAPart(track)
                     && tracks.holds(track)
                     && LateReports.isOfThePresent(track)
@@ -218,6 +219,13 @@ public final class Lifecycle {
             reviewLive(track, quietMs, supportedByFixes);
         } else if (track.isLoneFix() && isAnswered(track)) {
             propose(track);
+        }
+        if (tracks.holds(track)
+                && track.isUnconfirmed
+                && !track.isLive()
+                && !track.isGhost()
+                && tracks.radarCover.exists(track)) {
+            duplicates.reviewUnproven(track);
         }
         if (tracks.holds(track) && !track.isGhost() && !track.isCandidate()) {
             classify(track);

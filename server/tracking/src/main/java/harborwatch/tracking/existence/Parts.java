@@ -6,6 +6,7 @@ import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps one invariant: <b>an object has a size, and can go by two names.</b> Its antenna is not at its echo, a long hull
  * can give two plots, and a flight can be heard in two ways. Such reports make a second track, which is true to them and
  * so cannot be merged away. It is kept as a hidden <i>part</i> of the <i>whole</i>, which shows the object. That lasts only
- * while the two keep station, so a boat that was taken for a part is shown as soon as it draws away.
+ * while the two keep station, so a boat that was taken for a part is shown as soon as it draws away. A ship's main echo
+ * needs no track of its own once it is known for that; see {@link Antennas}.
  */
 final class Parts {
     /** A part is let go only on plainer evidence than it was taken on. */
@@ -75,6 +77,9 @@ final class Parts {
         Track whole = wholeOf(track);
         if (peer == null || whole == null || track.isInDistress()) {
             track.part = null;
+            return false;
+        }
+        if (peer == whole && join(track, whole)) {
             return false;
         }
         Match match = track.hasIdentity()
@@ -143,6 +148,71 @@ final class Parts {
             }
         }
         return isInQuestion;
+    }
+
+    /** Makes one track of a named ship and a nameless one that scans see in its place, and then returns true. */
+    boolean joinsEcho(Track track, IntArrayList around) {
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null && (track.hasIdentity() ? join(other, track) : join(track, other))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean join(Track echo, Track ship) {
+        if (!ship.isOnScreen() || !mayJoin(ship) || !mayJoin(echo) || !echoes.standsFor(echo, ship)) {
+            return false;
+        }
+        unite(echo, ship);
+        return true;
+    }
+
+    /** For two tracks that are one ship. Returns true if it has merged them as its antenna's and its echo's. */
+    boolean mergesAsEcho(Track track, Track other) {
+        Track ship = track.hasIdentity() ? track : other;
+        Track echo = ship == track ? other : track;
+        if (!ship.hasIdentity()
+                || echo.hasIdentity()
+                || !mayJoin(ship)
+                || !mayJoin(echo)
+                || !Identities.isFresh(ship, clock.nowMs())
+                || !Identities.liesWhereItsFixLeads(ship)
+                || !(Hull.isKnownLong(ship) || Hull.isKnownLong(echo))
+                || Pace.recentPlots(ship, clock.awakeMs()) > Pace.recentPlots(echo, clock.awakeMs())
+                || !Antennas.mayLeadToEcho(ship, pair.of(ship, echo).gap)) {
+            return false;
+        }
+        unite(echo, ship);
+        return true;
+    }
+
+    private void unite(Track echo, Track ship) {
+        Measurement gap = pair.of(ship, echo).gap;
+        ship.setEcho(gap.east, gap.north);
+        tracks.detections.copy(echo, ship);
+        ship.missesInARow = echo.missesInARow;
+        ship.plots = echo.plots;
+        ship.plotAwakeMs = echo.plotAwakeMs;
+        echo.part = null;
+        // A ship at anchor may not have reported for minutes.
+        boolean isEchoNewer = echo.timeMs - ship.timeMs > CARRIED_AFTER_MS;
+        if (echo.outranks(ship)) {
+            changes.mergeInto(ship, echo, !isEchoNewer);
+        } else {
+            changes.mergeInto(echo, ship, isEchoNewer);
+        }
+    }
+
+    static boolean mayJoin(Track track) {
+        return !track.isGhost()
+                && !track.isCandidate()
+                && !track.isSuppressed()
+                && !track.isInDistress()
+                && !track.isBeacon()
+                && !track.isBehind
+                && track.label == null;
     }
 
     /** Beside a named ship, whose track gets plots only now and then, the evidence comes and goes. */

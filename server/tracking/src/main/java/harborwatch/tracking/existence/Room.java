@@ -31,16 +31,16 @@ public final class Room {
 
     /** A quick test, which rules out most ships in a crowd. */
     public boolean mayAllowLong(Track ship) {
-        return Hull.isStatedLong(ship) || (mayBeLong(ship) && !wasCrowded(ship));
+        return Hull.isKnownLong(ship) || (mayBeLong(ship) && !wasCrowded(ship));
     }
 
-    static boolean mayBeLong(Track ship) {
+    public static boolean mayBeLong(Track ship) {
         return Hull.reachM(ship) > 0 && ship.mooring == null;
     }
 
     /** It leaves the result of the index's last search as it is. */
     public boolean allowsLong(Track ship) {
-        if (Hull.isStatedLong(ship)) {
+        if (Hull.isKnownLong(ship)) {
             return true;
         }
         if (!wasCrowded(ship) && !isClearAround(ship, RADIUS_M, MOST_NEAR)) {
@@ -69,8 +69,12 @@ public final class Room {
 
     /** Valid until the next call. */
     IntArrayList around(Track ship, double radiusM) {
+        return around(centre.set(ship.latE7, ship.lonE7), ship.timeMs, radiusM);
+    }
+
+    IntArrayList around(Position place, long timeMs, double radiusM) {
         reach.spread(square(radiusM), 0, square(radiusM));
-        tracks.index.aim(centre.set(ship.latE7, ship.lonE7), ship.timeMs, reach, 1);
+        tracks.index.aim(place, timeMs, reach, 1);
         tracks.index.run(1, slots, ends);
         return slots;
     }

@@ -30,7 +30,7 @@ final class Successions {
         if (laterMs < silent.overdueMs() / 2
                 || Identities.reportsItself(silent, fed.timeMs)
                 || fliesPast(silent, fed)
-                || !Identities.mayCarryOn(fed, silent)) {
+                || !mayCarryOn(fed, silent)) {
             return false;
         }
         pair.at(silent, fed, silent.timeMs);
@@ -59,7 +59,7 @@ final class Successions {
                     && (track.timeMs - other.timeMs >= OVERLAP_MS || other.leap != null)
                     && !Identities.reportsItself(other, track.timeMs)
                     && !Pair.areKnownApart(track, other)
-                    && Identities.mayCarryOn(track, other)) {
+                    && mayCarryOn(track, other)) {
                 double share = shareOfReach(track, other);
                 if (share < nearest) {
                     nearest = share;
@@ -68,6 +68,12 @@ final class Successions {
             }
         }
         return best;
+    }
+
+    /** A named track that scans have missed for so long that a nameless one would have ended only waits for its fixes. */
+    private static boolean mayCarryOn(Track track, Track silent) {
+        return Identities.mayCarryOn(track, silent)
+                && (track.hasIdentity() || !silent.hasIdentity() || silent.isFlying() || !Score.isHopeless(silent));
     }
 
     /** An aircraft that is lost over a ship has not become it. */

@@ -6,8 +6,10 @@ import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Contest;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Antennas;
 import harborwatch.tracking.existence.Blindness;
 import harborwatch.tracking.existence.Foresight;
+import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Score;
@@ -49,6 +51,7 @@ public final class Updater {
     private final LateReports lateReports;
     private final AwakeClock clock;
     private final Gate gate;
+    private final Antennas antennas;
     private final Measurement place = new Measurement();
     private final Offset way = new Offset();
     private final Gaussian belief = new Gaussian();
@@ -70,12 +73,14 @@ public final class Updater {
         this.lateReports = lateReports;
         this.clock = clock;
         gate = new Gate(tracks);
+        antennas = new Antennas(tracks);
     }
 
     /** Applies a report, or forwards it if the track is a ghost. */
     public void apply(Track track, Report report, Contest contest) {
         if (!report.hasIdentity()) {
             Score.charge(track, tracks.detections.missesUnaccounted(track, report));
+            Hull.notePlot(track, report);
         }
         int intervalMs = report.hasIdentity() ? 0 : tracks.detections.recordHit(track, report);
         if (track.isGhost()) {
@@ -196,6 +201,9 @@ public final class Updater {
         track.timeMs = report.timeMs;
         track.latE7 = report.position.latE7;
         track.lonE7 = report.position.lonE7;
+        if (!report.hasIdentity()) {
+            track.setEcho(0, 0);
+        }
         track.leap = null;
         track.isBehind = false;
         tracks.filters.start(
@@ -245,6 +253,9 @@ public final class Updater {
     private void filter(Track track, Report report, Contest contest) {
         boolean hasTally = tracks.tallies.rewind(track);
         Offset offset = gate.compare(track, report);
+        if (report.hasIdentity() && antennas.learn(track, report, gate.residual)) {
+            offset = gate.compare(track, report);
+        }
         if (report.teaches) {
             calibration.learn(track, report, contest, gate);
         }

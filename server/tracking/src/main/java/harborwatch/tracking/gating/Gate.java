@@ -67,6 +67,10 @@ public final class Gate {
     /** Sets {@link #residual}, and returns the report's place as measured from the track's position. */
     public Offset compare(Track track, Report report) {
         offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7);
+        if (!report.hasIdentity()) {
+            offset.east -= track.echoEastM;
+            offset.north -= track.echoNorthM;
+        }
         onTrail = tracks.locate(track, report.timeMs, predicted);
         setResidual(report);
         return offset;

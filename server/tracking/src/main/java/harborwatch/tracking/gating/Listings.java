@@ -86,13 +86,16 @@ final class Listings {
         words[at + TIME] = (int) track.timeMs;
         words[at + EAST_MPS] = floatToRawIntBits((float) eastMps);
         words[at + NORTH_MPS] = floatToRawIntBits((float) northMps);
+        words[at + REACH_M] = floatToRawIntBits((float) track.echoM());
     }
 
+    /** Call it once after {@link #setCourse}. It counts from beyond a long ship's echo. */
     void setReach(int number, double reachM, double spreadMps, double mostM) {
         int at = number * STRIDE;
-        words[at + REACH_M] = floatToRawIntBits((float) reachM);
+        float echoM = Float.intBitsToFloat(words[at + REACH_M]);
+        words[at + REACH_M] = floatToRawIntBits((float) reachM + echoM);
         words[at + SPREAD_MPS] = floatToRawIntBits((float) spreadMps);
-        words[at + MOST_REACH_M] = floatToRawIntBits((float) mostM);
+        words[at + MOST_REACH_M] = floatToRawIntBits((float) mostM + echoM);
     }
 
     /**

@@ -90,7 +90,7 @@ public final class Sweep {
         timeMs = track.timeMs;
         eastMps = (float) east;
         northMps = (float) north;
-        reachM = (float) Numbers.clamp(reach, 0, LARGEST_REACH_M);
+        reachM = (float) Numbers.clamp(reach + track.echoM(), 0, LARGEST_REACH_M);
         return this;
     }
 }

@@ -7,6 +7,7 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.association.Contest;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Antennas;
 import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Score;
 import harborwatch.tracking.filtering.Motion;
@@ -39,6 +40,7 @@ public final class FixAssociator {
     private final Updater updater;
     private final Births births;
     private final Gate gate;
+    private final Antennas antennas;
     private final LastWord lastWord;
     private final Contest contest = new Contest();
     private boolean isRelayed;
@@ -50,6 +52,7 @@ public final class FixAssociator {
         this.updater = updater;
         this.births = births;
         gate = new Gate(tracks);
+        antennas = new Antennas(tracks);
         lastWord = new LastWord(tracks, changes, updater);
     }
 
@@ -155,6 +158,9 @@ public final class FixAssociator {
                 isRelayed = true;
                 return holder;
             }
+            if (follows && holder.isOnScreen() && edges.mayTake(holder, fix) && liesOnItsHull(holder, fix)) {
+                return holder;
+            }
             if (cost == Gate.NO_FIT && (follows || couldHaveReached(holder, fix))) {
                 cost = HOLDER_GATE_SQUARED / 2;
             }
@@ -173,6 +179,11 @@ public final class FixAssociator {
             return best;
         }
         return bestNearby(fix, best, best == null ? newTrackCost : least - SAME_IDENTITY_BONUS);
+    }
+
+    private boolean liesOnItsHull(Track holder, Report fix) {
+        gate.compare(holder, fix);
+        return antennas.explain(holder, fix, gate.residual);
     }
 
     /** A ferry comes back to places where it has been. */

@@ -239,8 +239,13 @@ public final class Identities {
         return distanceM > FIX_TOLERANCE_M && distanceM < LEAVING_M;
     }
 
-    private static boolean liesWhereItsFixLeads(Track track) {
-        Course fix = track.fixCourse;
+    public static boolean liesWhereItsFixLeads(Track track) {
+        return liesWhereFixLeads(track, track);
+    }
+
+    /** True if a track lies where the last fix of a named one leads. */
+    public static boolean liesWhereFixLeads(Track track, Track named) {
+        Course fix = named.fixCourse;
         return fix != null && holdsAt(fix, track.timeMs) && fix.distanceTo(track) < toleranceM(fix, track.timeMs);
     }
 

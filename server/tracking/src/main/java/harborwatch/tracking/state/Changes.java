@@ -9,6 +9,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.tracking.existence.Casualties;
+import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
@@ -246,6 +247,10 @@ public final class Changes {
         holder.label = null;
         holder.fixCourse = null;
         holder.outline = Outline.NONE;
+        if (holder.hasEcho()) {
+            holder.moveAntenna(holder.echoEastM, holder.echoNorthM);
+            tracks.index.follow(holder);
+        }
         holder.dissent = null;
         holder.vouchedUntilAwakeMs = 0;
         holder.identityIntervalS = 0;
@@ -354,6 +359,7 @@ public final class Changes {
             tracks.detections.copy(merged, survivor);
             survivor.missesInARow = merged.missesInARow;
         }
+        Hull.merge(merged, survivor, takesOver);
         if (merged.hasIdentity() && (!survivor.hasIdentity() || merged.identityTimeMs > survivor.identityTimeMs)) {
             copyFixes(merged, survivor);
         }

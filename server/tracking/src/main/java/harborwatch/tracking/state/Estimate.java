@@ -4,6 +4,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.tracking.filtering.Trail;
+import harborwatch.tracking.geometry.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,10 @@ public abstract sealed class Estimate permits Vitals {
     public float northMps;
     public float errM;
     public float errMps;
+    /** The way from a long ship's antenna, where its track is, to where scans see it; see {@code Antennas}. */
+    public float echoEastM;
+
+    public float echoNorthM;
     public float altM = Float.NaN;
 
     /** The log odds that the object exists. */
@@ -56,6 +61,28 @@ public abstract sealed class Estimate permits Vitals {
 
     Estimate(int slot) {
         this.slot = slot;
+    }
+
+    public boolean hasEcho() {
+        return echoEastM != 0 || echoNorthM != 0;
+    }
+
+    /** How far its echo is from it. */
+    public double echoM() {
+        return Math.sqrt(echoEastM * echoEastM + echoNorthM * echoNorthM);
+    }
+
+    public void setEcho(double eastM, double northM) {
+        echoEastM = (float) eastM;
+        echoNorthM = (float) northM;
+    }
+
+    /** Moves the track, and leaves its echo where it is. */
+    public void moveAntenna(double eastM, double northM) {
+        Position moved = new Position().set(latE7, lonE7).move(eastM, northM);
+        latE7 = moved.latE7;
+        lonE7 = moved.lonE7;
+        setEcho(echoEastM - eastM, echoNorthM - northM);
     }
 
     /** See {@link Prefetch}. */

@@ -47,6 +47,14 @@ public abstract sealed class Vitals extends Estimate permits Track {
     public long heardAwakeMs;
 
     public int missesInARow;
+    /** The scans that have seen both ends of its hull since one last saw the middle. */
+    public int splitsInARow;
+    /** How many scans have plainly seen both ends, how far apart those were, and when; see {@code Straddles}. */
+    public int straddles;
+
+    public float endsApartM;
+    public long straddledMs;
+
     public int lastSensorKey;
 
     /** What its last plot added to its score. */

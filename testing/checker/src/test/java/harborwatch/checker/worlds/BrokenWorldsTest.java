@@ -11,9 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Shrunk worlds that show open bugs. {@code harbor-watch worlds --seed N --only NAMES --trace} plays one. */
+/** Shrunk worlds that show bugs, open or fixed. {@code harbor-watch worlds --seed N --only NAMES --trace} plays one. */
 class BrokenWorldsTest {
-    @KnownBug("f3-long-doubles-by-cause")
     @ParameterizedTest
     @CsvSource({
         "7300102,antenna-offset comes-and-goes craft-0 no-heading radar-0 receiver-0 split-plots",
