@@ -34,7 +34,8 @@ final class ClientPortTlsTest {
     void aNodesOwnCertificateNamesNoOtherNode() throws IOException, CertificateParsingException {
         assertThat(folder.config(1).credentials().certificate().getSubjectAlternativeNames())
                 .map(name -> String.valueOf(name.get(1)))
-                .containsExactlyInAnyOrder("north", "localhost", "127.0.0.1", "harbor-watch-node");
+                .containsExactlyInAnyOrder(
+                        "north", "localhost", "127.0.0.1", "harbor-watch-node", "node-1.harbor-watch.invalid");
     }
 
     @Test
