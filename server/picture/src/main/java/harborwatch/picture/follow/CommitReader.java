@@ -34,6 +34,7 @@ public final class CommitReader {
     /** Entries up to here are delivered, fetched or fenced out. */
     private long scannedIndex;
 
+    private boolean isStartChecked;
     private int lastPageSize;
     private long fetchAtMs = Long.MIN_VALUE;
     private Reach reach = Reach.WITHIN;
@@ -109,13 +110,13 @@ public final class CommitReader {
                             if (page.entries().isEmpty()) {
                                 fetch(sources, asked + 1, cut + (page.isCut() ? 1 : 0));
                             } else {
-                                accept(page);
+                                accept(page, sources.get(asked));
                             }
                         },
                         _ -> fetch(sources, asked + 1, cut));
     }
 
-    private void accept(Page page) {
+    private void accept(Page page, int source) {
         List<Commit> commits = page.commits(shard, fetchedSequence());
         fetched.addAll(commits);
         lastPageSize = commits.size();
@@ -124,6 +125,32 @@ public final class CommitReader {
         // Only a position from another cluster's log can pass the tail without meeting its successor.
         LogPosition kept = tail.oldest();
         reach = scannedIndex >= kept.index() && fetchedSequence() < kept.sequence() ? Reach.BEYOND : Reach.WITHIN;
+        if (reach == Reach.WITHIN && !isStartChecked && start.index() >= 0 && fetchedSequence() == start.sequence()) {
+            checkStart(source);
+        }
+    }
+
+    /**
+     * Nothing in a whole page follows the start. Its entries may be strays, or the start may lie in a stretch that the
+     * log has lost. The entry at its index tells which, long before a scan to the tail would, since a log that
+     * goes on after a loss skips every sequence that it may have used.
+     */
+    private void checkStart(int source) {
+        isStartChecked = true;
+        fetchAtMs = Long.MAX_VALUE;
+        feeds.loop()
+                .when(
+                        feeds.readLog(source, shard, start.index() - 1),
+                        page -> {
+                            fetchAtMs = Long.MIN_VALUE;
+                            if (!page.entries().isEmpty() && !page.beginsBy(shard, start)) {
+                                reach = Reach.BEYOND;
+                            }
+                        },
+                        _ -> {
+                            isStartChecked = false;
+                            fetchAtMs = Long.MIN_VALUE;
+                        });
     }
 
     private long fetchedSequence() {

@@ -38,6 +38,15 @@ record Page(boolean isCut, long follows, List<Entry> entries) {
         return commits;
     }
 
+    /** Whether the first entry, which must exist, is a record at that index, and of that sequence at most. */
+    boolean beginsBy(int shard, LogPosition position) {
+        List<Commit> first = new Page(false, 0, entries.subList(0, 1))
+                .commits(shard, Commit.previousOf(entries.getFirst().bytes()));
+        return first.stream()
+                .map(Commit::position)
+                .anyMatch(at -> at.index() == position.index() && at.sequence() <= position.sequence());
+    }
+
     ByteBuffer encode() {
         var head = new ByteWriter().putByte(VERSION).putByte(isCut ? 1 : 0).putVarint(follows);
         head.putVarint(entries.size());
