@@ -21,7 +21,8 @@ nineteen are a hash of every other field. Two reports with the same sensor, `seq
 
 The second report is refused, and not kept too. Lineage names an observation by sensor and `seq`, and "listed exactly once" could
 not be checked otherwise. The reply says `invalid`, with the cause in `detail`, because the 0.5.0 client throws on a reason that it
-does not know. Metrics count it as `reused`. A reused id in another cell or 8 s away is still saved beside the first.
+does not know. Metrics count it as `reused`. A reused id in another cell is still saved beside the first.
+The fingerprint has since been [doubled](bugs/a3-reused-seq-passes-for-repeat.md), and the search [widened](bugs/a4-one-id-listed-twice.md).
 
 ## What came with it
 

@@ -6,7 +6,6 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.stream.gateway.Outcome;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +21,6 @@ class SplitCellTest {
     }
 
     @Test
-    @KnownBug("reused-seq-in-split-cell")
     void aReusedSeqIsRefusedThoughTwoShardsShareTheCell() {
         assertThat(refusalsOfAReusedSeq(true)).hasSize(1);
     }

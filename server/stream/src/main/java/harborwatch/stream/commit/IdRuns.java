@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,10 @@ import org.jspecify.annotations.Nullable;
  * worker that meets a number below the highest builds the index.
  */
 final class IdRuns {
-    /** Releases before 0.6.0 kept no fingerprints. This one matches any report. */
-    private static final int UNKNOWN = 0;
-
     private static final int NO_RUN = -1;
 
     interface Visitor {
-        void accept(long seq, int fingerprint);
+        void accept(long seq, long fingerprint);
     }
 
     // For each run: its numbers without their low six bits, the bitmap of those, and where its fingerprints begin.
@@ -31,7 +29,7 @@ final class IdRuns {
     private long[] bitmaps = LongArrays.EMPTY_ARRAY;
     private int[] starts = IntArrays.EMPTY_ARRAY;
     private int runs;
-    private int[] fingerprints = IntArrays.EMPTY_ARRAY;
+    private long[] fingerprints = LongArrays.EMPTY_ARRAY;
     private int size;
     private long lowest = Long.MAX_VALUE;
     private long highest = -1;
@@ -54,7 +52,7 @@ final class IdRuns {
         }
         ids.fingerprints = spare != null && fits(spare.fingerprints.length, other.size)
                 ? spare.fingerprints
-                : new int[other.size + other.size / 4];
+                : new long[other.size + other.size / 4];
         return ids;
     }
 
@@ -74,7 +72,7 @@ final class IdRuns {
         return highest;
     }
 
-    Match find(long seq, int fingerprint) {
+    Match find(long seq, long fingerprint) {
         return seq > highest || seq < lowest ? Match.NEW : search(seq, fingerprint);
     }
 
@@ -98,7 +96,7 @@ final class IdRuns {
         });
     }
 
-    void add(long seq, int fingerprint) {
+    void add(long seq, long fingerprint) {
         if (runs == 0 || words[runs - 1] != seq >>> 6 || bitmaps[runs - 1] >>> seq != 0) {
             addRun(seq >>> 6, 1L << seq, size);
         } else {
@@ -106,7 +104,7 @@ final class IdRuns {
             highest = Math.max(highest, seq);
         }
         if (size == fingerprints.length) {
-            fingerprints = IntArrays.grow(fingerprints, size + 32);
+            fingerprints = LongArrays.grow(fingerprints, size + 32);
         }
         fingerprints[size++] = fingerprint;
     }
@@ -115,7 +113,7 @@ final class IdRuns {
         for (int run = 0; run < other.runs; run++) {
             addRun(other.words[run], other.bitmaps[run], size + other.starts[run]);
         }
-        fingerprints = IntArrays.grow(fingerprints, size + other.size);
+        fingerprints = LongArrays.grow(fingerprints, size + other.size);
         System.arraycopy(other.fingerprints, 0, fingerprints, size, other.size);
         size += other.size;
     }
@@ -148,33 +146,42 @@ final class IdRuns {
         for (int run = 0; run < runs; run++) {
             out.putVarint(words[run]).putLong(bitmaps[run]);
         }
-        out.putInts(fingerprints, size);
+        out.putLongs(fingerprints, size);
     }
 
-    static IdRuns read(ByteReader in, boolean hasFingerprints) {
+    static IdRuns read(ByteReader in, int fingerprintBytes) {
         var ids = new IdRuns();
         for (int left = in.getCount(); left > 0; left--) {
             ids.addRun(in.getVarint(), in.getLong(), ids.size);
             ids.size += Long.bitCount(ids.bitmaps[ids.runs - 1]);
         }
-        ids.fingerprints = new int[ids.size];
-        in.getInts(ids.fingerprints, hasFingerprints ? ids.size : 0);
+        ids.fingerprints = new long[ids.size];
+        if (fingerprintBytes == Long.BYTES) {
+            in.getLongs(ids.fingerprints, ids.size);
+        } else if (fingerprintBytes == Integer.BYTES) {
+            Arrays.setAll(ids.fingerprints, _ -> Integer.toUnsignedLong(in.getInt()));
+        }
         return ids;
     }
 
     /** Two shards that share a base cell may each have saved a report under one number, so all its runs are tried. */
-    private Match search(long seq, int fingerprint) {
+    private Match search(long seq, long fingerprint) {
         Match match = Match.NEW;
         for (int run = index().get(seq >>> 6); run != NO_RUN; run = earlierRunOfWord[run]) {
             if ((bitmaps[run] >>> seq & 1) != 0) {
-                int saved = fingerprints[starts[run] + Long.bitCount(bitmaps[run] & ((1L << seq) - 1))];
-                if (saved == fingerprint || saved == UNKNOWN) {
+                long saved = fingerprints[starts[run] + Long.bitCount(bitmaps[run] & ((1L << seq) - 1))];
+                if (matches(saved, fingerprint)) {
                     return Match.REPEAT;
                 }
                 match = Match.REUSED;
             }
         }
         return match;
+    }
+
+    /** Releases before 0.8.0 kept only the low half, and those before 0.6.0 none. */
+    private static boolean matches(long saved, long fingerprint) {
+        return saved == fingerprint || saved == Integer.toUnsignedLong((int) fingerprint) || saved == 0;
     }
 
     private Long2IntOpenHashMap index() {

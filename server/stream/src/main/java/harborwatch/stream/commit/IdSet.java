@@ -5,10 +5,13 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -21,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdSet {
     private static final long SLICE_MS = 8_192;
-    // No cell has these ids. In a group's place, the first introduces the outline of the expired ids. The second says
-    // that the groups after it have fingerprints, which those of releases before 0.6.0 lack. The third introduces the
-    // log time until which nothing expires.
+    // No cell has these ids. In a group's place, the first introduces the outline of the expired ids. The next two say
+    // that the
+    // groups after them have fingerprints, of 32 bits as 0.6.0 and 0.7.0 wrote them, or of 64. The last introduces the
+    // log time
+    // until which nothing expires.
     private static final long EXPIRED_MARK = 0;
-    private static final long FINGERPRINTS_MARK = 2;
+    private static final long SHORT_FINGERPRINTS_MARK = 2;
+    private static final long FINGERPRINTS_MARK = 32;
     private static final long KEEP_ALL_MARK = 8;
 
     /** What a set knows of a report's id. Where several sets know it, the last of these holds. */
@@ -58,6 +64,8 @@ public final class IdSet {
         }
     }
 
+    private record Sibling(long slice, IdRuns runs) {}
+
     private final Map<Group, IdRuns> groups = new HashMap<>();
     private final ExpiredIds expired = new ExpiredIds();
     private long keepAllUntil;
@@ -72,29 +80,41 @@ public final class IdSet {
     // Observations come in runs of one group, so most calls skip the outer map.
     private @Nullable Group recentGroup;
     private @Nullable IdRuns recentRuns;
+    private @Nullable Group recentSibling;
+    private List<Sibling> recentSiblings = List.of();
+
+    /** The groups again, by their keys without the slice. Only a worker needs it. */
+    private @Nullable Map<Group, List<Sibling>> siblings;
 
     /**
-     * Differs between any two reports of a group that differ in time, and between others but for one pair in 524,288.
-     * It is stored, so it must never change.
+     * Differs between any two reports of a group that differ in time, and between others but for one pair in 2^50.
+     * It is stored, so it must never change. Its low half is the whole fingerprint of releases before 0.8.0.
      */
-    public static int fingerprint(Observations rows, int row) {
-        long hash = mix(0, (long) rows.latE7[row] << 32 | Integer.toUnsignedLong(rows.lonE7[row]));
-        hash = mix(hash, rows.identity[row]);
-        hash = mix(hash, rows.scan[row] ^ (long) rows.condition[row] << 40 ^ (long) rows.kind[row] << 56);
-        hash = mix(hash, bits(rows.speedMps[row], rows.courseDeg[row]));
-        hash = mix(hash, bits(rows.altM[row], rows.errAltM[row]));
-        hash = mix(hash, bits(rows.errM[row], rows.errMinorM[row]));
-        hash = mix(hash, bits(rows.errAxisDeg[row], 0) | Integer.toUnsignedLong(rows.outline[row]));
-        return (int) ((hash >>> 32 & -SLICE_MS) | (rows.time[row] & (SLICE_MS - 1)));
+    public static long fingerprint(Observations rows, int row) {
+        long place = (long) rows.latE7[row] << 32 | Integer.toUnsignedLong(rows.lonE7[row]);
+        long labels = (long) rows.condition[row] << 40 ^ (long) rows.kind[row] << 56;
+        long velocity = bits(rows.speedMps[row], rows.courseDeg[row]);
+        long height = bits(rows.altM[row], rows.errAltM[row]);
+        long errors = bits(rows.errM[row], rows.errMinorM[row]);
+        long shape = bits(rows.errAxisDeg[row], 0) | Integer.toUnsignedLong(rows.outline[row]);
+
+        long low = mix(mix(mix(0, place), rows.identity[row]), rows.scan[row] ^ labels);
+        low = mix(mix(mix(mix(low, velocity), height), errors), shape);
+        low = (low >>> 32 & -SLICE_MS) | (rows.time[row] & (SLICE_MS - 1));
+
+        // In that hash a change to one field can cancel a change to the next.
+        long high = stir(stir(stir(stir(1, place), rows.identity[row]), rows.scan[row]), labels);
+        high = stir(stir(stir(stir(high, velocity), height), errors), shape);
+        return (high | 1) << 32 | low;
     }
 
-    public Match find(Group group, long seq, int fingerprint) {
+    public Match find(Group group, long seq, long fingerprint) {
         IdRuns runs = find(group);
         return runs == null ? Match.NEW : runs.find(seq, fingerprint);
     }
 
     /** What this set and the others know between them. */
-    public Match find(Group group, long seq, int fingerprint, IdSet[] others) {
+    public Match find(Group group, long seq, long fingerprint, IdSet[] others) {
         Match match = find(group, seq, fingerprint);
         for (IdSet other : others) {
             Match there = other.find(group, seq, fingerprint);
@@ -115,6 +135,21 @@ public final class IdSet {
         return found;
     }
 
+    /** Whether the group's sensor has used the number in the same cell at another time. */
+    public boolean hasInAnotherSlice(Group group, long seq) {
+        if (!group.equals(recentSibling)) {
+            recentSibling = group;
+            recentSiblings = siblings().getOrDefault(group.inSlice(0), List.of());
+        }
+        for (int i = 0; i < recentSiblings.size(); i++) {
+            Sibling sibling = recentSiblings.get(i);
+            if (sibling.slice() != group.slice() && sibling.runs().find(seq, 0) != Match.NEW) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** True for every id that has expired from this set, and for few others. */
     public boolean mayHaveExpired(Group group, long seq) {
         return expired.covers(group.sensor(), group.slice(), seq);
@@ -124,13 +159,13 @@ public final class IdSet {
         expired.addAll(other.expired);
     }
 
-    public void add(Group group, long seq, int fingerprint) {
+    public void add(Group group, long seq, long fingerprint) {
         findOrCreate(group).add(seq, fingerprint);
     }
 
     public void addAll(IdSet other) {
-        other.groups.forEach((group, runs) ->
-                groups.computeIfAbsent(group, this::withRoomFor).addAll(runs));
+        other.groups.forEach((group, runs) -> groups.computeIfAbsent(group, _ -> noteSibling(group, withRoomFor(group)))
+                .addAll(runs));
         recentGroup = null;
         addExpired(other);
         keepAllUntil = Math.max(keepAllUntil, other.keepAllUntil);
@@ -198,6 +233,8 @@ public final class IdSet {
             });
             groups.keySet().removeIf(group -> group.slice() < oldestKept);
             recentGroup = null;
+            siblings = null;
+            recentSibling = null;
         }
     }
 
@@ -219,7 +256,7 @@ public final class IdSet {
 
     public static IdSet read(ByteReader in) {
         var ids = new IdSet();
-        boolean hasFingerprints = false;
+        int fingerprintBytes = 0;
         for (int left = in.getCount(); left > 0; left--) {
             long cell = in.getLong();
             if (cell == EXPIRED_MARK) {
@@ -227,9 +264,11 @@ public final class IdSet {
             } else if (cell == KEEP_ALL_MARK) {
                 ids.keepAllUntil = in.getLong();
             } else if (cell == FINGERPRINTS_MARK) {
-                hasFingerprints = true;
+                fingerprintBytes = Long.BYTES;
+            } else if (cell == SHORT_FINGERPRINTS_MARK) {
+                fingerprintBytes = Integer.BYTES;
             } else {
-                ids.groups.put(new Group(cell, in.getVarint(), in.getString()), IdRuns.read(in, hasFingerprints));
+                ids.groups.put(new Group(cell, in.getVarint(), in.getString()), IdRuns.read(in, fingerprintBytes));
             }
         }
         return ids;
@@ -252,11 +291,31 @@ public final class IdSet {
     private IdRuns findOrCreate(Group group) {
         IdRuns runs = find(group);
         if (runs == null) {
-            runs = new IdRuns();
+            runs = noteSibling(group, new IdRuns());
             groups.put(group, runs);
             recentRuns = runs;
         }
         return runs;
+    }
+
+    private Map<Group, List<Sibling>> siblings() {
+        if (siblings == null) {
+            siblings = new HashMap<>();
+            groups.forEach(this::noteSibling);
+        }
+        return Objects.requireNonNull(siblings);
+    }
+
+    private IdRuns noteSibling(Group group, IdRuns runs) {
+        if (siblings != null) {
+            siblings.computeIfAbsent(group.inSlice(0), _ -> new ArrayList<>()).add(new Sibling(group.slice(), runs));
+            recentSibling = null;
+        }
+        return runs;
+    }
+
+    private static long stir(long hash, long value) {
+        return HashCommon.murmurHash3(hash + value);
     }
 
     private static long mix(long hash, long value) {

@@ -130,6 +130,9 @@ public sealed interface Message {
             IdSet savedIds)
             implements ToShard {}
 
+    /** Ids that another shard has saved in base cells that it shares with this one. */
+    record SharedIds(int shard, IdSet ids) implements ToShard {}
+
     record ClaimQuery(int shard, int fromShard, long round) implements ToShard {}
 
     /**

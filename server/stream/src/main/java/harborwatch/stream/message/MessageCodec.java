@@ -20,6 +20,7 @@ import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Recall;
 import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.Receipt;
+import harborwatch.stream.message.Message.SharedIds;
 import harborwatch.stream.message.Message.Submit;
 import java.nio.ByteBuffer;
 
@@ -74,6 +75,7 @@ public final class MessageCodec {
                 out.putVarint(m.versions().length).putLongs(m.versions(), m.versions().length);
                 m.savedIds().write(out);
             }
+            case SharedIds m -> m.ids().write(out.putByte('i').putVarint(m.shard()));
             case ClaimQuery m ->
                 out.putByte('c').putVarint(m.shard()).putVarint(m.fromShard()).putLong(m.round());
             case Claims m -> {
@@ -115,6 +117,7 @@ public final class MessageCodec {
                         readLongs(in),
                         readLongs(in),
                         IdSet.read(in));
+            case 'i' -> new SharedIds(in.getVarintAsInt(), IdSet.read(in));
             case 'c' -> new ClaimQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getLong());
             case 'C' ->
                 new Claims(

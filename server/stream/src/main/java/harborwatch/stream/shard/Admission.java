@@ -22,9 +22,11 @@ final class Admission {
     private final long logTime;
     private final IdSet[] earlierIds;
     private final IdSet recordIds;
+    private final SharedCells sharedCells;
     private final Observations admitted;
     private final LoadMeter meter;
     private Group group = new Group(0, 0, "");
+    private boolean isCellShared;
     // The newest admitted rows of the slice, which are copied together.
     private int runFrom;
     private int runTo;
@@ -39,6 +41,7 @@ final class Admission {
             long logTime,
             List<IdSet> earlierIds,
             IdSet recordIds,
+            SharedCells sharedCells,
             Observations admitted,
             LoadMeter meter) {
         shard = territory.self();
@@ -46,6 +49,7 @@ final class Admission {
         this.logTime = logTime;
         this.earlierIds = earlierIds.toArray(IdSet[]::new);
         this.recordIds = recordIds;
+        this.sharedCells = sharedCells;
         this.admitted = admitted;
         this.meter = meter;
     }
@@ -78,7 +82,7 @@ final class Admission {
             return Verdict.LATE;
         }
         enterGroup(Cells.parent(leaf, ownership.baseLevel()), Group.sliceOf(time), batch.sensor[row]);
-        int fingerprint = IdSet.fingerprint(batch, row);
+        long fingerprint = IdSet.fingerprint(batch, row);
         Match match = recordIds.find(group, batch.seq[row], fingerprint, earlierIds);
         if (match != Match.NEW) {
             return match == Match.REPEAT ? Verdict.SAVED : Verdict.REUSED;
@@ -86,11 +90,17 @@ final class Admission {
         if (time < logTime - Verdict.LATE_AFTER_MS || mayHaveExpired(batch.seq[row])) {
             return Verdict.LATE;
         }
+        if (isUsedElsewhere(batch.seq[row], fingerprint)) {
+            return Verdict.REUSED;
+        }
         meter.noteOffered(leaf);
         if (ifNew != Verdict.SAVED) {
             return ifNew;
         }
         recordIds.add(group, batch.seq[row], fingerprint);
+        if (isCellShared) {
+            sharedCells.noteSaved(group, batch.seq[row], fingerprint);
+        }
         if (row != runTo) {
             startRun(batch, row);
         }
@@ -106,8 +116,20 @@ final class Admission {
 
     private void enterGroup(long baseCell, long slice, String sensor) {
         if (baseCell != group.baseCell() || slice != group.slice() || !sensor.equals(group.sensor())) {
+            isCellShared = baseCell == group.baseCell() ? isCellShared : ownership.ownerOfWhole(baseCell) != shard;
             group = new Group(baseCell, slice, sensor);
         }
+    }
+
+    /** At another time, or in another shard's part of the cell. */
+    private boolean isUsedElsewhere(long seq, long fingerprint) {
+        for (IdSet ids : earlierIds) {
+            if (ids.hasInAnotherSlice(group, seq)) {
+                return true;
+            }
+        }
+        return recordIds.hasInAnotherSlice(group, seq)
+                || (isCellShared && sharedCells.isReused(group, seq, fingerprint));
     }
 
     /** Only after log time has stepped back. */

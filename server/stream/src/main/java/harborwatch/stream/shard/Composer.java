@@ -15,6 +15,7 @@ import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
+import harborwatch.stream.message.Message.SharedIds;
 import harborwatch.stream.segment.SegmentEncoder;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.SensorEstimate;
@@ -54,6 +55,7 @@ final class Composer {
     private final long stoppedAt;
 
     private final Observations admitted = new Observations();
+    private final SharedCells sharedCells = new SharedCells();
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
@@ -183,6 +185,13 @@ final class Composer {
         return published || moves.wantsRecord();
     }
 
+    /** They expire with its steps, so it takes none while it waits to begin. */
+    void receive(SharedIds shared) {
+        if (tracker != null) {
+            sharedCells.receive(shared.ids());
+        }
+    }
+
     void noteOverload() {
         if (tracker != null) {
             tracker.noteOverload();
@@ -236,6 +245,7 @@ final class Composer {
     }
 
     private void begin(Pending record, long clusterTimeMs) {
+        sharedCells.expire(logTime, Math.max(logTime, clusterTimeMs));
         logTime = Math.max(logTime, clusterTimeMs);
         tracksBorn += (record.sequence - record.previous - 1) * IDS_PER_SKIPPED_RECORD;
         if (record.restored != null) {
@@ -309,8 +319,10 @@ final class Composer {
 
     private void admit(Pending record, List<Slice> slices, List<IdSet> earlierIds) {
         admitted.clear();
-        var admission = new Admission(territory, logTime, earlierIds, record.savedIds, admitted, meter);
+        var admission = new Admission(territory, logTime, earlierIds, record.savedIds, sharedCells, admitted, meter);
         slices.forEach(slice -> record.replies.add(admission.judge(slice)));
+        record.notices.addAll(sharedCells.takeNotices(
+                shard, territory.ownership(), context.directory().cells()));
     }
 
     /** Returns the moves whose cells this record releases. */

@@ -19,6 +19,7 @@ import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Recall;
 import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.Receipt;
+import harborwatch.stream.message.Message.SharedIds;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -112,6 +113,7 @@ final class Worker {
             case Inquiry inquiry -> reportLost(inquiry);
             case Delivery delivery -> stepper.incoming().add(delivery);
             case Ghosts ghosts -> stepper.incoming().add(ghosts);
+            case SharedIds shared -> stepper.composer().receive(shared);
             case Receipt receipt -> outgoing.onReceipt(receipt);
             case RecallQuery query -> recovery.receive(query);
             case Recall recall -> recovery.receive(recall);

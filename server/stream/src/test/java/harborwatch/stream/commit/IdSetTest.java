@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
 import harborwatch.stream.commit.IdSet.Group;
 import harborwatch.stream.commit.IdSet.Match;
 import java.util.HashMap;
@@ -78,6 +79,21 @@ class IdSetTest {
         assertThat(ids.find(GROUP, 193, 99)).isEqualTo(Match.REPEAT);
         assertThat(ids.find(GROUP, 63, 98)).isEqualTo(Match.REPEAT);
         assertThat(ids.find(GROUP, 192, 99)).isEqualTo(Match.NEW);
+    }
+
+    @Test
+    void aShortFingerprintOfAnEarlierReleaseStillTellsARepeatFromAnotherReport() {
+        var reports = new Observations();
+        reports.add("radar", 1, 7 * 8_192 + 5, 391_000_000, 232_000_000);
+        reports.add("radar", 1, 7 * 8_192 + 5, 391_000_001, 232_000_000);
+        var old =
+                new ByteWriter().putVarint(2).putLong(2).putLong(1).putVarint(7).putString("radar");
+        old.putVarint(1).putVarint(0).putLong(0b10).putInts(new int[] {1711218693}, 1);
+
+        IdSet ids = IdSet.read(new ByteReader(encoded(IdSet.read(new ByteReader(old.toBytes())))));
+
+        assertThat(ids.find(GROUP, 1, IdSet.fingerprint(reports, 0))).isEqualTo(Match.REPEAT);
+        assertThat(ids.find(GROUP, 1, IdSet.fingerprint(reports, 1))).isEqualTo(Match.REUSED);
     }
 
     private static byte[] encoded(IdSet ids) {

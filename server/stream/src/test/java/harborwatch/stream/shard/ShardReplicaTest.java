@@ -17,7 +17,6 @@ import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Dropped;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,14 +89,13 @@ class ShardReplicaTest {
     }
 
     @Test
-    @KnownBug("a3-reused-seq-passes-for-repeat")
     void noOtherReportPassesForARepeat() {
         Observations first = rig.reports("radar", 0, 1, 0);
         Observations other = rig.reports("radar", 0, 1, 0);
         for (int tries = 0; tries < 1 << 23; tries++) {
             other.altM[0] = tries / 1_024f;
             other.speedMps[0] = tries % 97;
-            if (IdSet.fingerprint(other, 0) == IdSet.fingerprint(first, 0)) {
+            if ((int) IdSet.fingerprint(other, 0) == (int) IdSet.fingerprint(first, 0)) {
                 break;
             }
         }
@@ -109,13 +107,24 @@ class ShardReplicaTest {
     }
 
     @Test
-    @KnownBug("a4-one-id-listed-twice")
     void anIdIsListedOnceThoughItIsReusedSecondsLater() {
         rig.submit(1, rig.reports("radar", 0, 1, 10_000));
         rig.verdicts(5, 1, 1);
         rig.submit(2, rig.reports("radar", 0, 1, 0));
 
         assertThat(rig.verdicts(5, 2, 1)).containsExactly(REUSED);
+    }
+
+    @Test
+    void twoReportsUnderOneIdInDifferentCellsAreBothKeptAndBothListed() {
+        Observations both = rig.reports("radar", 0, 1, 0);
+        both.add("radar", 0, both.time[0], 0, 0);
+        rig.submit(1, both);
+        assertThat(rig.verdicts(5, 1, 2)).containsExactly(SAVED, SAVED);
+        rig.submit(2, both);
+
+        assertThat(rig.verdicts(5, 2, 2)).containsExactly(SAVED, SAVED);
+        assertThat(rig.appliedObservations()).isEqualTo(2);
     }
 
     @Test

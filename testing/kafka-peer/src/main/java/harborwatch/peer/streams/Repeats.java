@@ -38,7 +38,7 @@ final class Repeats {
         for (int row = 0; row < rows.size(); row++) {
             // Cells never move here, so ids need no grouping by cell.
             var group = new IdSet.Group(ANY_CELL, IdSet.Group.sliceOf(rows.time[row]), rows.sensor[row]);
-            int fingerprint = IdSet.fingerprint(rows, row);
+            long fingerprint = IdSet.fingerprint(rows, row);
             if (seen.find(group, rows.seq[row], fingerprint) != IdSet.Match.REPEAT) {
                 seen.add(group, rows.seq[row], fingerprint);
                 unsaved.add(group, rows.seq[row], fingerprint);
