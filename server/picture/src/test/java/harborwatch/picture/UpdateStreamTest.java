@@ -283,7 +283,7 @@ class UpdateStreamTest {
         long from = cluster.world.observations();
 
         cluster.world.shards.get(2).hasQuorum = false;
-        FakeSubscriber latecomer = new Client().open(cluster.node(1));
+        FakeSubscriber latecomer = new Client().open(cluster.node(1), 2);
         cluster.run(6_000);
         cluster.settle();
 
@@ -309,7 +309,6 @@ class UpdateStreamTest {
     }
 
     @Test
-    @KnownBug("c2-dead-shard-holds-back-streams")
     void aNewStreamBeginsWithTheOtherShardsWhileOneHasNoQuorum() {
         cluster.world.shards.get(2).hasQuorum = false;
 
@@ -317,6 +316,36 @@ class UpdateStreamTest {
         cluster.run(6_000);
 
         assertThat(client.shardsSeen).contains(0, 1, 3);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aShardThatWasDownJoinsANewStreamWithAllThatIsNewAndNothingThatIsOld(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        cluster.run(400);
+        List.of(1, 2, 3, 4).forEach(node -> cluster.node(node).stuck.add(2));
+        cluster.run(400);
+        cluster.world.shards.get(2).hasQuorum = false;
+        long published = cluster.world.observations();
+        FakeSubscriber first = client.open(cluster.node(1));
+        cluster.run(4_000);
+        long from = cluster.world.observations();
+        cluster.run(1_000);
+        assertThat(client.shardsSeen).containsExactly(0, 1, 3);
+        assertThat(Objects.requireNonNull(client.cursor).joinTimes()).containsOnlyKeys(2);
+
+        first.close();
+        FakeSubscriber resumed = client.open(cluster.node(2));
+        List.of(1, 2, 3, 4).forEach(node -> cluster.node(node).stuck.clear());
+        cluster.world.shards.get(2).hasQuorum = true;
+        cluster.run(2_000);
+        cluster.settle();
+
+        assertThat(resumed.endedFor).isNull();
+        assertThat(client.shardsSeen).containsExactly(0, 1, 2, 3);
+        assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
+        client.assertHasAll(from, cluster.world.observations());
+        assertThat(Objects.requireNonNull(client.cursor).joinTimes()).isEmpty();
     }
 
     @Test

@@ -17,10 +17,16 @@ import java.util.zip.CRC32;
  *
  * @param isWhole the stream was not narrowed, so a shard with no position was added later
  * @param logTime about when the stream was at this place, or 0 if unknown
+ * @param joinTimes for each shard that was silent when the stream began, the log time from which its commits belong to the stream
  */
-public record Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions, long logTime) {
-    /** Version 1 has no time. */
-    private static final int VERSION = 2;
+public record Cursor(
+        boolean isWhole, SortedMap<Integer, LogPosition> positions, long logTime, SortedMap<Integer, Long> joinTimes) {
+    /** Version 1 has no time, and version 2 no join times. */
+    private static final int VERSION = 3;
+
+    public Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions, long logTime) {
+        this(isWhole, positions, logTime, new TreeMap<>());
+    }
 
     public Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions) {
         this(isWhole, positions, 0);
@@ -36,6 +42,8 @@ public record Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions,
         positions.forEach((shard, position) -> out.putVarint(shard)
                 .putVarint(position.sequence())
                 .putSignedVarint(position.index() - position.sequence()));
+        out.putVarint(joinTimes.size());
+        joinTimes.forEach((shard, time) -> out.putVarint(shard).putVarint(time));
         out.putInt(checksum(out.view()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     }
@@ -61,6 +69,9 @@ public record Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions,
                 throw notACursor();
             }
             cursor.positions.put(shard, new LogPosition(index, sequence));
+        }
+        for (int left = version < VERSION ? 0 : in.getCount(); left > 0; left--) {
+            cursor.joinTimes.put(in.getVarintAsInt(), in.getVarint());
         }
         return cursor;
     }

@@ -7,6 +7,7 @@ import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,14 @@ final class Merge {
     private final boolean isWhole;
     private final Int2ObjectLinkedOpenHashMap<CommitReader> readers = new Int2ObjectLinkedOpenHashMap<>();
 
+    private final SortedMap<Integer, Long> joinTimes;
     private long logTime;
 
     Merge(Feeds feeds, Cursor after) {
         this.feeds = feeds;
         isWhole = after.isWhole();
         logTime = after.logTime();
+        joinTimes = new TreeMap<>(after.joinTimes());
         after.positions().forEach((shard, at) -> readers.put(shard.intValue(), new CommitReader(feeds, shard, at)));
     }
 
@@ -49,6 +52,39 @@ final class Merge {
     /** The oldest commit that may be published now, if any. */
     @Nullable
     Commit next() {
+        Commit commit = take();
+        while (commit != null && precedesStream(commit)) {
+            commit = take();
+        }
+        if (commit != null) {
+            logTime = commit.logTime();
+        }
+        return commit;
+    }
+
+    /** Covers all that {@link #next} has returned. */
+    Cursor cursor() {
+        var positions = new TreeMap<Integer, LogPosition>();
+        readers.values().forEach(reader -> positions.put(reader.shard(), reader.position()));
+        return new Cursor(isWhole, positions, logTime, new TreeMap<>(joinTimes));
+    }
+
+    /** Others may have seen it before the stream began. What follows an outage is new, even if the clocks have gone back. */
+    private boolean precedesStream(Commit commit) {
+        Long joinTime = joinTimes.get(commit.shard());
+        if (joinTime == null) {
+            return false;
+        }
+        boolean precedes = commit.logTime() < joinTime
+                && commit.position().sequence() == commit.previous() + 1
+                && feeds.loop().context().wallTimeMs().getAsLong() >= joinTime;
+        if (!precedes) {
+            joinTimes.remove(commit.shard());
+        }
+        return precedes;
+    }
+
+    private @Nullable Commit take() {
         Commit oldest = null;
         for (CommitReader reader : readers.values()) {
             Commit commit = reader.peek();
@@ -58,16 +94,8 @@ final class Merge {
         }
         if (oldest != null) {
             readers.get(oldest.shard()).take(oldest);
-            logTime = oldest.logTime();
         }
         return oldest;
-    }
-
-    /** Covers all that {@link #next} has returned. */
-    Cursor cursor() {
-        var positions = new TreeMap<Integer, LogPosition>();
-        readers.values().forEach(reader -> positions.put(reader.shard(), reader.position()));
-        return new Cursor(isWhole, positions, logTime);
     }
 
     private boolean isDue(Commit commit) {

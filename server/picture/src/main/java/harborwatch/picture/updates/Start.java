@@ -9,6 +9,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the cursor from which a subscription begins. */
 final class Start {
     private static final long DEADLINE_MS = 3_000;
+
+    /** For the commits that the newest ones depend on to come. */
+    private static final long CLOSING_MS = 500;
 
     private final Feeds feeds;
     private final UpdateQuery query;
@@ -51,14 +55,28 @@ final class Start {
         List<Integer> behind = shards.stream()
                 .filter(shard -> feeds.tail(shard).sequence() < barriers.sequence(shard))
                 .toList();
-        Cursor now = behind.isEmpty() ? closedCursor(shards) : null;
-        if (now == null && nowMs >= deadlineMs) {
+        boolean goesWithout = nowMs >= deadlineMs
+                && behind.size() < shards.size()
+                && behind.stream().allMatch(this::isDown);
+        Cursor now = behind.isEmpty() || goesWithout ? closedCursor(shards, behind) : null;
+        if (now == null && nowMs >= deadlineMs + (goesWithout ? CLOSING_MS : 0)) {
             throw PictureException.unconfirmed(behind.isEmpty() ? shards : behind);
         }
         return now;
     }
 
-    private @Nullable Cursor closedCursor(List<Integer> shards) {
+    /** Not just out of this node's reach, for then its replicas would have news. Its log must be known up to some place. */
+    private boolean isDown(int shard) {
+        Tail tail = feeds.tail(shard);
+        return barriers.sequence(shard) == Barriers.UNKNOWN && tail.sequence() > 0 && tail.logTime() < joinTime();
+    }
+
+    /** After the request came, and before its answer, with room for the nodes' clocks to differ. */
+    private long joinTime() {
+        return feeds.loop().context().wallTimeMs().getAsLong() - DEADLINE_MS / 2;
+    }
+
+    private @Nullable Cursor closedCursor(List<Integer> shards, List<Integer> down) {
         if (goal == null) {
             goal = ShardCounters.ZERO;
             for (int shard : shards) {
@@ -68,9 +86,19 @@ final class Start {
         }
         var cursor = new Cursor(query.shards().isEmpty(), new TreeMap<>(), feeds.newestLogTime());
         for (int shard : shards) {
-            Commit commit = feeds.tail(shard).at(goal.get(shard));
+            Tail tail = feeds.tail(shard);
+            if (down.contains(shard)) {
+                // Others may depend on commits that no live node has. A reader needs only an index before them.
+                long index = Objects.requireNonNull(tail.at(tail.sequence()))
+                        .position()
+                        .index();
+                cursor.positions().put(shard, new LogPosition(index, Math.max(tail.sequence(), goal.get(shard))));
+                cursor.joinTimes().put(shard, joinTime());
+                continue;
+            }
+            Commit commit = tail.at(goal.get(shard));
             if (commit == null) {
-                goal = feeds.tail(shard).hasDropped(goal.get(shard)) ? null : goal;
+                goal = tail.hasDropped(goal.get(shard)) ? null : goal;
                 return null;
             }
             cursor.positions().put(shard, commit.position());
@@ -93,6 +121,8 @@ final class Start {
             }
             narrowed.positions().put(shard, after.positions().getOrDefault(shard, LogPosition.START));
         }
+        narrowed.joinTimes().putAll(after.joinTimes());
+        narrowed.joinTimes().keySet().retainAll(query.shards());
         return narrowed;
     }
 }

@@ -9,6 +9,7 @@ import harborwatch.model.UpdateJson;
 import harborwatch.stream.commit.Commit;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Encodes each commit once for all the subscribers that keep up, and once for those that fell behind together. Of those, the
@@ -22,6 +23,7 @@ final class UpdateEncoder {
     private static final byte[] CURSOR = JsonBytes.literal("{\"cursor\":");
     private static final byte[] LOG_TIME = JsonBytes.literal(",\"log_time\":");
     private static final byte[] BEHIND = JsonBytes.literal(",\"behind_ms\":");
+    private static final byte[] MISSING = JsonBytes.literal(",\"missing_shards\":");
     private static final long LEAST_TOLD_LAG_MS = 1_000;
     private static final ByteBuffer NO_LINEAGE = new Lineage().encode();
 
@@ -66,6 +68,12 @@ final class UpdateEncoder {
         json.put(CURSOR).putString(cursor.text()).put(LOG_TIME).putNumber(cursor.logTime());
         if (behindMs >= LEAST_TOLD_LAG_MS) {
             json.put(BEHIND).putNumber(behindMs);
+        }
+        if (!cursor.joinTimes().isEmpty()) {
+            String shards = cursor.joinTimes().keySet().stream()
+                    .map(String::valueOf)
+                    .collect(Collectors.joining(",", "[", "]"));
+            json.put(MISSING).put(JsonBytes.literal(shards));
         }
         return json.put('}').put('\n').take();
     }

@@ -120,7 +120,7 @@ final class UpdateStream {
             if (reader.reach() != Reach.WITHIN) {
                 throw outOfReach(reader, merge.cursor());
             }
-            checked &= cursorIsChecked || goesOn(reader);
+            checked &= cursorIsChecked || goesOn(reader) || query.after() == null;
         }
         cursorIsChecked = checked;
         return checked;
