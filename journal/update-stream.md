@@ -21,9 +21,8 @@ a commit of shard A that this node has not applied yet, and that older version w
 therefore the heads raised by their own dependencies. Planting the mistake broke none of the end-to-end tests, because it
 needs a handoff within one tick of the start, so there is now a test that checks first cursors directly.
 
-**A shard without a quorum** refuses a new stream, and no other. We looked for a safe position to start it from. Its last
-known commit may repeat what other clients saw, and joining it at a barrier when it returns loses what it commits in
-between. `shards=` lets the client make that choice itself.
+**A shard without a quorum** [joins a new stream](bugs/c2-new-stream-refused-beside-dead-shard.md) when it returns. Its last known commit may repeat what
+other clients saw, and joining it at a barrier loses what it commits in between, so it joins by time.
 
 **Cut off, or in an election?** Both look like silence. A node whose own replicas are silent asks its peers for news,
 which it needs anyway for shards that it does not hold. If they answer, it is an election, and streams stay open. Silence

@@ -1,18 +1,21 @@
-# A shard that has lost its majority can hold back other shards in the update stream, and new streams, trails and playback get 503
+# A shard that loses its majority just after a handoff can hold back other shards in a stream that is already open
 
 - State: open
 - Kind: stalls
 - Found by: a review of the documents
-- Test: `UpdateStreamTest.aShardThatIsLostWithItsLastHandoffsHoldsUpNoOther`, `UpdateStreamTest.aNewStreamBeginsWithTheOtherShardsWhileOneHasNoQuorum`, both expected to fail
+- Test: `UpdateStreamTest.aShardThatIsLostWithItsLastHandoffsHoldsUpNoOther`, expected to fail
 
-It takes five or more nodes, and the loss of most copies of one shard. Nothing is lost or wrong meanwhile. Views, partial snapshots, search and
-corrections go on, and so does a stream that names the other `shards`.
+It takes five or more nodes, and the loss of every replica that knew of one shard's last commits before the stream has read them. Nothing is lost or
+wrong meanwhile. Views, partial snapshots, search and corrections go on. So does [a new stream](c2-new-stream-refused-beside-dead-shard.md), or one that is
+resumed with the other `shards`.
 
-A stream gives a track's versions in order, so a receiver's commits wait for the sender's. If the sender dies with exactly the replicas that knew of
-its last commits, no node can publish those, and the receiver's updates wait until it returns. [The update stream](../update-stream.md) lists two
-cures that break other promises. One that would not: a transfer carries the sender's rows that a majority may not yet know of. That is a new format
-for transfers and cursors, and was not built.
+A stream gives a track's versions in order, so a receiver's commits wait for the sender's. These cures were thought through, and none was built:
 
-A new stream must begin after all that any client has seen, and no node can tell where that is in the dead shard's log. A cure would let a cursor say
-"from this time" for such a shard. It would also need a way to tell the client that a shard is missing, which the 503 does today. Trails and playback
-need the same.
+| cure | what stands in the way |
+| --- | --- |
+| Go on, and drop the sender's older rows when they come | Their reports would never be listed. |
+| A transfer carries the sender's latest rows | A reader may be any way behind, and all the sender's replicas may be gone. |
+| Send a track only once every replica knows of its release | One replica that is down would stop all handoffs. |
+| Hold back only the tracks that crossed | This one is complete. A record must name the tracks that it adopts, and a cursor must hold those ids and a second place to replay them from. The replay needs its own encoding, under epochs that do not go down. |
+
+The crossing tracks themselves must wait in any case, since their earlier versions are yet to be listed.
