@@ -3,8 +3,18 @@
 - State: open
 - Kind: picture
 - Found by: scoring recordings of a real radar
-- Test: none, because it needs recordings that the project does not hold
+- Test: `SmallCraftTest.twoBoatsThatMostlyGiveOneEchoAreBothOnTheScreen`
 
-In 0.6.0 boats were on the screen for 91.4% of the time and live for 88.1%, against 92.6% and 88.6% in 0.5.0. One long double was made of a boat's wake.
+0.7.0 had boats on the screen for 90.8% of the time and live for 87.8%, with two long doubles, and 0.6.0 had 91.4% and 88.1%. [The manual](../../docs/performance.md#the-picture) has the latest figures.
 
-It has not been traced, nor measured again since.
+At 90.6%, each second off the screen was traced in the three worst scenes, 93 in all:
+
+| the boat | about this share |
+| --- | --- |
+| has had only one to three plots, or one stray plot within 50 m, which makes the scorer expect it for 10 s | a half |
+| lies 12 to 22 m from another, and the two mostly give one echo | a quarter |
+| is seen in bursts, and is taken for an echo of a nameless object over 100 m away | an eighth |
+| has ceased to give plots, or its track has slid off | the rest |
+
+The test plays the second cause, and `aBoatThatIsSeenInBurstsIsNotTakenForAnEchoOfAnother` the third. No fix was tried. Each is the same evidence that a hull with two echoes or a wake gives,
+so showing such a track sooner would trade this bug for [doubles](f3-long-doubles-by-cause.md).

@@ -1,8 +1,14 @@
-# A nameless drone over dense traffic is off the screen for some 3 to 5% of the time
+# In a storm, a nameless drone that turns is shown over 50 m from its place for 1 to 3% of the time
 
 - State: open
 - Kind: picture
 - Found by: the `tessaly-storm` and `real-coast` scenarios
 - Test: `ShortfallsTest.namelessDronesAreOnTheScreen`
 
-It has not been traced. The likely cause is that a drone's plots state no height, so the ships beneath it take them, or take it for their double. No fix has been tried.
+The scorer counts such a drone as off the screen. The guess that ships beneath it take its plots was wrong. In the seconds that were traced it nearly always had its own track on the screen,
+which had coasted straight on through a silence, or had overshot on a far radar's plots, while the drone turned by 5 to 12° a second. Matched within 150 m, and not 50, 99.9% are on the screen, and not 98.8%.
+
+Nothing can place a drone that turns unseen. The overshoot might be cured by a filter with a turning model, which was not tried.
+
+They were also live for only 82 to 85% of the time, in part because `Suspicion` took a ship beneath for a rival. Two settled tracks that cross are no longer rivals, which gave 3 to 4 points on two sets of seeds, with no more
+doubles (`SmallCraftTest.dronesThatCrossAnchoragesAreMostlyLive`).

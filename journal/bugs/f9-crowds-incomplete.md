@@ -1,10 +1,12 @@
-# Ships in a crowd under one radar are not all on the screen, and those under 30 m apart are shown as one
+# Ships in a crowd are not all on the screen, and those under 30 m apart are shown as one
 
 - State: open
 - Kind: picture
 - Found by: the `one-radar`, `harbor` and `crowd-appears` scenarios
 - Test: `ShortfallsTest.aHarborUnderOneRadarIsComplete`
 
-Under one radar the picture is about 95% complete, and an anchorage in which all ships swing about 80%. A crowd that appears at once takes half a minute to fill.
+An anchorage in which all ships swing is about 80% complete. A crowd that appears at once takes half a minute to fill. Where plots' errors are as large as the gaps between ships, any track finds plots,
+so a new one is shown only after many scans. Showing them sooner doubles ships. No fix has been tried.
 
-Where plots' errors are as large as the gaps between ships, any track finds plots, so a new one is shown only after many scans. Showing them sooner doubles ships. No fix has been tried.
+The shortfall in `one-radar`, which the test plays, is of another kind: the ships have tracks, but over 50 m off. On three seeds, 92.1% are matched within 50 m and 99.7% within 150 m. With no bias or
+other quirk in the sensor it is 96.9% within 50 m. One radar with no transponders has nothing to learn its bias from, so only the rest could be won.

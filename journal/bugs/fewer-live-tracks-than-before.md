@@ -5,8 +5,16 @@
 - Found by: an independent simulator
 - Test: `ShortfallsTest.asManyObjectsAreLiveInAStormAsBeforeTracksCouldBeUnconfirmed`
 
-In one full storm with a killed node, 98.6% of objects had a live track, against 99.7% under 0.5.0.
+In one full storm with a killed node, 98.6% of objects had a live track, against 99.7% under 0.5.0. The killed node's part is [mended](passing-boats-drop-from-live-after-takeover.md):
+with a takeover, the share in three storms rose from 98.3% to 99.4%.
 
-On four seeds of `tessaly-storm` with 8,000 objects, 0.6.0 has 99.00% live and 99.86% on the screen, so the rest are nearly all unconfirmed and not absent. They are mostly nameless:
-98.4% of nameless vessels are live and 84% of nameless drones, against 99.8% of named vessels. In the harbor mouth it is 96.4%. That points to the doubts that keep close tracks from being live twice.
-Which rule costs most has not been measured.
+The rest are the doubts that keep close tracks from being live twice. In three hard storms of 4,000 objects, 2.3% of the tracks on the screen were unconfirmed:
+
+| why | % of tracks | of which silent for over 5 s |
+| --- | --- | --- |
+| `Suspicion` | 1.7 | 44% |
+| A possible echo (`Parts`), or a doubt just lifted | 0.4 | 10% |
+| Lost, or short of score | 0.2 | 78% |
+| Not yet proven | 0.05 | 31% |
+
+Freezing the suspicion while a track and its rival are both silent won 0.23 points. But spells of over 5 s as two live tracks rose from 0 to 3, and live tracks on no object from 0.14% to 0.19%, so it was not kept.

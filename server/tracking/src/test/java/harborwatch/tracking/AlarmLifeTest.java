@@ -77,6 +77,30 @@ class AlarmLifeTest {
         desk.assertAllApplied();
     }
 
+    /** The border runs about 850 m east of the ship. */
+    @ParameterizedTest
+    @CsvSource({"-2000", "2000"})
+    void aCancellationFromTheShipEndsItsCallThatGaveAWrongPlace(double callEastM) {
+        desk = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 232_100_000 ? 1 : 0);
+        desk.play(0, 100, second -> {
+            if (second % 10 == 0) {
+                desk.fix("ais", SHIP, 0, 0, 0, 0);
+                desk.stateError(5);
+            }
+            if (second == 33) {
+                desk.fix("dsc", SHIP, callEastM, 0, 0, 0);
+                desk.stateError(5);
+                desk.signal(Emergency.DISTRESS);
+            }
+            if (second == 70) {
+                desk.cancel();
+            }
+            if (second > 33 && second != 71) {
+                assertThat(desk.alarms()).as("second %d", second).hasSize(second <= 70 ? 1 : 0);
+            }
+        });
+    }
+
     @Test
     void aCancellationOvertakesOlderSignalsOnly() {
         call(SHIP, 0);

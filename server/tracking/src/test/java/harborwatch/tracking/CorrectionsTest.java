@@ -111,6 +111,37 @@ class CorrectionsTest {
         desk.assertAllApplied();
     }
 
+    /** The ship lies 10 m short of the border, so the neighbour gets some of its reports. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void anEndedShipOnAnEdgeStaysEndedWhileItsOwnerIsDown(boolean isNamed) {
+        var edge = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 232_001_150 ? 1 : 0);
+        IntConsumer sensors = second -> {
+            edge.report("radar", second < 40 ? 0 : 14 + second % 3, second % 5);
+            edge.stateError(10);
+            if (isNamed && second % 5 == 0) {
+                edge.fix("ais", "mmsi:240000001", second < 40 ? 0 : 14, 0, 0, 0);
+            }
+        };
+        edge.play(0, 30, sensors);
+        edge.correct(Action.END, edge.picture.rows().id(edge.liveRows().getFirst()), 0, null);
+        edge.play(30, 40, sensors);
+
+        edge.down = 0;
+        edge.play(40, 70, second -> {
+            sensors.accept(second);
+            assertThat(edge.liveRows()).as("second %d", second).isEmpty();
+            assertThat(edge.unconfirmedRows()).as("second %d", second).isEmpty();
+        });
+        edge.down = -1;
+        edge.failOver(0);
+        edge.play(70, 100, second -> {
+            sensors.accept(second);
+            assertThat(edge.liveRows()).as("second %d", second).isEmpty();
+            assertThat(edge.unconfirmedRows()).as("second %d", second).isEmpty();
+        });
+    }
+
     @Test
     void aMergeIntoATrackThatHasGoneChangesNothing() {
         IntConsumer traffic = second -> desk.report("radar", 4 * second, 0);

@@ -54,6 +54,9 @@ final class Desk {
     private long nextSeq;
     private long lastId;
     boolean ghostsArrive = true;
+    /** The tracker that is down, and whose reports are lost meanwhile. */
+    int down = -1;
+
     long revision;
     final Map<Long, NavigableMap<Long, Position>> revisedTrails = new HashMap<>();
     Consumer<Step> onlooker = _ -> {};
@@ -148,6 +151,9 @@ final class Desk {
         inTransit = new ArrayList<>();
         arriving.forEach(Runnable::run);
         for (int number = 0; number < trackers.size(); number++) {
+            if (number == down) {
+                continue;
+            }
             var own = new Observations();
             for (int row = 0; row < pending.size(); row++) {
                 if (owners.at(pending.latE7[row], pending.lonE7[row]) == number) {
@@ -255,7 +261,7 @@ final class Desk {
                 trackers.get(to).acceptParcel(number, parcel, nowMs);
             });
         });
-        if (ghostsArrive) {
+        if (ghostsArrive && down < 0) {
             step.ghosts()
                     .forEach(
                             (to, ghosts) -> inTransit.add(() -> trackers.get(to).acceptGhosts(number, ghosts, nowMs)));
@@ -303,7 +309,7 @@ final class Desk {
 
                     @Override
                     public boolean isReachable(int neighbour) {
-                        return true;
+                        return neighbour != down;
                     }
 
                     @Override

@@ -6,7 +6,6 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
-import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -50,21 +49,22 @@ class SizeTest {
     @ParameterizedTest
     @CsvSource({"7,true", "7,false", "0,true"})
     void thePlotsOfAShipsEchoAreListedOnItsTrack(double speedMps, boolean statesSize) {
-        assertEchoListedOnShip(speedMps, statesSize ? LONG_HULL : Outline.NONE);
+        assertEchoListedOnShip(0, speedMps, statesSize ? LONG_HULL : Outline.NONE);
     }
 
-    @KnownBug("b9-echo-plots-on-hidden-track")
-    @Test
-    void soAreThoseOfAShipAtAnchorThatStatesNoSize() {
-        assertEchoListedOnShip(0, Outline.NONE);
+    /** The second ship lies across the border. */
+    @ParameterizedTest
+    @CsvSource({"0", "790"})
+    void soAreThoseOfAShipAtAnchorThatStatesNoSize(double eastM) {
+        assertEchoListedOnShip(eastM, 0, Outline.NONE);
     }
 
-    private void assertEchoListedOnShip(double speedMps, int outline) {
+    private void assertEchoListedOnShip(double fromM, double speedMps, int outline) {
         IntConsumer traffic = second -> {
             if (second % 10 == 0) {
-                ship(speedMps * second, speedMps, outline);
+                ship(fromM + speedMps * second, speedMps, outline);
             }
-            plot(second, speedMps * second + 130, 0);
+            plot(second, fromM + speedMps * second + 130, 0);
         };
         desk.play(0, 40, traffic);
 

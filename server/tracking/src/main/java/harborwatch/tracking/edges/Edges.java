@@ -10,6 +10,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.Territory;
+import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
@@ -152,11 +153,13 @@ public final class Edges {
             return;
         }
         long timeMs = Math.min(clock.nowMs(), track.timeMs + 3_000);
-        int owner = borders.ownerAt(track, timeMs);
+        // A part goes with its whole, on which its reports are listed.
+        Track whole = track.part == null ? null : Part.wholeOf(track, tracks);
+        int owner = whole == null ? borders.ownerAt(track, timeMs) : whole.isGhost() ? whole.ghostOf : territory.self();
         if (owner != territory.self()
                 && handoffs < MOST_HANDOFFS_PER_STEP
                 && territory.isReachable(owner)
-                && borders.isWellOutside(track, timeMs)) {
+                && (whole != null || borders.isWellOutside(track, timeMs))) {
             release(track, owner, 0);
         }
     }

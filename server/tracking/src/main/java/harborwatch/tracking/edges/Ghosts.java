@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class Ghosts {
     /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
     static final long ORPHAN_LIFE_MS = 6_000;
+    /** It keeps its object off the screen, for as long as its course says where that is. */
+    private static final long SUPPRESSED_ORPHAN_LIFE_MS = 60_000;
 
     private static final int FORMAT = 4;
     // Flags in a note.
@@ -117,7 +119,9 @@ public final class Ghosts {
 
     /** Drops a ghost that its owner no longer renews. */
     public void review(Track ghost) {
-        long orphanMs = territory.isReachable(ghost.ghostOf) ? 0 : ORPHAN_LIFE_MS;
+        long orphanMs = territory.isReachable(ghost.ghostOf)
+                ? 0
+                : ghost.isSuppressed() ? SUPPRESSED_ORPHAN_LIFE_MS : ORPHAN_LIFE_MS;
         if (clock.awakeMs() > Math.max(lapseAwakeMs(ghost), ghost.heardAwakeMs + orphanMs)) {
             tracks.remove(ghost);
         } else {

@@ -127,6 +127,27 @@ final class Duplicates {
         return resumes;
     }
 
+    /** True for a new track on an object that a supervisor has removed, which began while a neighbour could not take its reports. */
+    boolean isBarredByAGhost(Track track) {
+        if (track.wasEverShown || track.neighbours.length == 0) {
+            return false;
+        }
+        IntArrayList around = neighbours(track, 0);
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null
+                    && other.isGhost()
+                    && other.bars(track)
+                    && !Identities.conflict(track, other)
+                    && (pair.of(track, other).isTouching()
+                            || (pair.isClose() && pair.gap.length() < Hull.HALF_LONGEST_M))
+                    && !sightings.isProvenApart(track, other, around)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Merges a live track into a namesake that has carried on from it, and then returns true. */
     boolean yieldsToNamesake(Track track) {
         Track namesake = tracks.holders.namesake(track);

@@ -162,6 +162,7 @@ public final class Lifecycle {
                     && !edges.awaitsGhostsNear(track)
                     && !track.isSuppressed()
                     && duplicates.admit(track)
+                    && !duplicates.isBarredByAGhost(track)
                     && suspicion.admits(track)) {
                 track.wasEverLive = true;
                 track.score = (float) Math.max(track.score, Score.TO_SHOW);
@@ -335,7 +336,8 @@ public final class Lifecycle {
                     || wasLostInAnOutage(track)
                     || isTooCoarseToTell(track);
         } else {
-            unconfirmed = isSteady(track) || (!track.isWithheld() && isProbablyReal(track, quietMs));
+            unconfirmed = (isSteady(track) || (!track.isWithheld() && isProbablyReal(track, quietMs)))
+                    && !duplicates.isBarredByAGhost(track);
         }
         if (unconfirmed != track.isUnconfirmed) {
             track.isUnconfirmed = unconfirmed;

@@ -111,7 +111,7 @@ final class Neighbourhood {
     }
 
     private static boolean mayShareAnObject(Track track, Track other) {
-        if (other.isBeacon() || Casualties.areApart(track, other)) {
+        if (other.isBeacon() || Casualties.areApart(track, other) || Pair.cross(track, other)) {
             return false;
         }
         if (!track.isFlying()) {

@@ -113,7 +113,7 @@ final class Pair {
     }
 
     /** Two settled tracks that are both being fed, on courses that one object cannot be on. */
-    private static boolean cross(Track track, Track other) {
+    static boolean cross(Track track, Track other) {
         double partingSquared = square(track.eastMps - other.eastMps) + square(track.northMps - other.northMps);
         double doubtMps = CROSSING_MPS + CROSSING_SIGMAS * (track.errMps + other.errMps);
         return partingSquared > square(doubtMps)

@@ -1,7 +1,13 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import org.jspecify.annotations.Nullable;
+
 /** Ties a hidden track to the one that shows its object; see {@link Parts}. */
 public final class Part {
+    private static final int LONGEST_CHAIN = 3;
+
     /** The track that it was matched with, which may be a part itself. */
     public final long peerId;
 
@@ -15,5 +21,14 @@ public final class Part {
 
     public Part(long peerId) {
         this.peerId = peerId;
+    }
+
+    /** The live track that a chain of parts leads to, or the track itself if that is live. */
+    public static @Nullable Track wholeOf(Track track, Tracks tracks) {
+        Track whole = track;
+        for (int step = 0; step < LONGEST_CHAIN && whole != null && whole.part != null; step++) {
+            whole = tracks.withId(whole.part.peerId);
+        }
+        return whole != null && whole.isLive() ? whole : null;
     }
 }

@@ -38,7 +38,6 @@ final class Parts {
     private static final long FIX_SERVES_MS = 12_000;
 
     private static final long CARRIED_AFTER_MS = 3_000;
-    private static final int LONGEST_CHAIN = 3;
 
     private final Tracks tracks;
     private final Changes changes;
@@ -234,13 +233,8 @@ final class Parts {
 
     /** The shown track of a track's object, if there is one. */
     private @Nullable Track wholeOf(Track track) {
-        Track whole = track;
-        for (int step = 0; step < LONGEST_CHAIN && whole != null && whole.part != null; step++) {
-            whole = tracks.withId(whole.part.peerId);
-        }
-        return whole != null && whole.isLive() && !whole.isBeacon() && !Casualties.isLost(whole, clock.nowMs())
-                ? whole
-                : null;
+        Track whole = Part.wholeOf(track, tracks);
+        return whole != null && !whole.isBeacon() && !Casualties.isLost(whole, clock.nowMs()) ? whole : null;
     }
 
     /** Of two tracks of one object, which is the part. */

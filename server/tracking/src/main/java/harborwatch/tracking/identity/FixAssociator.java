@@ -63,6 +63,11 @@ public final class FixAssociator {
             track = callerOf(fix);
             isRelayed = true;
         }
+        Track casualty = fix.cancels() && track != null && !track.hasCalledLately(fix.timeMs) ? casualtyOf(fix) : null;
+        if (casualty != null) {
+            track = casualty;
+            isRelayed = true;
+        }
         Course fixBefore = track == null ? null : track.fixCourse;
         if (track == null) {
             track = births.start(fix, contest.unopposed(0));
@@ -95,6 +100,21 @@ public final class FixAssociator {
             }
         }
         return caller;
+    }
+
+    /** A ship that has no alarm to cancel means that of its call, which a wrong position has given a track of its own. */
+    private @Nullable Track casualtyOf(Report cancellation) {
+        Track casualty = null;
+        for (Track holder = tracks.holders.first(cancellation.identity);
+                holder != null;
+                holder = holder.nextWithIdentity) {
+            if (holder.isInDistress()
+                    && edges.mayTake(holder, cancellation)
+                    && (casualty == null || missM(holder, cancellation) < missM(casualty, cancellation))) {
+                casualty = holder;
+            }
+        }
+        return casualty;
     }
 
     private double missM(Track track, Report fix) {

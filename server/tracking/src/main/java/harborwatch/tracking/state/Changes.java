@@ -10,6 +10,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Hull;
+import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
@@ -107,11 +108,21 @@ public final class Changes {
     /** Lists a report on a track. Every report comes here, whatever becomes of its position, so its distress is heard here. */
     public void apply(Track track, Report report) {
         openRow(track);
-        applied.add((long) rowOf(track) << Integer.SIZE | report.row);
+        applied.add((long) rowOf(listerOf(track, report)) << Integer.SIZE | report.row);
         report.takerId = track.id;
         if (Distress.hear(track, report)) {
             noteAlarm(track);
         }
+    }
+
+    /** A hidden part's reports are its object's, so they are listed on the track that shows that, if it is ours. */
+    private Track listerOf(Track track, Report report) {
+        Track whole = track.part == null || report.signals() ? null : Part.wholeOf(track, tracks);
+        if (whole == null || whole.isGhost()) {
+            return track;
+        }
+        openRow(whole);
+        return whole;
     }
 
     /** For a track that a cancellation names, though it is listed on another. */

@@ -250,6 +250,7 @@ public final class RowCodec {
         }
         track.hasCompany = track.isInDistress() && format == CORRECTED_FORMAT && field(rows.memo(row, 2), 0) == 1;
         track.companyMs = track.timeMs;
+        track.emergencyMs = track.distressMs;
 
         long counts = rows.memo(row, 3);
         track.namedMs = track.birthMs = readBirth(rows.memo(row, 2), format, track.timeMs);

@@ -25,6 +25,7 @@ public final class Track extends Vitals {
     private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
 
     private static final int PROVING_HITS = 4;
+    private static final long CALLED_LATELY_MS = 1_800_000;
 
     static final int LONGEST_RUN = 4;
 
@@ -271,6 +272,11 @@ public final class Track extends Vitals {
 
     public boolean isInDistress() {
         return Condition.emergency(condition) != Emergency.NONE;
+    }
+
+    /** True if it has an alarm, or had one so lately that a cancellation may be a repeat. */
+    public boolean hasCalledLately(long atMs) {
+        return isInDistress() || atMs - emergencyMs < CALLED_LATELY_MS;
     }
 
     public boolean isSameAlarmAs(Track other) {
