@@ -170,10 +170,13 @@ final class Nodes {
         }
     }
 
-    /** Forgets the members that have left, since their keys still pass for nodes and must get no token. */
-    synchronized void learn(Collection<URI> members) {
+    /**
+     * Forgets the members that have left, since their keys may still pass for nodes and must get no token. It adds only
+     * those that are up, since a node that is cut off goes on listing one that has been removed.
+     */
+    synchronized void learn(Collection<URI> members, Collection<URI> up) {
         if (!members.isEmpty()) {
-            known.addAllAbsent(members);
+            known.addAllAbsent(up);
             listed.removeAll(members);
             known.removeAll(listed);
             listed = new HashSet<>(members);
@@ -183,7 +186,7 @@ final class Nodes {
 
     /** The preferred node unless it has failed; else the first that has not; else each in turn. */
     URI choose(@Nullable URI preferred) {
-        if (preferred != null && !failed.containsKey(preferred)) {
+        if (preferred != null && known.contains(preferred) && !failed.containsKey(preferred)) {
             return preferred;
         }
         List<URI> all = List.copyOf(known);

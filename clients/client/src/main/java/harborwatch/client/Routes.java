@@ -3,6 +3,7 @@ package harborwatch.client;
 import harborwatch.model.ByteReader;
 import harborwatch.model.CellMap;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,21 +15,28 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param workers a node's id by shard
  * @param addresses by node id
+ * @param up the addresses of those that the answering node hears
  */
-record Routes(CellMap cells, List<Integer> workers, Map<Integer, URI> addresses) {
+record Routes(CellMap cells, List<Integer> workers, Map<Integer, URI> addresses, List<URI> up) {
     static final int ANY_NODE = 0;
-    static final Routes UNKNOWN = new Routes(new CellMap(0, 1), List.of(), Map.of());
+    static final Routes UNKNOWN = new Routes(new CellMap(0, 1), List.of(), Map.of(), List.of());
 
     static Routes parse(byte[] reply) {
         JsonNode json = JsonMapper.shared().readTree(reply);
         var addresses = new HashMap<Integer, URI>();
+        var up = new ArrayList<URI>();
         for (JsonNode node : json.path("nodes")) {
-            addresses.put(node.path("id").asInt(), URI.create(node.path("url").asString()));
+            URI address = URI.create(node.path("url").asString());
+            addresses.put(node.path("id").asInt(), address);
+            if (node.path("up").asBoolean(true)) {
+                up.add(address);
+            }
         }
         return new Routes(
                 CellMap.read(new ByteReader(json.path("cell_map").binaryValue())),
                 json.path("workers").valueStream().map(JsonNode::asInt).toList(),
-                addresses);
+                addresses,
+                up);
     }
 
     int workerOf(int shard) {

@@ -272,7 +272,7 @@ public final class Sender implements AutoCloseable {
                 .thenAccept(reply -> {
                     if (reply.statusCode() == 200) {
                         routes = Routes.parse(reply.body());
-                        nodes.learn(routes.addresses().values());
+                        nodes.learn(routes.addresses().values(), routes.up());
                     }
                 });
     }

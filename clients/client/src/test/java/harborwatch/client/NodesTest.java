@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,18 @@ class NodesTest {
         }
 
         assertThat(nodes.choose(null)).isEqualTo(second.url());
+    }
+
+    @Test
+    void aNodeThatIsCutOffBringsNoRemovedOneBack() {
+        List<URI> both = List.of(first.url(), second.url());
+        List<URI> left = List.of(first.url());
+        nodes.learn(both, both);
+        nodes.learn(left, left);
+        nodes.learn(both, left);
+        nodes.onFailure(first.url());
+
+        assertThat(nodes.choose(second.url())).isEqualTo(first.url());
     }
 
     private static void freeze(HttpExchange exchange, int status) throws IOException {
