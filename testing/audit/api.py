@@ -66,6 +66,16 @@ def _keep_alive(link: socket.socket) -> None:
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_S)
 
 
+def frames(response: HTTPResponse) -> Iterator[bytes]:
+    """The whole frames of an endless binary reply, each less its length."""
+    while response.status == 200:
+        length = int.from_bytes(response.read(4), "little")
+        frame = response.read(length)
+        if not frame or len(frame) < length:
+            return
+        yield frame
+
+
 def line_blocks(response: HTTPResponse) -> Iterator[list[bytes]]:
     """The whole lines of an endless reply, as many at a time as have arrived."""
     rest = b""

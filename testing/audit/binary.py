@@ -48,7 +48,7 @@ def encode_observations(rows: list[Json]) -> bytes:
 
 def decode_updates(frame: bytes) -> list[Json]:
     """The rows of a frame of version 2, less its length, with those fields of their JSON form that are judged."""
-    take = _Input(frame, 2)
+    take = Input(frame, 2)
     shard, epoch = take.varint(), take.varint()
     rows: list[Json] = []
     count = take.varint()
@@ -75,7 +75,7 @@ def decode_updates(frame: bytes) -> list[Json]:
     return rows
 
 
-class _Input:
+class Input:
     def __init__(self, data: bytes, at: int) -> None:
         self._data, self._at = data, at
 

@@ -12,6 +12,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 from audit import links
 from audit.clients.archivist import Archivist
 from audit.clients.flood import flood
+from audit.clients.lookout import Lookout
 from audit.geo import s2_token
 from audit.local_cluster import LocalCluster
 from audit.log import Log
@@ -227,6 +228,7 @@ class Faults:
             Archivist(api, self._log).everything(self._began, saved_by=self._backed_up)
             Archivist(api, self._log).by_index(self._began, saved_by=self._backed_up)
             self._archivist.trails(api)
+            Lookout(api, self._log, 0, as_of=self._backed_up).last_look(self._began)
         finally:
             new.stop()
 

@@ -4,10 +4,14 @@ import json
 import sys
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from audit.geo import Box
+from audit.scenes import DRONE_PREFIX
+
+CLOCK_SLACK_S = 1
 
 Json = dict[str, Any]
 ObservationId = tuple[str, int]
@@ -43,6 +47,14 @@ class Update(NamedTuple):
     applied: tuple[ObservationId, ...] = ()
 
 
+class Marks(NamedTuple):
+    """What else an update says. It is kept apart, since not every form has it."""
+
+    identity: str | None = None
+    emergency: str | None = None
+    unconfirmed: bool = False
+
+
 @dataclass
 class Stream:
     """All that one reader got from a fresh start on, across its resumes."""
@@ -58,7 +70,7 @@ class Stream:
 
 
 class Picture(NamedTuple):
-    """A snapshot, or a view's first frame."""
+    """A snapshot, or a view's screen after its first frame or its last."""
 
     asked: float
     answered: float
@@ -127,7 +139,60 @@ class Fed(NamedTuple):
     name: str
     times: list[int]
     refused: list[Json]
-    stored: list[Json]
+    stored: list[Json] | None
+    """None if they could not be read back."""
+
+
+class Call(NamedTuple):
+    identity: str
+    emergency: str
+    asked: float
+    answered: float
+    outcome: str | None
+
+
+class Listing(NamedTuple):
+    """A list of the emergencies."""
+
+    asked: float
+    answered: float
+    reply: Json
+
+
+class Naming(NamedTuple):
+    identity: str
+    parts: dict[str, str]
+    asked: float
+    answered: float
+    saved: bool
+
+
+class Label(NamedTuple):
+    """What a read called a drone."""
+
+    read: str
+    asked: float
+    answered: float
+    identity: str
+    name: str | None
+    callsign: str | None
+
+
+class Search(NamedTuple):
+    query: str
+    limit: int
+    asked: float
+    answered: float
+    reply: Json
+    restored: bool = False
+    """It was made on a restored cluster, and `asked` is when the backup began."""
+
+
+class Playback(NamedTuple):
+    box: Box
+    span: tuple[int, int]
+    asked: float
+    reply: Json
 
 
 @dataclass
@@ -151,8 +216,16 @@ class Record:
     barred: list[tuple[float, str, int]] = field(default_factory=list)
     """The time, kind and status of each request that had to be turned away."""
     floods: list[Flood] = field(default_factory=list)
-    alarms: set[tuple[str, int]] = field(default_factory=set)
-    """Each track and version that the steady reader got with an emergency."""
+    marks: dict[tuple[str, int], Marks] = field(default_factory=dict)
+    """By track and version, from the JSON streams."""
+    viewed: set[tuple[str, Update, Marks]] = field(default_factory=set)
+    """Each update that a view had, with the view's form."""
+    calls: list[Call] = field(default_factory=list)
+    listings: list[Listing] = field(default_factory=list)
+    namings: list[Naming] = field(default_factory=list)
+    labels: set[Label] = field(default_factory=set)
+    searches: list[Search] = field(default_factory=list)
+    playbacks: list[Playback] = field(default_factory=list)
     corrections: list[Correction] = field(default_factory=list)
     reuses: list[Reuse] = field(default_factory=list)
     feeds: list[Fed] = field(default_factory=list)
@@ -183,8 +256,8 @@ def load(folder: Path) -> Record:
             case "batch":
                 updates = map(_update, event["lines"])
                 record.streams[-1].updates += [(event["at"], known.setdefault(u, u)) for u in updates]
-                if name == "stream-steady":
-                    record.alarms |= {(line["track"], line["version"]) for line in event["lines"] if "emergency" in line}
+                if name != "stream-binary":
+                    record.marks |= {(line["track"], line["version"]): _marks(line) for line in event["lines"]}
             case "finish" if record.streams and record.streams[-1].reader == name:
                 record.streams[-1].read_to_end = True
             case "resume":
@@ -193,8 +266,24 @@ def load(folder: Path) -> Record:
                 record.expired_ages_s.append(event["age_s"])
             case "snapshot":
                 record.pictures.append(_picture(event, event["lines"], complete=True))
+                _add_labels(record, event, event["lines"])
             case "view":
-                _add_view(record, event)
+                add_view(record, event)
+                _add_labels(record, event, event["lines"])
+            case "call":
+                record.calls.append(Call(event["identity"], event["emergency"], event["asked"], event["at"], event["outcome"]))
+            case "emergencies":
+                record.listings.append(Listing(event["asked"], event["at"], event["lines"][0]))
+            case "naming":
+                record.namings.append(Naming(event["identity"], event["parts"], event["asked"], event["at"], event["saved"]))
+            case "search":
+                reply = event["lines"][0]
+                request = event["query"], event["limit"], event["asked"], event["at"]
+                record.searches.append(Search(*request, reply, event["restored"]))
+                _add_labels(record, event, reply["tracks"])
+            case "playback":
+                record.playbacks.append(Playback(Box(*event["box"]), event["span"], event["asked"], event["lines"][0]))
+                _add_labels(record, event, event["lines"][0]["tracks"])
             case "cluster":
                 record.workers |= {(s["id"], s["epoch"], s["worker"]) for s in event["lines"][0] if s.get("worker")}
             case "outage":
@@ -206,6 +295,7 @@ def load(folder: Path) -> Record:
             case "lookup":
                 found = next(map(_update, event["lines"]), None)
                 record.lookups.append(Lookup(event["track"], event["asked"], event["at"], found))
+                _add_labels(record, event, event["lines"])
             case "observations":
                 asked = event["saved_by"], Box(*event["box"]), event["span"]
                 record.read_backs.append(ReadBack(*asked, event["lines"], event.get("only", {})))
@@ -222,7 +312,8 @@ def load(folder: Path) -> Record:
             case "reuse":
                 record.reuses.append(Reuse(event["reports"], event["answers"], event["lines"] if event["read"] else None))
             case "fed":
-                record.feeds.append(Fed(event["name"], event["times"], event["refused"], event["lines"]))
+                stored = event["lines"] if event["read"] else None
+                record.feeds.append(Fed(event["name"], event["times"], event["refused"], stored))
             case "replicas":
                 record.moves.append((event["at"], event["moves"]))
             case "upgraded":
@@ -256,13 +347,35 @@ def _update(line: Json) -> Update:
     return Update(track, version, status, shard, epoch, line.get("time"), *place, line.get("into"), applied)
 
 
+def _marks(line: Json) -> Marks:
+    return Marks(line.get("identity"), line.get("emergency"), line.get("unconfirmed", False))
+
+
+def _add_labels(record: Record, event: Json, lines: list[Json]) -> None:
+    read = "binary view" if event.get("binary") else event["event"]
+    for line in lines:
+        if line.get("identity", "").startswith(DRONE_PREFIX):
+            record.labels.add(Label(read, event["asked"], event["at"], line["identity"], line.get("name"), line.get("callsign")))
+
+
 def _picture(event: Json, lines: list[Json], complete: bool) -> Picture:
     return Picture(event["asked"], event["at"], Box(*event["box"]), [_update(line) for line in lines], complete)
 
 
-def _add_view(record: Record, event: Json) -> None:
-    lines = event["lines"]
+def add_view(record: Record, event: Json) -> None:
+    lines, form = event["lines"], "binary" if event.get("binary") else "JSON"
     record.views.append([_update(line) for line in lines if "version" in line])
-    end = next((k for k, line in enumerate(lines) if "frame" in line), None)
-    if end is not None:
-        record.pictures.append(_picture(event, lines[:end], complete=not lines[end].get("stale_shards")))
+    record.viewed |= {(form, _update(line), _marks(line)) for line in lines if "version" in line}
+    ends = [k for k, line in enumerate(lines) if "frame" in line]
+    screen: dict[str, Json] = {}
+    for start, end in pairwise([-1, *ends]):
+        frame, changes = lines[end], lines[start + 1 : end]
+        screen = ({} if frame.get("whole") else screen) | {line["track"]: line for line in changes}
+        complete = not frame.get("stale_shards")
+        if end == ends[0]:
+            record.pictures.append(_picture(event, changes, complete))
+        elif end == ends[-1]:
+            # It must have all that was published by the time that it states.
+            as_of = max(event["asked"], min(frame["frame"] / 1000, event["at"]) - CLOCK_SLACK_S)
+            shown = [line for line in screen.values() if "version" in line]
+            record.pictures.append(_picture(event | {"asked": as_of}, shown, complete))

@@ -8,10 +8,13 @@ from pathlib import Path
 
 from audit.api import Api
 from audit.clients.archivist import Archivist
+from audit.clients.caller import Caller
 from audit.clients.feeder import Feeder
+from audit.clients.lookout import Lookout
 from audit.clients.mover import Mover
 from audit.clients.officer import Officer
 from audit.clients.reader import Reader
+from audit.clients.registrar import Registrar
 from audit.clients.reuser import Reuser
 from audit.clients.sampler import Sampler
 from audit.clients.sender import Sender
@@ -41,6 +44,7 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     for node in range(len(api.urls)):
         readers.append(start("pinned", Reader(api, Log(folder, f"stream-node-{node + 1}")).pinned, stop_reading, node))
         readers.append(start("officer", Officer(api, Log(folder, f"officer-{node + 1}"), node).run, stop_reading))
+        readers.append(start("lookout", Lookout(api, Log(folder, f"lookout-{node + 1}"), node).run, stop_reading, release))
     readers.append(start("sampler", Sampler(api, Log(folder, "stream-binary")).run, stop_reading))
     readers.append(start("warden", Warden(api, Log(folder, "warden")).run, stop_reading))
     archivist, began = Archivist(api, Log(folder, "archivist")), time.time()
@@ -48,7 +52,9 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     time.sleep(HEAD_START_S)
     newest_binary = 1 if release.version < (0, 5) else 2
     sender = start("sender", Sender(api, Log(folder, "sender"), seed, newest_binary).run, stop_sending)
+    caller = start("caller", Caller(api, Log(folder, "caller")).run, stop_sending, release)
     others = [
+        start("registrar", Registrar(api, Log(folder, "registrar")).run, stop_sending, release),
         start("supervisor", Supervisor(api, Log(folder, "supervisor")).run, stop_sending, release),
         start("reuser", Reuser(api, Log(folder, "reuser")).run, stop_sending, release),
     ]
@@ -60,9 +66,11 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     yield
     stop_sending.set()
     sender.join()
+    caller.join()
+    Lookout(api, Log(folder, "lookout-last"), 0).last_look(began)
     time.sleep(DRAIN_S)
     stop_reading.set()
-    for client in (sender, *others, *readers):
+    for client in (sender, caller, *others, *readers):
         client.join()
         if client.exitcode:
             raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")

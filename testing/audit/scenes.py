@@ -9,6 +9,11 @@ from math import cos, sin
 
 from audit.geo import Box, Place, box_around
 
+DRONE_PREFIX = "uas:AUDIT"
+CALL_SENSOR = "audit-calls"
+CASUALTIES = Place(-55, -45)
+"""Where the caller's first craft is in distress."""
+
 
 @dataclass(frozen=True)
 class Sensor:
@@ -49,6 +54,11 @@ class Scene:
     def place(self, member: int, seconds: float) -> Place:
         return self.centre.moved(*self.fleet.offset(member, seconds))
 
+    def identity(self, member: int) -> str:
+        serial = SCENES.index(self) * 1000 + member
+        identities = {"vessel": f"mmsi:{240_000_000 + serial}", "aircraft": f"icao:{0xE00000 + serial:06x}"}
+        return identities.get(self.fleet.kind, f"{DRONE_PREFIX}{serial}")
+
     def box(self) -> Box:
         """Small enough for objects to leave it."""
         return box_around(self.centre, 0.2 if self.fleet.kind == "aircraft" else 0.015)
@@ -67,6 +77,8 @@ DRONES = Fleet("drone", 9, 200, 18, 400, 120)
 
 CORRECTED = Scene("corrected", Place(-30, -135), SHIPS, (RADAR, OTHER_RADAR, replace(AIS, hears_every=2)))
 """The scene in which a supervisor ends, merges and names tracks."""
+NAMED = Scene("drones", Place(25, -90), DRONES, (Sensor(0.2, 3, "err kind identity alt"), Sensor(1, 8, "scan err")))
+"""The scene whose identities are given names. The storm has none of them."""
 
 SCENES = (
     Scene("fused", Place(0, 0), SHIPS, (RADAR, OTHER_RADAR, AIS, AIS)),
@@ -82,7 +94,7 @@ SCENES = (
     Scene("planes", Place(0, -45), PLANES, (AIR_RADAR, AIR_RADAR, ADSB)),
     Scene("radar-planes", Place(15, -45), PLANES, (AIR_RADAR, Sensor(2, 40, "scan err"))),
     Scene("bare-planes", Place(-15, -45), PLANES, (Sensor(1, 25, ""), Sensor(2, 25, "err"))),
-    Scene("drones", Place(25, -90), DRONES, (Sensor(0.2, 3, "err kind identity alt"), Sensor(1, 8, "scan err"))),
+    NAMED,
     Scene("nameless-drones", Place(-25, -90), DRONES, (Sensor(0.5, 4, "err kind"), Sensor(1, 8, ""))),
     Scene("antimeridian", Place(-17, 180), SHIPS, (RADAR, OTHER_RADAR, replace(AIS, hears_every=2))),
     Scene("antimeridian-planes", Place(60, 180), PLANES, (AIR_RADAR, ADSB)),

@@ -1,20 +1,24 @@
 """Plants each kind of breach in a sound record, and expects the judges to name it."""
 
+import struct
 import unittest
 from collections.abc import Callable
 
+from audit.binary_view import BinaryView
 from audit.clients.reader import is_kept
 from audit.geo import Box
 from audit.judges.evidence import Evidence
-from audit.record import Correction, Fed, Flood, Json, Lookup, Picture, Post, ReadBack, Record, Reuse, Row, Stream, Update
+from audit.record import Call, Correction, Fed, Flood, Json, Label, Listing, Lookup, Marks, Naming, Picture, Playback, Post
+from audit.record import ReadBack, Record, Reuse, Row, Search, Stream, Update, add_view
 from audit.verdict import PROMISES
 
 SECONDS = 30
 HERE = Box(-1, -1, 1, 1)
+SHIP = "mmsi:240000001"
 
 
 def update(second: int) -> Update:
-    return Update("a", second + 1, "live", 0, 1 if second < 20 else 2, applied=(("radar", second),))
+    return Update("a", second + 1, "live", 0, 1 if second < 20 else 2, second * 1000, applied=(("radar", second),))
 
 
 def post(second: int, sent: float | None = None, refused: str | None = None) -> Post:
@@ -42,6 +46,7 @@ def sound_record() -> Record:
         read_backs=[ReadBack(9.5, HERE, (5000, 40_000), [report(second) | {"track": "a"} for second in range(5, 10)])],
         trails={"a": [{"trail": [[1, 2]]}, {"trail": [[1, 2]]}]},
         barred=[(5, "a token just revoked", 401)],
+        marks={("a", second + 1): Marks(SHIP) for second in range(SECONDS)},
         upgraded=-1,
     )
 
@@ -130,6 +135,81 @@ def feed(record: Record, stored: int, refused_at: int | None = None) -> None:
     record.feeds.append(Fed("feed", [1000], refused, [report(1)] * stored))
 
 
+def alarm(record: Record, seconds: range = range(10, SECONDS)) -> Record:
+    """The ship signals at 10 s, and the streams show that in these seconds."""
+    record.reports["radar", 10] |= {"identity": SHIP, "emergency": "distress"}
+    record.marks |= {("a", second + 1): Marks(SHIP, "distress") for second in seconds}
+    return record
+
+
+def list_emergencies(record: Record, at: float, listed: bool, **reply: object) -> None:
+    entries = [{"track": "a", "identity": SHIP}] * listed
+    whole = {"count": len(entries), "emergencies": entries, "unplaced": [], "missing_shards": []}
+    record.listings.append(Listing(at, at + 0.1, whole | reply))
+
+
+def call(record: Record, at: float, listed: bool, **reply: object) -> None:
+    """A call at 1 s is cancelled at 20 s."""
+    record.calls += [Call(SHIP, "distress", 1, 1.1, "listed"), Call(SHIP, "cancelled", 20, 20.1, "over")]
+    list_emergencies(record, at, listed, **reply)
+
+
+def rename(record: Record, name: str | None, callsign: str | None = "SVQ", at: float = 20, saved: bool = True) -> None:
+    """The ship is named at 1 s and renamed at 10 s, and then a read shows this."""
+    record.namings.append(Naming(SHIP, {"name": "ARGO", "callsign": "SVQ"}, 1, 1.1, saved=True))
+    record.namings.append(Naming(SHIP, {"name": "THETIS"}, 10, 10.1, saved))
+    record.labels.add(Label("snapshot", at, at + 0.1, SHIP, name, callsign))
+
+
+def search(record: Record, query: str, *changes: Json, at: float = 20.5, **reply: object) -> None:
+    line = {"track": "a", "version": 21, "status": "live", "identity": SHIP, "name": "THETIS"}
+    rename(record, "THETIS")
+    record.searches.append(Search(query, 20, at, at + 0.1, {"tracks": [line | change for change in changes], **reply}))
+
+
+def search_for_the_ended(record: Record, *changes: Json) -> None:
+    rewrite(record, 29, update(29)._replace(status="ended"))
+    search(record, "0000", *changes, at=40)
+
+
+def play_back(record: Record, *changes: Json, box: Box = HERE) -> None:
+    line = {"track": "a", "shown": [{"from": 0, "to": 25_000}], "points": [[at, 0, 0, 0, 0, None] for at in (0, 20_000)]}
+    record.playbacks.append(Playback(box, (0, 25_000), 40, {"step_ms": 1000, "tracks": [line | change for change in changes]}))
+
+
+def play_back_an_alarm(record: Record, start_ms: int) -> None:
+    play_back(alarm(record), {"emergencies": [{"from": start_ms, "to": 25_000}]})
+
+
+def binary_frame(second: int, full: bool, track: int = 0xA, north: int = 0, flags: int = 0, identity: str = SHIP) -> bytes:
+    head = struct.pack("<BBqq", 1, 1 if full else 2, second * 1000, second * 1000) + b"\0\0"
+    binding = struct.pack("<BQ4B", 2, track, 0, 0, 1, len(identity)) + identity.encode() + b"\0\0" if full else b"\1"
+    return head + b"\1\0\0" + binding + struct.pack("<BBHH4B", second + 1, 0, north, 0, 0, 0, 0, flags) + b"\0"
+
+
+def view(record: Record, *frames: bytes) -> None:
+    decoder = BinaryView()
+    lines = [line for frame in frames for line in decoder.lines(frame)]
+    add_view(record, {"asked": 10.5, "at": 16, "box": HERE, "binary": True, "lines": lines})
+
+
+def empty_frame(second: int, sections: bytes = b"") -> bytes:
+    return struct.pack("<BBqq", 1, 2, second * 1000, second * 1000) + b"\0\0" + sections
+
+
+def identify(record: Record, kept_until: int) -> None:
+    order = {"action": "identify", "track": "a", "identity": "mmsi:260000001"}
+    record.corrections.append(Correction(order, 20, 20.3, 200, {"sensor": "correction:1:a", "seq": 1, "time": 100_000}, order))
+    rewrite(record, 20, update(20)._replace(applied=(("correction:1:a", 1), ("radar", 20))))
+    record.marks |= {("a", second + 1): Marks(order["identity"]) for second in range(20, kept_until)}
+
+
+def merge_and_undo(record: Record, back_at: float) -> None:
+    end_and_undo(record, back_at)
+    order = {"action": "merge", "track": "a", "into": "c"}
+    record.corrections[0] = record.corrections[0]._replace(order=order, after={"status": "merged", "into": "c"})
+
+
 PLANTS: dict[str, Callable[[Record], object]] = {
     "lost": lambda r: r.posts.append(post(35)),
     "applied twice": lambda r: rewrite(r, 5, update(5)._replace(applied=(("radar", 4), ("radar", 5)))),
@@ -188,6 +268,71 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "fed twice": lambda r: feed(r, 2),
     "untrue refusal by a feed": lambda r: feed(r, 0, refused_at=9000),
     "step failed": lambda r: r.failures.append("restore"),
+    "store not readable": lambda r: r.reuses.append(Reuse([report(1)] * 3, ["saved"] * 3, None)),
+    "store not readable, of a feed": lambda r: r.feeds.append(Fed("feed", [], [], None)),
+    "alarm not listed": lambda r: list_emergencies(alarm(r), 16, listed=False),
+    "alarm not listed, of a call": lambda r: call(r, 10, listed=False),
+    "alarm outlived its cancellation": lambda r: call(r, 26, listed=True),
+    "emergencies miscounted": lambda r: call(r, 10, listed=True, count=2),
+    "alarm dropped": lambda r: alarm(r, range(10, 25)),
+    "alarm dropped, with its track": lambda r: rewrite(alarm(r), 29, update(29)._replace(status="ended")),
+    "false alarm": lambda r: r.marks.update({("a", 5): Marks(SHIP, "sart")}),
+    "old name shown": lambda r: rename(r, "ARGO"),
+    "name lost": lambda r: rename(r, "THETIS", callsign=None),
+    "name invented": lambda r: rename(r, "THETIS", at=5),
+    "not found": lambda r: search(r, "2400"),
+    "not found, by name": lambda r: search(r, "heti"),
+    "not found, by id": lambda r: search(r, "a"),
+    "not found, once ended": search_for_the_ended,
+    "found twice": lambda r: search(r, SHIP, {}, {}),
+    "found what does not match": lambda r: search(r, "argo", {}),
+    "stale search": lambda r: search(r, SHIP, {"version": 20}),
+    "ended track found before a live one": lambda r: search(r, SHIP, {"track": "b", "status": "ended"}, {}),
+    "playback lacks a track": play_back,
+    "playback lacks a track, for a while": lambda r: play_back(r, {"shown": [{"from": 0, "to": 20_000}]}),
+    "playback shows what was not there": lambda r: play_back(r, {}, box=Box(2, 2, 3, 3)),
+    "playback shows what was not there, ever": lambda r: play_back(r, {}, {"track": "b"}),
+    "playback lacks an emergency": lambda r: play_back_an_alarm(r, 15_000),
+    "playback invents an emergency": lambda r: play_back_an_alarm(r, 5000),
+    "played back twice": lambda r: play_back(r, {}, {}),
+    "playback's points out of step": lambda r: play_back(r, {"points": [[5100, 0, 0, 0], [5900, 0, 0, 0]]}),
+    "playback misplaces a track": lambda r: play_back(r, {"points": [[5000, 0.01, 0, 0]]}),
+    "view differs": lambda r: view(r, binary_frame(10, True, north=2)),
+    "view has another identity": lambda r: view(r, binary_frame(10, True, identity="")),
+    "view misstates distress": lambda r: view(alarm(r), binary_frame(10, True)),
+    "view misstates distress, by inventing it": lambda r: view(r, binary_frame(10, True, flags=8)),
+    "view shows what was never published": lambda r: view(r, binary_frame(10, True, track=0xB)),
+    "version did not rise in a view, binary": lambda r: view(r, binary_frame(10, True), binary_frame(10, False)),
+    "stale read, in a view's last frame": lambda r: view(r, binary_frame(10, True), empty_frame(15)),
+    "read lacks a live track, that a view called gone": lambda r: view(
+        r, binary_frame(10, True), empty_frame(11, struct.pack("<BQB", 3, 0xA, 0))
+    ),
+    "casualty removed": lambda r: end_and_undo(alarm(r)),
+    "corrected identity not kept": lambda r: identify(r, kept_until=25),
+    "correction invented": lambda r: rewrite(r, 5, update(5)._replace(applied=(("correction:1:a", 1), ("radar", 5)))),
+    "undo showed nothing, after a merge": lambda r: merge_and_undo(r, back_at=50),
+}
+"""By the breach's name. What follows a comma tells plants of one breach apart."""
+
+SOUND: dict[str, Callable[[Record], object]] = {
+    "an alarm in a flood": lambda r: flood(alarm(r)),
+    "a listed call": lambda r: call(r, 10, listed=True),
+    "a cancelled call": lambda r: call(r, 26, listed=False),
+    "a list that says that it lacks a shard": lambda r: call(r, 10, listed=False, missing_shards=[0]),
+    "a new name": lambda r: rename(r, "THETIS"),
+    "an old name, if the new one got no answer": lambda r: rename(r, "ARGO", saved=False),
+    "a new name that got no answer": lambda r: rename(r, "THETIS", saved=False),
+    "a search": lambda r: search(r, "heti", {}),
+    "a search for an old name": lambda r: search(r, "argo"),
+    "a search that says that it lacks a shard": lambda r: search(r, SHIP, missing_shards=[0]),
+    "a search for an ended track": lambda r: search_for_the_ended(r, {"version": 30, "status": "ended"}),
+    "a playback": lambda r: play_back(r, {}),
+    "a playback of empty water": lambda r: play_back(r, box=Box(2, 2, 3, 3)),
+    "a playback of an alarm": lambda r: play_back_an_alarm(r, 10_000),
+    "a binary view": lambda r: view(r, binary_frame(10, True), binary_frame(14, False), empty_frame(15)),
+    "a binary view of an alarm": lambda r: view(alarm(r), binary_frame(10, True, flags=8)),
+    "a corrected identity": lambda r: identify(r, kept_until=SECONDS),
+    "a ship that comes back from a merge by itself": lambda r: merge_and_undo(r, back_at=31.5),
 }
 
 
@@ -203,8 +348,6 @@ class PlantedBreachTest(unittest.TestCase):
     def test_sound_floods_corrections_reused_seqs_and_feeds_pass(self) -> None:
         record = sound_record()
         flood(record)
-        distress(record, 29)
-        record.alarms.add(("a", 30))
         end_and_undo(record)
         reuse(record, "saved", "invalid", "saved")
         feed(record, 1)
@@ -217,7 +360,7 @@ class PlantedBreachTest(unittest.TestCase):
             record.reuses.append(Reuse([report(99), report(99) | {"lat": 0.6}, report(99)], ["saved", answer, "saved"], None))
             for second in (5, 6):
                 rewrite(record, second, update(second)._replace(applied=(("radar", second), ("radar", 99))))
-            self.assertEqual(expected, breaches(record) - {"invented"})
+            self.assertEqual(expected, breaches(record) - {"invented", "store not readable"})
 
     def test_a_short_duplicate_passes(self) -> None:
         record = sound_record()
@@ -237,12 +380,19 @@ class PlantedBreachTest(unittest.TestCase):
             record.read_backs[0] = read._replace(lines=read.lines[:lines], only={"track": track})
             self.assertEqual(expected, breaches(record))
 
+    def test_the_sound_twins_of_the_plants_pass(self) -> None:
+        for what, add in SOUND.items():
+            with self.subTest(what):
+                record = sound_record()
+                add(record)
+                self.assertEqual(set(), breaches(record))
+
     def test_each_planted_breach_is_named(self) -> None:
         for kind, plant in PLANTS.items():
             with self.subTest(kind):
                 record = sound_record()
                 plant(record)
-                self.assertIn(kind, breaches(record))
+                self.assertIn(kind.partition(",")[0], breaches(record))
 
 
 class SampleTest(unittest.TestCase):

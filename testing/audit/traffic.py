@@ -69,13 +69,12 @@ class Traffic:
         truth, fleet = scene.place(member, seconds), scene.fleet
         seen = truth.moved(self._random.gauss(0, sensor.sigma_m), self._random.gauss(0, sensor.sigma_m))
         serial = SCENES.index(scene) * 1000 + member
-        identities = {"vessel": f"mmsi:{240_000_000 + serial}", "aircraft": f"icao:{0xE00000 + serial:06x}"}
         course = truth.course_to(scene.place(member, seconds + 0.1))
         optional: dict[str, Fields] = {
             "scan": {"scan": scan},
             "err": {"err_m": sensor.sigma_m or 5},
             "kind": {"kind": fleet.kind},
-            "identity": {"identity": identities.get(fleet.kind, f"uas:AUDIT{serial}")},
+            "identity": {"identity": scene.identity(member)},
             "motion": {"speed_mps": fleet.speed_mps, "course_deg": round(course, 1)},
             "alt": {"alt_m": fleet.alt_m},
             "ellipse": {"err_minor_m": sensor.sigma_m - 0.0625 * (scan % 7), "err_axis_deg": course - 180, "err_alt_m": 2.37},

@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-from audit.judges import access, corrections, duplicates, exactly_once, fencing, lookups
-from audit.judges import overload, reads, sensors, stored, timeliness, versions
+from audit.judges import access, corrections, distress, duplicates, exactly_once, fencing, lookups, names
+from audit.judges import overload, playback, reads, search, sensors, stored, timeliness, versions, views
 from audit.judges.evidence import Breach, Evidence, verdicts
 from audit.record import Flood, Record
 from audit.release import FORK
@@ -28,6 +28,11 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "3. in a flood, and for distress": overload.judge,
     "4. one track an object": duplicates.judge,
     "5. a replaced worker is silent": fencing.judge,
+    "distress is raised, and lasts": distress.judge,
+    "names are shown as saved": names.judge,
+    "search finds what matches": search.judge,
+    "playback is what was shown": playback.judge,
+    "views say what the streams said": views.judge,
     "corrections hold": corrections.judge,
     "tokens bar what they should": access.judge,
 }
@@ -79,11 +84,16 @@ def _print_counts(evidence: Evidence) -> None:
         "latency": f"p50 {waits[len(waits) // 2]:.2f} s, p99 {waits[len(waits) * 99 // 100]:.2f} s, max {waits[-1]:.2f} s",
         "over 3 s": _slow_stretches(evidence),
         "binary": f"{sum(len(s.updates) for s in record.streams if s.reader == 'stream-binary')} updates",
+        "viewed": dict(Counter(form for form, _, _ in record.viewed)),
+        "distress": f"{len(record.listings)} lists, and calls {dict(Counter(call.outcome for call in record.calls))}",
+        "names": f"{sum(one.saved for one in record.namings)} saved, read in {dict(Counter(one.read for one in record.labels))}",
+        "searches": f"{len(record.searches)}, with {sum(len(one.reply['tracks']) for one in record.searches)} tracks",
+        "playbacks": f"{len(record.playbacks)}, with {sum(len(one.reply['tracks']) for one in record.playbacks)} tracks",
         "barred": dict(Counter(status for _, _, status in record.barred)),
         "moves": _moving(record),
         "corrections": dict(Counter(f"{one.order['action']} {one.status}" for one in record.corrections)),
         "reused seq": dict(Counter(reuse.answers[1] for reuse in record.reuses)),
-        "fed": {fed.name: f"{len(fed.stored)} of {len(fed.times)}, {len(fed.refused)} refused" for fed in record.feeds},
+        "fed": {fed.name: f"{len(fed.stored or [])} of {len(fed.times)}, {len(fed.refused)} refused" for fed in record.feeds},
         "floods": "\n              ".join(_flood(flood, evidence) for flood in record.floods),
         "shown": _share_shown(evidence),
     }

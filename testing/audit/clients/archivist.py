@@ -51,28 +51,29 @@ class Archivist:
             side = BESIDE_STORM[scene.centre.lat > 35]
             start_ms, end_ms = round(began * 1000), round((saved_by or time.time()) * 1000)
             path = f"/v1/observations?from={end_ms - 40_000}&to={end_ms - 37_000}&{scene.box().query()}"
-            lines = [json.loads(line) for line in (self._insist(node, path, 5) or b"").splitlines()]
+            lines = [json.loads(line) for line in self._demand(node, path).splitlines()]
             for name in ("track", "identity"):
                 only = next(({name: line[name]} for line in lines if name in line), None)
                 if only and not self._observations(node, side, start_ms, end_ms, 5, 100, saved_by, only):
                     self._log.write("failure", what=f"the observations of {only} could not be read back")
 
-    def of_identity(self, identity: str, began: float) -> list[bytes]:
-        query = {"from": round(began * 1000), "to": round(time.time() * 1000), "identity": identity}
-        return self._pages(0, f"/v1/observations?{urlencode(query)}", 5) or []
+    def of_identity(self, identity: str, began: float, node: int = 0, tries: int = 5) -> list[bytes] | None:
+        """None if they could not be read."""
+        query = {"from": round(began * 1000), "to": round(time.time() * 1000) + 1, "identity": identity}
+        return self._pages(node, f"/v1/observations?{urlencode(query)}", tries)
 
     def choose_trails(self, began: float) -> None:
         """Picks tracks of each scene, and the minutes that are final by now."""
         span = f"from={round(began * 1000)}&to={int((time.time() - FINAL_AFTER_S) // 60) * 60_000 - 1}"
         for node, scene in enumerate(SCENES):
-            features = json.loads(self._insist(node, f"/v1/tracks?{scene.box().query()}", 5) or "{}").get("features", [])
+            features = json.loads(self._demand(node, f"/v1/tracks?{scene.box().query()}") or "{}").get("features", [])
             self._trail_paths += [f"/v1/tracks/{f['properties']['track']}?{span}" for f in features[:TRAILS_A_SCENE]]
 
     def trails(self, api: Api) -> None:
         """Reads the chosen trails, from this cluster or another."""
         reader = Archivist(api, self._log)
         with ThreadPoolExecutor(6) as pool:
-            replies = pool.map(lambda node, path: reader._insist(node, path, 3), count(), self._trail_paths)
+            replies = pool.map(lambda node, path: reader._demand(node, path), count(), self._trail_paths)
             for path, reply in zip(self._trail_paths, replies):
                 self._log.write("trail", [(reply or b"{}").strip()], path=path)
 
@@ -104,6 +105,13 @@ class Archivist:
                 return lines
             after = "&after=" + quote(json.loads(last)["next"], safe="")
         return None
+
+    def _demand(self, node: int, path: str) -> bytes:
+        """For a read that later checks rest on, so that they are not passed over in silence."""
+        reply = self._insist(node, path, 5)
+        if reply is None:
+            self._log.write("failure", what=f"{path} could not be read")
+        return reply or b""
 
     def _insist(self, node: int, path: str, tries: int) -> bytes | None:
         for attempt in range(tries):

@@ -51,4 +51,4 @@ class Feeder:
         refusals = self._spool / "refused.jsonl"
         refused = [json.loads(line) for line in refusals.read_text().splitlines()] if refusals.exists() else []
         stored = Archivist(self._api, self._log).of_identity(f"uas:{self._sensor}", began)
-        self._log.write("fed", stored, name=self._spool.name, times=times, refused=refused)
+        self._log.write("fed", stored, name=self._spool.name, times=times, refused=refused, read=stored is not None)

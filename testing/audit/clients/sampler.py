@@ -5,7 +5,7 @@ import time
 from itertools import count
 from multiprocessing.synchronize import Event
 
-from audit.api import BROKEN, Api
+from audit.api import BROKEN, Api, frames
 from audit.binary import UPDATES_V2, decode_updates
 from audit.log import Log
 
@@ -21,24 +21,22 @@ class Sampler:
         for node in count():
             if stop.wait(REST_S):
                 return
-            if frames := self._spell(node):
+            if spell := self._spell(node):
                 self._log.write("start")
-            for frame in frames:
+            for frame in spell:
                 if rows := [row for row in decode_updates(frame) if not 30 <= row["lat"] < 40]:
                     self._log.write("batch", [json.dumps(row).encode() for row in rows])
 
     def _spell(self, node: int) -> list[bytes]:
-        frames: list[bytes] = []
+        updates: list[bytes] = []
         try:
             with self._api.open(node, "/v1/updates?lineage=true&format=binary&version=2", 2) as response:
                 leave_at = time.time() + SPELL_S
-                while response.status == 200 and time.time() < leave_at:
-                    length = int.from_bytes(response.read(4), "little")
-                    frame = response.read(length)
-                    if not frame or len(frame) < length:
-                        break
+                for frame in frames(response):
                     if frame.startswith(UPDATES_V2):
-                        frames.append(frame)
+                        updates.append(frame)
+                    if time.time() > leave_at:
+                        break
         except BROKEN:
             pass
-        return frames
+        return updates

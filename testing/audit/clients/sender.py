@@ -41,11 +41,11 @@ class Sender:
                     repeats.append((now + self._random.choice(REPEAT_AFTER_S), reports[:: self._random.randint(1, 3)]))
                 bodies = [reports] + [body for due, body in repeats if due <= now]
                 repeats = [repeat for repeat in repeats if repeat[0] > now]
-                deliveries += [pool.submit(self._deliver, body) for body in bodies if body]
+                deliveries += [pool.submit(self.deliver, body) for body in bodies if body]
             for delivery in deliveries:
                 delivery.result()
 
-    def _deliver(self, reports: list[Report]) -> None:
+    def deliver(self, reports: list[Report]) -> None:
         fields = [report.fields for report in reports]
         binary = self._random.random() < BINARY_SHARE and version_for(fields) <= self._newest_binary
         body = encode_observations(fields) if binary else "\n".join(map(json.dumps, fields)).encode()

@@ -11,7 +11,7 @@ from audit.geo import box_around
 from audit.log import Log
 from audit.record import Json
 from audit.release import Release
-from audit.scenes import CORRECTED
+from audit.scenes import CASUALTIES, CORRECTED
 
 SETTLE_S = 20
 LASTS_S = (0, 4, 15)
@@ -31,6 +31,7 @@ class Supervisor:
             tracks = [feature["properties"]["track"] for feature in json.loads(reply)["features"]] if status == 200 else []
             if len(tracks) < 2:
                 continue
+            self._try_to_end_a_casualty()
             track, into = self._random.sample(sorted(tracks), 2)
             undo: Json = {"action": "undo", "track": track}
             name: Json = {"action": "identify", "track": track, "identity": f"mmsi:260{self._random.randrange(10**6):06}"}
@@ -42,6 +43,13 @@ class Supervisor:
             if self._correct(order) in (200, 503, NO_REPLY) and not stop.wait(self._random.choice(LASTS_S)):
                 while self._correct(undo) in (503, NO_REPLY) and not stop.wait(1):
                     pass
+
+    def _try_to_end_a_casualty(self) -> None:
+        """The caller never cancels its first."""
+        status, reply = self._ask(f"/v1/tracks?{box_around(CASUALTIES, 0.005).query()}")
+        for feature in json.loads(reply)["features"] if status == 200 else []:
+            if "emergency" in feature["properties"]:
+                self._correct({"action": "end", "track": feature["properties"]["track"]})
 
     def _correct(self, order: Json) -> int:
         asked = time.time()

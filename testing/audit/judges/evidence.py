@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from audit.api import NO_REPLY
-from audit.record import ObservationId, Post, Record, Row, Update
+from audit.record import Marks, ObservationId, Post, Record, Row, Update
 
 SAVED = "saved"
 UNKNOWN = "unknown"
@@ -61,3 +61,10 @@ class Evidence:
         """Each track's updates on any stream, by version."""
         for update in sorted(self.first_seen, key=lambda update: update.version):
             self.histories[update.track].append(update)
+
+    def marks(self, update: Update) -> Marks | None:
+        """None if only the binary stream had it."""
+        return self.record.marks.get((update.track, update.version))
+
+    def on_screen(self, update: Update) -> bool:
+        return update.status == "live" or (update.status == "tentative" and (self.marks(update) or Marks()).unconfirmed)

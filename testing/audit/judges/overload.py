@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from audit.api import NO_REPLY
 from audit.judges.evidence import Breach, Evidence, verdicts
 from audit.judges.timeliness import DEADLINE_S, timings
-from audit.record import Flood, Post, Record
+from audit.record import Flood, Marks, Post, Record
 
 REFUSALS = ("overload", "status 429")
 
@@ -33,5 +33,5 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
             if verdict in REFUSALS and row.id in distress:
                 yield Breach("distress refused", f"{row.id} at {post.sent:.3f}: {verdict}")
     for at, update in record.steady():
-        if (update.track, update.version) not in record.alarms and distress.intersection(update.applied):
+        if distress.intersection(update.applied) and not (evidence.marks(update) or Marks()).emergency:
             yield Breach("distress not shown", f"{update} at {at:.3f}")

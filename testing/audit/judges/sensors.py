@@ -19,6 +19,8 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
 
 
 def _judge_reuse(reuse: Reuse) -> Iterator[Breach]:
+    if reuse.stored is None:
+        yield Breach("store not readable", f"the reports under the reused seq of {reuse.reports[0]}")
     stored = [{name: value for name, value in line.items() if name != "track"} for line in reuse.stored or []]
     for report in reuse.reports[:2]:
         answers = {answer for sent, answer in zip(reuse.reports, reuse.answers) if sent == report}
@@ -30,6 +32,9 @@ def _judge_reuse(reuse: Reuse) -> Iterator[Breach]:
 
 
 def _judge_feed(fed: Fed) -> Iterator[Breach]:
+    if fed.stored is None:
+        yield Breach("store not readable", f"the reports of {fed.name}")
+        return
     stored = Counter(line["time"] for line in fed.stored)
     refused = {entry["observation"]["time"]: entry for entry in fed.refused if "observation" in entry}
     for time in fed.times:

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from audit.judges.evidence import Breach, Evidence
 from audit.record import Json, ObservationId, ReadBack
+from audit.scenes import CALL_SENSOR
 
 DEGREES_KEPT = 1e-7
 FLOAT32 = 1.2e-7
@@ -52,7 +53,7 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
 
 def _fault_in(line: Json, read: ReadBack, evidence: Evidence, tracks: dict[ObservationId, str]) -> str | None:
     id = line["sensor"], line["seq"]
-    if line["sensor"].startswith("correction:"):
+    if line["sensor"].startswith(("correction:", CALL_SENSOR)):
         return None if id in tracks else "read back but not saved"
     if id not in evidence.record.reports:
         return "read back but never sent"

@@ -4,13 +4,12 @@ import math
 from collections.abc import Iterator
 
 from audit.judges.evidence import SAVED, UNKNOWN, Breach, Evidence, Fate, verdicts
-from audit.record import ObservationId, Post, Row
+from audit.record import CLOCK_SLACK_S, ObservationId, Post, Row
 
 DEADLINE_S = 3
 LATE_S = 30
 FUTURE_S = 5
 REPEAT_S = 60
-CLOCK_SLACK_S = 1
 
 
 def latencies(evidence: Evidence) -> list[float]:
