@@ -30,7 +30,7 @@ DRAIN_S = 10
 @contextmanager
 def recording(api: Api, folder: Path, seed: int, release: Release, access: list[str], move_replicas: bool) -> Iterator[None]:
     """`access` holds the options with which a command reaches the cluster."""
-    stop_sending, stop_reading = FORK.Event(), FORK.Event()
+    stop_sending, stop_asking, stop_reading = FORK.Event(), FORK.Event(), FORK.Event()
 
     def start(name: str, work: Callable[..., None], *arguments: object) -> multiprocessing.process.BaseProcess:
         process = FORK.Process(target=work, args=arguments, name=name, daemon=True)
@@ -41,10 +41,11 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
         start(habit.__name__, habit, Reader(api, Log(folder, f"stream-{habit.__name__}")), stop_reading)
         for habit in (Reader.steady, Reader.roaming, Reader.narrow, Reader.napping)
     ]
+    askers = []
     for node in range(len(api.urls)):
         readers.append(start("pinned", Reader(api, Log(folder, f"stream-node-{node + 1}")).pinned, stop_reading, node))
-        readers.append(start("officer", Officer(api, Log(folder, f"officer-{node + 1}"), node).run, stop_reading))
-        readers.append(start("lookout", Lookout(api, Log(folder, f"lookout-{node + 1}"), node).run, stop_reading, release))
+        askers.append(start("officer", Officer(api, Log(folder, f"officer-{node + 1}"), node).run, stop_asking))
+        askers.append(start("lookout", Lookout(api, Log(folder, f"lookout-{node + 1}"), node).run, stop_asking, release))
     readers.append(start("sampler", Sampler(api, Log(folder, "stream-binary")).run, stop_reading))
     readers.append(start("warden", Warden(api, Log(folder, "warden")).run, stop_reading))
     archivist, began = Archivist(api, Log(folder, "archivist")), time.time()
@@ -69,8 +70,13 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     caller.join()
     Lookout(api, Log(folder, "lookout-last"), 0).last_look(began)
     time.sleep(DRAIN_S)
+    # The streams outlast the reads that are held against them.
+    stop_asking.set()
+    for asker in askers:
+        asker.join()
+    time.sleep(HEAD_START_S)
     stop_reading.set()
-    for client in (sender, caller, *others, *readers):
+    for client in (sender, caller, *others, *askers, *readers):
         client.join()
         if client.exitcode:
             raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")
