@@ -326,6 +326,9 @@ SOUND: dict[str, Callable[[Record], object]] = {
     "a search for an old name": lambda r: search(r, "argo"),
     "a search that says that it lacks a shard": lambda r: search(r, SHIP, missing_shards=[0]),
     "a search for an ended track": lambda r: search_for_the_ended(r, {"version": 30, "status": "ended"}),
+    "a hidden track after an ended one": lambda r: search(
+        r, SHIP, {}, {"track": "b", "status": "ended"}, {"track": "c", "status": "tentative"}
+    ),
     "a playback": lambda r: play_back(r, {}),
     "a playback of empty water": lambda r: play_back(r, box=Box(2, 2, 3, 3)),
     "a playback of an alarm": lambda r: play_back_an_alarm(r, 10_000),

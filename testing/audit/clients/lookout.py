@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Event
 from random import Random
@@ -16,6 +17,7 @@ from audit.scenes import CASUALTIES, CORRECTED, NAMED, SCENES
 
 PATIENCE_S = 15
 PERIOD_S = 1
+TRIES = 5
 VIEW_S = 3
 SEARCH_LIMIT = 1000
 SPAN_S = 30
@@ -56,12 +58,21 @@ class Lookout:
     def last_look(self, began: float) -> None:
         """Every read must work on a whole cluster, or one that never did would pass for want of answers."""
         end = self._as_of or time.time()
-        done = {f"playback of {box.query()}": self._play_back(box, max(began, end - 10 * SPAN_S), end) for box in BOXES}
-        done |= {f"search for {query}": self._search(query) for query in QUERIES}
+        for box in BOXES:
+            self._demand(self._play_back, box, max(began, end - 10 * SPAN_S), end)
+        for query in QUERIES:
+            self._demand(self._search, query)
         if not self._as_of:
-            done |= {"list of emergencies": self._list_emergencies(), "binary view": self._view(NAMED.box())}
-        for what in (what for what, worked in done.items() if not worked):
-            self._log.write("failure", what=f"the last {what} got no answer")
+            self._demand(self._list_emergencies)
+            self._demand(self._view, NAMED.box())
+
+    def _demand(self, read: Callable[..., bool], *arguments: object) -> None:
+        """A node may answer 429 while it serves the other lookouts."""
+        for attempt in range(TRIES):
+            time.sleep(attempt)
+            if read(*arguments):
+                return
+        self._log.write("failure", what=f"the last {read.__name__}{arguments} got no answer")
 
     def _list_emergencies(self) -> bool:
         return bool(self._read("emergencies", "/v1/emergencies"))

@@ -22,7 +22,8 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
         found = {line["track"]: line for line in lines}
         if len(found) < len(lines):
             yield Breach("found twice", name)
-        ended = [line["status"] in ("merged", "ended") for line in lines]
+        # Hidden tracks come from history too, among the ended ones.
+        ended = [line["status"] != "live" for line in lines if line["status"] != "tentative"]
         if ended != sorted(ended):
             yield Breach("ended track found before a live one", name)
         for track, line in found.items():
