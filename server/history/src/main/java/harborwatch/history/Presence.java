@@ -43,6 +43,8 @@ final class Presence {
         if (last == null
                 || last.look() != phase.look()
                 || last.version() > phase.version()
+                // A late report can put a phase into the minute before the one in which it began.
+                || last.since() > phase.since()
                 || !goesOnAt(phase.since())) {
             phases.add(phase);
         }

@@ -1,0 +1,14 @@
+# Playback can show a new ship some seconds before it was on any screen, if late reports came for that time
+
+- State: open
+- Kind: reads
+- Found by: the outside audit
+- Test: `FirstShowingTest.aLateReportFromTheSameMinuteDoesNotAdvanceIt`
+
+A track that went live at its fourth plot was played back from its second, 5 s before. The positions were true. No fault is needed.
+
+A minute notes no phase for a track that looks the same throughout, which then counts as shown since its first point. A revision can add a point before the
+first update that was shown.
+
+No fix has been tried. When a revised trail begins before the plain one, `Minute` could date the first phase by the plain one. A replay of an earlier
+release's records must still give the minute that it stored.
