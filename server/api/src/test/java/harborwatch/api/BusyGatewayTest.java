@@ -5,7 +5,6 @@ import static harborwatch.api.TestServer.line;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.api.http.Limits;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -19,7 +18,6 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -73,18 +71,12 @@ class BusyGatewayTest {
     }
 
     @Test
-    void moreRepeatsThanThereIsRoomForAreOfUnknownOutcome() {
-        workersHaveSaved(0, 1_000);
-        var held = new CompletableFuture<Outcome>();
-        server.workers = rows -> rows.size() == 1 ? held : CompletableFuture.completedFuture(new Outcome(List.of()));
-        var waiting = server.sendAsync(post(DISTRESS));
-        assertThat(Uninterruptibles.takeUninterruptibly(server.submitted).size())
-                .isEqualTo(1);
+    void aLargeBodyThatCannotBeKeptIsRefusedOnlyIfItHasNoRepeat() {
         String body = IntStream.range(0, 1_000).mapToObj(seq -> line("r", seq)).collect(Collectors.joining());
+        assertThat(server.send(post(body)).statusCode()).isEqualTo(429);
 
+        workersHaveSaved(2, 3);
         assertThat(server.send(post(body)).statusCode()).isEqualTo(503);
-        held.complete(new Outcome(List.of()));
-        waiting.join();
     }
 
     @Test

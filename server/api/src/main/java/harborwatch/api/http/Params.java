@@ -59,6 +59,11 @@ public final class Params {
         return request.get(Routes.BODY);
     }
 
+    /** The same, once: the request no longer keeps it from being collected. */
+    public static byte[] takeBody(RoutingContext request) {
+        return request.remove(Routes.BODY);
+    }
+
     /** The body of a POST or PUT, which must be a JSON object. */
     public static JsonNode jsonBody(RoutingContext request) {
         try {

@@ -21,11 +21,6 @@ final class BinaryBody implements Body {
     }
 
     @Override
-    public int length() {
-        return bytes.remaining();
-    }
-
-    @Override
     public Submission read() {
         Observations batch = decode();
         int[] lines = new int[batch.size()];

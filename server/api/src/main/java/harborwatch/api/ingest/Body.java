@@ -5,8 +5,6 @@ import harborwatch.model.ObservationFormat;
 
 /** Turns a request's bytes into valid observations and refused lines. */
 sealed interface Body permits BinaryBody, JsonBody {
-    int length();
-
     Submission read();
 
     /** For a body that there is no time to read. */

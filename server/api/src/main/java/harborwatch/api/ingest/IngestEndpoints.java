@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
 public final class IngestEndpoints implements Endpoints {
@@ -51,6 +53,7 @@ public final class IngestEndpoints implements Endpoints {
     private static final long PROMPT_LOOP_LAG_MS = 5;
 
     private static final int FEW_LINES = 200;
+    private static final int SMALL_BODY_BYTES = 16 << 10;
     private static final Executor READERS = threads("ingest-");
     private static final Executor REFUSERS = threads("refusals-");
     private static final ThreadLocal<LoopLag> LOOP_LAG =
@@ -60,6 +63,12 @@ public final class IngestEndpoints implements Endpoints {
     private final RepeatFinder repeats;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
+    /**
+     * For bodies that wait to hear of their repeats. Each collection copies them, and a long one sets off elections. A body that does
+     * not fit is dropped, and gets 503 if it turns out to have any.
+     */
+    private final MemoryBudget skimmed;
+
     private final IngestMetrics metrics;
     private final ReadingQueue unread = new ReadingQueue(READERS, System::nanoTime);
     private final LoadingCache<Integer, DistressLane> distressBySender = CacheBuilder.newBuilder()
@@ -82,6 +91,7 @@ public final class IngestEndpoints implements Endpoints {
         repeats = new RepeatFinder(savedAmong, IngestEndpoints::monotonicMs);
         this.sensors = sensors;
         budget = new MemoryBudget(limits.inFlightBytes(), limits.connections() / 2);
+        skimmed = new MemoryBudget(limits.inFlightBytes() / 2, limits.connections());
         metrics = new IngestMetrics(registry, budget);
     }
 
@@ -108,13 +118,14 @@ public final class IngestEndpoints implements Endpoints {
         private final Context eventLoop;
         private final int sender;
         private final boolean isResent;
-        private final Body body;
+        private final int bodyBytes;
         private final MemoryBudget.Claim memory;
         private final long lagMs;
         /** The time that an upload takes is its sender's, and does not count as waiting. */
         private final long arrivedAtMs;
 
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
+        private @Nullable Body body;
 
         Post(RoutingContext request) {
             this.request = request;
@@ -122,10 +133,12 @@ public final class IngestEndpoints implements Endpoints {
             sender = Senders.idOf(request);
             isResent = request.request().headers().contains(ObservationFormat.RESENT_HEADER);
             String type = request.request().getHeader(HttpHeaders.CONTENT_TYPE);
+            byte[] bytes = Params.takeBody(request);
+            bodyBytes = bytes.length;
             body = type != null && type.startsWith(ObservationFormat.BINARY_TYPE)
-                    ? new BinaryBody(Params.body(request))
-                    : new JsonBody(Params.body(request));
-            memory = budget.claim(sender, body.length());
+                    ? new BinaryBody(bytes)
+                    : new JsonBody(bytes);
+            memory = budget.claim(sender, bodyBytes);
             LOOP_LAG.get().onRequest(this::onLoop);
             lagMs = LOOP_LAG.get().ms();
             arrivedAtMs = monotonicMs() - lagMs;
@@ -136,31 +149,37 @@ public final class IngestEndpoints implements Endpoints {
             var turn = new CompletableFuture<Boolean>();
             CompletableFuture<Verdicts> verdicts = turn.thenCompose(
                     // The distress of a sender that has gone is still saved.
-                    hasTime -> hasTime && !ended.isDone() ? submit(body.read()) : shed());
+                    hasTime -> hasTime && !ended.isDone() ? submit(takeBody().read()) : shed());
             Future.fromCompletionStage(verdicts.thenApply(this::writeReply), eventLoop)
                     .andThen(_ -> memory.release())
                     .onSuccess(json -> reply(verdicts.resultNow(), json))
                     .onFailure(request::fail);
             Runnable read = () -> turn.complete(true);
-            if (LOOP_LAG.get().refuses(sender, body.length()) || memory.isOverBudget()) {
+            if (LOOP_LAG.get().refuses(sender, bodyBytes) || memory.isOverBudget()) {
                 turn.complete(false);
             } else if (isResent) {
                 unread.addRepeats(sender, read, () -> turn.complete(false));
-            } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(body.length(), read)) {
+            } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(bodyBytes, read)) {
                 unread.add(sender, read, () -> turn.complete(false));
             }
         }
 
         /** Reads only the distress, at once, and the lines that the workers know as repeats. The others are refused. */
         private CompletableFuture<Verdicts> shed() {
-            // What waits for no work must not keep the next bodies from being read. It is still a client's memory.
-            memory.add(-body.length());
-            Skim skim = body.skim();
+            // What waits for no work must not keep the next bodies from being read.
+            memory.add(-bodyBytes);
+            Skim skim = takeBody().skim();
             CompletableFuture<Verdicts> distress = submit(takeDistress(skim));
             if (ended.isDone()) {
                 throw new CancellationException("the sender has gone");
             }
+            MemoryBudget.Claim kept = skimmed.claim(sender, bodyBytes);
+            if (bodyBytes > SMALL_BODY_BYTES && kept.isOverBudget()) {
+                kept.release();
+                skim.dropBody();
+            }
             return repeats.find(skim.idsLeft())
+                    .whenComplete((_, _) -> kept.release())
                     .thenComposeAsync(saved -> submitRepeats(skim, skim.maybeAmong(saved)), this::onLoop)
                     .thenCombine(distress, (repeated, urgent) -> {
                         if (!skim.hasTaken()) {
@@ -172,6 +191,12 @@ public final class IngestEndpoints implements Endpoints {
                                 .plus(urgent)
                                 .plus(repeated);
                     });
+        }
+
+        private Body takeBody() {
+            Body taken = Objects.requireNonNull(body);
+            body = null;
+            return taken;
         }
 
         private Submission takeDistress(Skim skim) {

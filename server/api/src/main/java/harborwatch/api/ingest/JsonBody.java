@@ -26,11 +26,6 @@ final class JsonBody implements Body, ObservationLines.Listener {
     }
 
     @Override
-    public int length() {
-        return bytes.length;
-    }
-
-    @Override
     public Submission read() {
         batch.reserve(Math.min(bytes.length / SHORT_LINE_BYTES, ObservationFormat.MAX_PER_REQUEST));
         lines.feed(bytes, 0, bytes.length);

@@ -46,6 +46,9 @@ final class MemoryBudget {
 
         void release() {
             synchronized (MemoryBudget.this) {
+                if (isReleased) {
+                    return;
+                }
                 add(-bytes);
                 isReleased = true;
                 requests--;

@@ -1,8 +1,10 @@
 package harborwatch.api.ingest;
 
 import harborwatch.model.ObservationIds;
+import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * can then be refused. For one thread at a time.
  */
 final class Skim {
-    private final Function<int[], Submission> reader;
+    private @Nullable Function<int[], Submission> reader;
     private final BitSet maybeDistress = new BitSet();
     private final BitSet taken = new BitSet();
     // By entry. A blank line has none.
@@ -67,7 +69,18 @@ final class Skim {
     }
 
     Submission read(int[] chosen) {
+        if (chosen.length == 0) {
+            return new Submission(new Observations(0), IntList.of(), List.of());
+        }
+        if (reader == null) {
+            throw RepeatFinder.noTime();
+        }
         return reader.apply(chosen);
+    }
+
+    /** Keeps only the ids. No line can be read afterwards. */
+    void dropBody() {
+        reader = null;
     }
 
     /** These lines get their verdicts elsewhere. */

@@ -18,6 +18,8 @@ final class Batch {
     final long logTime;
     /** The rows that are late by their sensor's standard. */
     final BitSet stale = new BitSet(0);
+    /** The rows of a sensor in water that it has only just begun to report, which are likely to start tracks. */
+    final BitSet fresh = new BitSet(0);
     /** The first row that no step has taken. */
     int next;
     /** How many of its rows would have been admitted as it came. */

@@ -56,6 +56,7 @@ final class Demand {
     private static final class Count {
         double rows;
         double overMs = MEMORY_MS / 3;
+        long sinceMs;
     }
 
     /** Its turn is the time between reports at a few places, or of a few ships, that it watches for their next. */
@@ -102,7 +103,7 @@ final class Demand {
         fadedAtMs = nowMs;
     }
 
-    /** Counts a batch, and marks its rows that are stale or that {@code thinning} does not want. */
+    /** Counts a batch, and marks its rows that are stale or fresh, or that {@code thinning} does not want. */
     void add(Batch batch, Thinning thinning, Familiar familiar, long nowMs) {
         Observations rows = batch.submit.observations();
         long[] leaves = batch.submit.leaves();
@@ -115,6 +116,7 @@ final class Demand {
             Source source = source(sender, key, batch.logTime - rows.time[row], nowMs);
             long usualTime = batch.logTime - (source == null ? 0 : source.usualDelayMs);
             int offered = 0;
+            int first = row;
             do {
                 if (rows.time[row] < usualTime - STALE_AFTER_MS) {
                     batch.stale.set(row);
@@ -135,7 +137,9 @@ final class Demand {
             } while (row < rows.size()
                     && Thinning.sourceOf(rows, row) == key
                     && familiar.areaOf(rows, row, leaves[row], thinning) == area);
-            count(sender, source, area, offered);
+            if (count(sender, source, area, offered, nowMs)) {
+                batch.fresh.set(first, row);
+            }
         }
     }
 
@@ -203,10 +207,19 @@ final class Demand {
         return source;
     }
 
-    private void count(Sender sender, @Nullable Source source, int area, int rows) {
+    /** True if the flow has only just begun. */
+    private boolean count(Sender sender, @Nullable Source source, int area, int rows, long nowMs) {
         if (source != null && rows > 0 && (source.byArea.containsKey(area) || flowCount++ < MOST_FLOWS)) {
-            source.byArea.computeIfAbsent(area, _ -> new Count()).rows += rows;
+            Count count = source.byArea.get(area);
+            if (count == null) {
+                count = new Count();
+                count.sinceMs = nowMs;
+                source.byArea.put(area, count);
+            }
+            count.rows += rows;
             sender.quickRows += rows;
+            return nowMs - count.sinceMs < MEMORY_MS;
         }
+        return false;
     }
 }

@@ -110,6 +110,7 @@ final class Intake {
     private int stepWork;
 
     private int takenRows;
+    private final SlowStart freshRows = new SlowStart();
     /** For how long every step has left rows behind. */
     private long backloggedMs;
 
@@ -190,6 +191,7 @@ final class Intake {
         wasAsked = true;
         stepWork = 0;
         takenRows = 0;
+        freshRows.beginStep(nowMs);
         long longestWaitMs = !hasRoom
                 ? -1
                 : Math.min(longestMs - pathMs, slowStepMs == 0 ? Long.MAX_VALUE : LONGEST_MS - 2 * slowStepMs);
@@ -240,7 +242,8 @@ final class Intake {
         // A slow log takes fewer records, so a step may be as long as half a commit.
         double wantedMs =
                 Math.clamp((double) commitMs / 2, isStrained ? STRAINED_STEP_MS : STEP_MS, LONGEST_GAP_MS / 2.0);
-        if (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0)) {
+        if (!freshRows.onStepDone(tookMs, nowMs)
+                && (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0))) {
             double rowsPerMs = Math.min(stepWork, stepRows) / Math.max(tookMs, 0.01);
             double useful = BIRTH_ROWS * tracksBorn < takenRows
                     ? USEFUL_STEP_ROWS
@@ -364,6 +367,9 @@ final class Intake {
             run = verdict;
             stepWork += isTaken ? weightOf(batch.submit.leaves()[batch.next]) : 0;
             takenRows += isTaken ? 1 : 0;
+            if (isTaken && batch.fresh.get(batch.next) && freshRows.takeLast()) {
+                stepWork = Math.max(stepWork, untilWork);
+            }
             refusedAtMs = isTaken ? refusedAtMs : nowMs;
         }
         slices.add(new Slice(batch, from, batch.next, run));

@@ -285,11 +285,22 @@ class OverloadTest {
         assertThat(resender.saved).isEqualTo(3_000);
     }
 
-    /** A birth is cheap in its own step and dear in the next ones, and these steps have a tenth of a core. */
+    /** A birth is cheap in its own step and dear in the next ones. */
     @ParameterizedTest
-    @ValueSource(longs = {6, 7, 8})
-    @KnownBug("e2-flood-goes-unanswered")
+    @ValueSource(longs = {3, 4, 6})
     void aStarvedWorkerAnswersTheOnsetOfAFloodOfShipsInTime(long seed) {
+        floodWithShips(seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {7, 8, 10})
+    @KnownBug("e2-flood-goes-unanswered")
+    void soDoesOneWithEvenLessTime(long seed) {
+        floodWithShips(seed);
+    }
+
+    /** The higher the seed, the slower the worker. */
+    private static void floodWithShips(long seed) {
         var rig = new LoadRig(seed);
         rig.slowness = 1 + seed;
         rig.laterRowsPerBirth = 40;
