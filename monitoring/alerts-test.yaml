@@ -41,7 +41,7 @@ tests:
         eval_time: 35m
         exp_samples:
           - {labels: '{alertname="ShardLacksReplicas"}', value: 1}
-          - {labels: '{alertname="ReplicaCannotVote"}', value: 1}
+          - {labels: '{alertname="ReplicaNeedsAttention"}', value: 1}
           - {labels: '{alertname="TrackerFailed"}', value: 1}
           - {labels: '{alertname="OutcomesUnknown"}', value: 1}
           - {labels: '{alertname="VersionWentBack"}', value: 1}

@@ -10,13 +10,13 @@ groups:
         annotations:
           summary: 'Shard {{ $labels.shard }} has a replica on a node that is down.'
           action: Restart that node, or replace it. With three replicas, one more failure stops this shard.
-      - alert: ReplicaCannotVote
+      - alert: ReplicaNeedsAttention
         expr: max by (node) (harborwatch_node_waiting) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: 'Node {{ $labels.node }} cannot show that its disk is current.'
-          action: Read the reason in `harbor-watch status`. Bring the missing peer back, or vouch for the disk.
+          summary: 'A replica on node {{ $labels.node }} may not vote yet, is short of room, or cannot catch up.'
+          action: Read the reason in `harbor-watch status`, and mend what it names. A missing peer should be started.
       - alert: TrackerFailed
         expr: harborwatch_quarantined_files > 0
         labels: {severity: critical}

@@ -6,10 +6,14 @@ import harborwatch.api.history.StorageEndpoint.Storage;
 import harborwatch.api.http.Replies;
 import harborwatch.client.HarborClient;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** An admin's calls on a cluster. Closing it closes the client. */
 public record Admin(HarborClient client) implements AutoCloseable {
@@ -59,13 +63,25 @@ public record Admin(HarborClient client) implements AutoCloseable {
         post("/v1/cells/" + token + "/move", Map.of("shard", shard));
     }
 
-    public ClusterStatus await(Predicate<ClusterStatus> test) throws IOException, InterruptedException {
-        ClusterStatus status = status();
-        while (!test.test(status)) {
+    /** Waits for a node's copies to move, and says once of each thing that may keep them from it. */
+    void awaitDrain(int node, Predicate<ClusterStatus> isDone, PrintWriter out)
+            throws IOException, InterruptedException {
+        out.println("draining node " + node + "; this goes on if you stop waiting");
+        Set<String> said = new HashSet<>();
+        for (ClusterStatus status = status(); !isDone.test(status); status = status()) {
+            hindrances(status, node).filter(said::add).forEach(out::println);
+            out.flush();
             Thread.sleep(POLL_EVERY);
-            status = status();
         }
-        return status;
+    }
+
+    static Stream<String> hindrances(ClusterStatus status, int draining) {
+        return status.nodes().stream()
+                .filter(node -> node.id() != draining && (!node.up() || node.waiting() != null))
+                .map(node -> node.up()
+                        ? "node " + node.id() + " is waiting; if this lasts, read why in harbor-watch status"
+                        : "node " + node.id()
+                                + " is down; a copy that has nowhere else to go waits until it is back or replaced");
     }
 
     @Override

@@ -28,8 +28,7 @@ final class DrainCommand extends AdminCommand {
             return;
         }
         admin.drain(node);
-        out.println("draining node " + node + "; this goes on if you stop waiting");
-        admin.await(status -> status.copiesOn(node) == 0);
+        admin.awaitDrain(node, status -> status.copiesOn(node) == 0, out);
         out.println("node " + node + " holds no copies");
     }
 }

@@ -18,8 +18,7 @@ final class RemoveCommand extends AdminCommand {
     @Override
     void run(Admin admin, PrintWriter out) throws IOException, InterruptedException {
         admin.remove(node);
-        out.println("draining node " + node + "; this goes on if you stop waiting");
-        admin.await(status -> status.nodes().stream().noneMatch(member -> member.id() == node));
+        admin.awaitDrain(node, status -> status.nodes().stream().noneMatch(member -> member.id() == node), out);
         out.println("node " + node + " is removed");
         Optional<ClusterFolder> folder = folder().map(ClusterFolder::new);
         if (folder.isPresent()) {

@@ -15,7 +15,10 @@ public final class ClusterMetrics {
     public static void register(PrometheusRegistry metrics, Cluster cluster) {
         var nodes = new Family<>(metrics, cluster, "node", ClusterStatus::nodes, ClusterStatus.Node::id);
         nodes.add("up", "1 if the node's heartbeats arrive.", node -> node.up() ? 1 : 0);
-        nodes.add("waiting", "1 if a replica on the node may not vote yet.", node -> node.waiting() == null ? 0 : 1);
+        nodes.add(
+                "waiting",
+                "1 if a replica on the node may not vote yet, or ails.",
+                node -> node.waiting() == null ? 0 : 1);
         nodes.add("clock_offset_seconds", "Its clock less this node's.", node -> node.clockOffsetMs() / 1e3);
 
         var shards = new Family<>(metrics, cluster, "shard", ClusterStatus::shards, ClusterStatus.Shard::id);
