@@ -2,6 +2,10 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.storage.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +46,29 @@ class FullDiskTest extends LogFixture {
 
         nodes.disk(full).freeBytes = FaultyDisk.TOTAL_BYTES;
         awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void aReplicaThatKeepsAskingForACopyThatItHasNoRoomForCostsEachPeerOne() throws Exception {
+        stop(3);
+        writeUntilCut();
+        nodes.disk(3).freeBytes = ONLY_THE_RESERVE;
+        start(3);
+        await("a copy", () -> exportsOn(1) > 0 && exportsOn(2) > 0);
+        Thread.sleep(3000);
+        assertThat(exportsOn(1) + exportsOn(2)).isEqualTo(2);
+
+        nodes.disk(3).freeBytes = FaultyDisk.TOTAL_BYTES;
+        awaitComplete(3);
+    }
+
+    private long exportsOn(int node) throws IOException {
+        Path outgoing = nodes.data(node).resolve("group_" + GROUP).resolve("outgoing");
+        return Files.exists(outgoing)
+                ? DurableFiles.list(outgoing).stream()
+                        .filter(export -> Files.exists(export.resolve("checkpoint")))
+                        .count()
+                : 0;
     }
 
     @Test

@@ -7,6 +7,7 @@ import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.stream.cluster.Peers;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,8 +19,10 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -33,7 +36,9 @@ public final class Copies {
     private static final int CHUNK_BYTES = 1 << 20;
     // One file alone leaves the network idle while the disks work, and the other way round.
     private static final int LANES = 3;
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    // A large checkpoint is slow to make, and a chunk to cross a slow link. A dead or frozen node is known by its link.
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final long CHECK_IF_WANTED_EVERY_MS = 100;
     private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
     private record Wanted(int number, Path path, long size) {}
@@ -75,14 +80,22 @@ public final class Copies {
                         executor));
     }
 
-    private ByteBuffer ask(int node, String channel, ByteWriter request) throws IOException {
-        try {
-            return peers.request(node, channel, request.view(), PATIENCE.toMillis())
-                    .join();
-        } catch (CompletionException e) {
-            boolean late = e.getCause() instanceof TimeoutException;
-            throw new IOException(late ? "node " + node + " did not answer in time" : e.getMessage(), e);
+    private ByteBuffer ask(int node, String channel, ByteWriter request, BooleanSupplier wanted) throws IOException {
+        CompletableFuture<ByteBuffer> reply = peers.request(node, channel, request.view(), PATIENCE.toMillis());
+        while (wanted.getAsBoolean()) {
+            try {
+                return reply.get(CHECK_IF_WANTED_EVERY_MS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                // It is still awaited.
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            } catch (ExecutionException e) {
+                boolean late = e.getCause() instanceof TimeoutException;
+                throw new IOException(late ? "node " + node + " did not answer in time" : e.getMessage(), e);
+            }
         }
+        throw new IOException("the copy is no longer wanted");
     }
 
     /** Makes a checkpoint as of at least this index, and lists its files. */
@@ -101,7 +114,7 @@ public final class Copies {
         DurableFiles.delete(into);
         Files.createDirectories(into);
         var files =
-                new ByteReader(ask(node, BEGIN, new ByteWriter().putInt(group).putLong(leastIndex)));
+                new ByteReader(ask(node, BEGIN, new ByteWriter().putInt(group).putLong(leastIndex), wanted));
         long id = files.getLong();
         Queue<Wanted> queue = new ConcurrentLinkedQueue<>();
         for (int number = 0, count = files.getCount(); number < count; number++) {
@@ -143,9 +156,6 @@ public final class Copies {
     private void fetchFile(int node, int group, long id, Wanted file, BooleanSupplier wanted) throws IOException {
         try (FileChannel out = FileChannel.open(file.path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             for (long offset = 0; offset < file.size; offset += CHUNK_BYTES) {
-                if (!wanted.getAsBoolean()) {
-                    throw new IOException("the copy is no longer wanted");
-                }
                 ByteWriter where = new ByteWriter()
                         .putInt(group)
                         .putLong(id)
@@ -154,7 +164,7 @@ public final class Copies {
                 ByteBuffer chunk;
                 chunksUnderWay.acquireUninterruptibly();
                 try {
-                    chunk = ask(node, READ, where);
+                    chunk = ask(node, READ, where, wanted);
                 } finally {
                     chunksUnderWay.release();
                 }

@@ -12,10 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The checkpoints that peers are copying from one replica. Each pins the log after it until it has lain unused. */
 public final class Exports {
     private static final Duration UNUSED_LIFE = Duration.ofSeconds(30);
+
+    /** Short of that life, so that the asker has time to begin reading. */
+    private static final Duration OFFERED_AGAIN_FOR = Duration.ofSeconds(25);
 
     /** The files are hard links, so the store carries on beside them. */
     record Export(long id, long index, List<Path> files) {}
@@ -24,23 +28,38 @@ public final class Exports {
     private final Delivery delivery;
     private final Map<Long, Export> exports = new ConcurrentHashMap<>();
     private final Map<Long, Long> lastUsedNs = new ConcurrentHashMap<>();
+    private @Nullable Export last;
+    private long lastMadeNs;
 
     public Exports(ReplicaFolder folder, Delivery delivery) {
         this.folder = folder;
         this.delivery = delivery;
     }
 
-    Export begin(long leastIndex) throws IOException {
+    /**
+     * Makes one at a time, and offers the last again. An asker that keeps giving up, for want of time or room, then costs
+     * little, and in the end finds one ready. Asking does not renew it, or such an asker would pin the log for good.
+     */
+    synchronized Export begin(long leastIndex) throws IOException {
+        if (last != null && last.index >= leastIndex && System.nanoTime() - lastMadeNs < OFFERED_AGAIN_FOR.toNanos()) {
+            return last;
+        }
         if (delivery.lastIndex() < leastIndex) {
             throw new IOException("this replica has not reached entry " + leastIndex);
         }
         Checkpoint checkpoint = delivery.capture();
         long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-        lastUsedNs.put(id, System.nanoTime());
-        folder.export(checkpoint, path(id));
-        Export export = new Export(id, checkpoint.end().index(), DurableFiles.list(path(id)));
-        exports.put(id, export);
-        return export;
+        try {
+            folder.export(checkpoint, path(id));
+            last = new Export(id, checkpoint.end().index(), DurableFiles.list(path(id)));
+        } catch (IOException e) {
+            DurableFiles.delete(path(id));
+            throw e;
+        }
+        lastMadeNs = System.nanoTime();
+        exports.put(id, last);
+        lastUsedNs.put(id, lastMadeNs);
+        return last;
     }
 
     byte[] read(long id, int fileNumber, long offset, int maxBytes) throws IOException {
