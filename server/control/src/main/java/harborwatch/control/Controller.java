@@ -47,10 +47,13 @@ public final class Controller implements LogMachine {
     /** A vouch skips at least so many terms, and so begins a new era. */
     private static final long TERMS_IN_AN_ERA = 100_000;
 
-    /** A version's high bits hold the era, and these count the changes within it. */
+    /** A version's high bits hold the second of its last leap, and these count the changes since. */
     private static final int CHANGE_BITS = 30;
 
-    /** More changes than a node that is away can be ahead by, when the log was lost with no vouch. */
+    /** However wrong the clock, a version keeps to 62 bits. */
+    private static final long LAST_SECOND = (1L << 32) - 1;
+
+    /** For a clock that is behind the last leap: more changes than a node that is away can be ahead by. */
     private static final long LEAP = 1 << 24;
 
     /**
@@ -64,7 +67,8 @@ public final class Controller implements LogMachine {
             StateCopy copy,
             Supplier<Health> health,
             Workers workers,
-            LongSupplier monotonicMs) {}
+            LongSupplier monotonicMs,
+            LongSupplier epochMs) {}
 
     private record Waiting(Request request, long sinceMs, CompletableFuture<Long> version) {}
 
@@ -74,6 +78,8 @@ public final class Controller implements LogMachine {
     private final Context context;
     private ClusterState state;
     private @Nullable Term leading;
+    /** Only a restart or a vouch can rewind the log, so it is known to be whole while this era lasts. */
+    private long wholeInEra = -1;
 
     public Controller(ReplicatedLog log, Context context) {
         this.log = log;
@@ -186,7 +192,7 @@ public final class Controller implements LogMachine {
                 return;
             }
             ClusterState known = context.copy().get();
-            boolean mayBeRewound = state.version() > 0 && state.version() < firstOfEra();
+            boolean mayBeRewound = state.version() > 0 && wholeInEra != era();
             if (known.version() > state.version() || mayBeRewound) {
                 resume(known, nowMs);
                 return;
@@ -234,19 +240,23 @@ public final class Controller implements LogMachine {
         }
 
         /**
-         * A log that has lost entries goes on from the newest state at hand. Its version leaps, so that a node which
-         * returns with what was lost takes this state whole, and never adds new entries to its own. A leader that is
-         * behind only because it was deposed cannot commit this.
+         * A log that may have lost entries goes on from the newest state at hand. Its version leaps, so that a node which
+         * returns with what was lost takes this state whole, and never adds new entries to its own. No vouch need show
+         * the loss: all replicas may have started from old disks. A leader that is behind only because it was deposed
+         * cannot commit this.
          */
         private void resume(ClusterState known, long nowMs) {
-            long version = Math.max(firstOfEra(), known.version() + LEAP);
-            logger.warn("controller-resuming log_version={} known_version={}", state.version(), known.version());
+            long second = Math.clamp(context.epochMs().getAsLong() / 1000, 0, LAST_SECOND);
+            long version = Math.max(second << CHANGE_BITS, known.version() + LEAP);
+            if (known.version() > state.version()) {
+                logger.warn("controller-resuming log_version={} known_version={}", state.version(), known.version());
+            }
             var whole = new ClusterState(version, known.topology(), known.tables());
             append(new Change.Resume(whole), new CompletableFuture<>(), nowMs);
         }
 
-        private long firstOfEra() {
-            return (term / TERMS_IN_AN_ERA) << CHANGE_BITS;
+        private long era() {
+            return term / TERMS_IN_AN_ERA;
         }
 
         boolean awaits(ByteBuffer entry) {
@@ -255,6 +265,7 @@ public final class Controller implements LogMachine {
 
         void onApplied(ByteBuffer entry) {
             if (appended != null && appended.entry().equals(entry)) {
+                wholeInEra = era();
                 appended.version().complete(state.version());
             } else if (appended != null) {
                 appended.version().completeExceptionally(new IOException("an earlier leader's change came first"));

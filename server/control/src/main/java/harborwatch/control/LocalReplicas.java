@@ -35,6 +35,9 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
         /** The nodes that hold the log now, in place of those that it was started with. */
         default void onPlaced(List<Integer> nodes) {}
 
+        /** The nodes that hold the log or are being given it, by the newest topology at hand, current or not. */
+        default void onHolders(List<Integer> nodes) {}
+
         /** Completes once those members are committed. */
         CompletableFuture<Void> setMembers(List<Integer> nodes);
 
@@ -104,6 +107,12 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
         topology.groupsOn(self).stream()
                 .filter(group -> !replicas.containsKey(group))
                 .forEach(group -> start(group, topology.placement(group)));
+        replicas.forEach((group, replica) -> {
+            Placement placement = topology.groups().get(group);
+            if (placement != null) {
+                replica.onHolders(placement.holders());
+            }
+        });
     }
 
     /** Deletes the replicas that belong elsewhere, and moves logs on. Only for a topology that no live peer knows to be old. */

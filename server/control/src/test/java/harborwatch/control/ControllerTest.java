@@ -50,15 +50,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
     private final List<Long> resigned = new ArrayList<>();
     private final StateCopy copy = copyOn(1);
     private long nowMs;
-    private final Controller controller = new Controller(
-            this,
-            new Controller.Context(
-                    founding,
-                    _ -> new Placer.Policy(2, 5, 60_000),
-                    copy,
-                    () -> new Health(Map.of(), Map.of(), Map.of()),
-                    this,
-                    () -> nowMs));
+    private Controller controller = controllerBeside(copy);
 
     ControllerTest() {
         controller.onLeader(1);
@@ -131,6 +123,54 @@ final class ControllerTest implements ReplicatedLog, Workers {
         returning.onPeerAt(1, copy.get().version());
         assertThat(List.of(copy, returning))
                 .allSatisfy(each -> assertThat(each.get().table("t")).containsOnlyKeys("a", "b", "c"));
+    }
+
+    /** No vouch is needed then, so the terms show nothing. What was lost may have followed a leap of its own. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "60, false", "2, true", "60, true"})
+    void soItDoesAfterAllReplicasHaveStartedFromOldDisks(int lostChanges, boolean restartedMeanwhile) {
+        byte[] old = controller.checkpoint();
+        StateCopy returning = restartedMeanwhile ? restartFrom(old) : copy;
+        for (int change = 0; change < lostChanges; change++) {
+            var _ = controller.submit(put("lost " + change, ""));
+            run();
+        }
+        StateCopy away = copyOn(2);
+        away.install(returning.get());
+
+        StateCopy rewound = restartFrom(old);
+        for (String key : List.of("a", "b", "c")) {
+            var _ = controller.submit(put(key, ""));
+            run();
+        }
+        rewound.onPeerAt(2, away.get().version());
+        away.onPeerAt(1, rewound.get().version());
+        run();
+        assertThat(List.of(rewound, away))
+                .allSatisfy(each -> assertThat(each.get().table("t")).containsOnlyKeys("a", "b", "c"));
+    }
+
+    private StateCopy restartFrom(byte[] checkpoint) {
+        nowMs += 5000;
+        StateCopy fresh = copyOn(1);
+        controller = controllerBeside(fresh);
+        controller.restore(checkpoint);
+        controller.onLeader(2);
+        run();
+        return fresh;
+    }
+
+    private Controller controllerBeside(StateCopy itsCopy) {
+        return new Controller(
+                this,
+                new Controller.Context(
+                        founding,
+                        _ -> new Placer.Policy(2, 5, 60_000),
+                        itsCopy,
+                        () -> new Health(Map.of(), Map.of(), Map.of()),
+                        this,
+                        () -> nowMs,
+                        () -> 1_800_000_000_000L + nowMs));
     }
 
     @Test

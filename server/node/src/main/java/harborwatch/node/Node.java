@@ -14,6 +14,7 @@ import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.node.hosting.HeapBudget;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.Hosting;
 import harborwatch.node.hosting.NodeMachines;
@@ -126,6 +127,8 @@ public final class Node implements Closeable {
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         var metrics = new PrometheusRegistry();
         links.register(metrics);
+        var heap = new HeapBudget(
+                config.id(), Runtime.getRuntime().maxMemory(), gossip::lastReport, gossip::hasANodeWithAFullHeap);
         var machines = new NodeMachines(
                 logs,
                 new Controller.Context(
@@ -134,7 +137,8 @@ public final class Node implements Closeable {
                         copy,
                         gossip::health,
                         workers,
-                        Timers::monotonicMs),
+                        Timers::monotonicMs,
+                        gossip.clock()::bestEstimateMs),
                 new NodeMachines.ShardParts(
                         shards,
                         gossip,
@@ -143,8 +147,9 @@ public final class Node implements Closeable {
                         data.history(),
                         new PromiseWatch(metrics),
                         new QuarantineFolder(config.data(), metrics),
+                        heap,
                         config.tuning().tickMs()));
-        hosting = new Hosting(config.id(), logs, machines, shards);
+        hosting = new Hosting(config.id(), logs, machines, shards, heap);
         ControllerClient.serve(peers, machines::decide);
         ClusterView.serveVouching(peers, logs::vouch);
         startTimers(workers);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The term never falls, and no message leaves before its term is on disk.
  *   <li>A replica votes once a term. It stores no vote, so after a start the vote in its term counts as spent.
  *   <li>It votes for any log that is as up to date as its own and passes its {@link VoteGate}, whoever it takes the
- *       members to be.
+ *       members to be, if it is from a voter or from one of the {@link #onHolders holders}.
  *   <li>The mark covers each promise before that leaves, and each commit before it is shown.
  *   <li>It takes no part, but for reports, until the gate knows what it may have forgotten.
  * </ul>
@@ -49,6 +49,7 @@ public final class Raft {
 
     private final List<Outgoing> outbox = new ArrayList<>();
     private Role role;
+    private @Nullable List<Integer> holders;
     private long term;
     private int votedFor;
     private boolean retiring;
@@ -91,6 +92,9 @@ public final class Raft {
 
     public void onMessage(int from, Message message) {
         readClock();
+        if (isStranger(from)) {
+            return;
+        }
         node.patience.onHeard(from, nowMs);
         gate.onCallFrom(from);
         if (message instanceof Message.Report report) {
@@ -108,6 +112,22 @@ public final class Raft {
                 role.onMessage(from, message);
             }
         }
+    }
+
+    /**
+     * If all the members' disks have gone back in time, the log goes on in the same era, and a node that joined it in the lost
+     * stretch may outrank it. That node is neither a voter nor meant to become one. Behind the gate, anyone may know better.
+     */
+    private boolean isStranger(int from) {
+        return holders != null
+                && gate.isOpen()
+                && !holders.contains(from)
+                && !log.voters().contains(from);
+    }
+
+    /** Only these nodes are meant to hold the log, now or after a move. To be told of each change, however it is learnt. */
+    public void onHolders(List<Integer> nodes) {
+        holders = nodes;
     }
 
     /** The log is now said to be on these nodes, in place of the members that were given at the start. */

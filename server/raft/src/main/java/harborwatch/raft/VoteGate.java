@@ -125,8 +125,10 @@ final class VoteGate {
     /** It counts entries that are not yet durable, since a peer may have confirmed those. */
     Report report(long askersRun) {
         Trust trust = open ? Trust.CURRENT : raft.writer.incomplete().isEmpty() ? Trust.UNPROVEN : Trust.INCOMPLETE;
-        // A disk that has lost entries may name the wrong members.
-        List<Integer> voters = mark != null && isBehindItsMark() ? mark.voters() : log.voters();
+        // A disk that has lost entries may name the wrong members. So may the mark, beside a log that goes as far.
+        boolean markKnowsBest =
+                isBehindItsMark() && heard.values().stream().noneMatch(peer -> admits(peer.report.end()));
+        List<Integer> voters = mark != null && markKnowsBest ? mark.voters() : log.voters();
         return new Report(raft.term(), askersRun, log.end(), trust, voters, raft.isSettledLeader());
     }
 

@@ -89,6 +89,14 @@ public final class Replica<M extends LogMachine> implements LogReader {
         }
     }
 
+    /** Says which nodes are meant to hold the log. Others are not heard, unless they are its voters. To be repeated. */
+    public void onHolders(List<Integer> nodes) {
+        RunningLog run = keeper.current();
+        if (run != null) {
+            run.onHolders(nodes);
+        }
+    }
+
     /** On the leader. Newcomers must be hosting the log; they vote only once they have caught up. */
     public CompletableFuture<Void> setMembers(List<Integer> nodes) {
         return asLeader(run -> run.setMembers(nodes));

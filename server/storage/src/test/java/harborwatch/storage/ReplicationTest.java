@@ -125,7 +125,7 @@ class ReplicationTest extends LogFixture {
         start(3, List.of(1));
         setMembers(THREE);
         setMembers(List.of(2, 3));
-        nodes.server(1).drop(GROUP, 1);
+        nodes.server(1).drop(GROUP, replica(leader()).status().term());
         assertThat(nodes.server(1).groupsOnDisk()).isEmpty();
         assertThat(nodes.server(2).groupsOnDisk()).containsExactly(GROUP);
         stop(1);

@@ -25,6 +25,7 @@ import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Outage;
+import harborwatch.tracking.state.RestoreOrder;
 import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -53,6 +54,7 @@ public final class Tracker implements Tracking {
     private final Lifecycle lifecycle;
     private final LateReports lateReports;
     private final Budget budget;
+    private final Headroom headroom;
     private final Corrections corrections;
     private final Associator associator;
     private long reviewedUntilMs;
@@ -61,11 +63,20 @@ public final class Tracker implements Tracking {
 
     /** {@code newTrackIds} gives ids that no tracker has used, and never zero. */
     public Tracker(Territory territory, LongSupplier newTrackIds) {
-        this(territory, newTrackIds, DoubleOdds.FITTED);
+        this(territory, newTrackIds, Headroom.AMPLE);
+    }
+
+    public Tracker(Territory territory, LongSupplier newTrackIds, Headroom headroom) {
+        this(territory, newTrackIds, DoubleOdds.FITTED, headroom);
     }
 
     /** For fitting and trying other odds. */
     public Tracker(Territory territory, LongSupplier newTrackIds, DoubleOdds doubleOdds) {
+        this(territory, newTrackIds, doubleOdds, Headroom.AMPLE);
+    }
+
+    private Tracker(Territory territory, LongSupplier newTrackIds, DoubleOdds doubleOdds, Headroom headroom) {
+        this.headroom = headroom;
         changes = new Changes(tracks, queue, newTrackIds);
         budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, queue, changes, clock);
@@ -90,8 +101,11 @@ public final class Tracker implements Tracking {
         edges.awaitGhosts();
         var codec = new RowCodec(tracks);
         clock.resume(stoppedMs, snapshot.outage());
-        for (int row = 0; row < rows.size(); row++) {
-            Track track = codec.read(rows, row, clock);
+        tracks.expect(rows.size());
+        int[] order = RestoreOrder.of(rows);
+        for (int place = 0; place < order.length; place++) {
+            tracks.prefetch.forRestore(rows, order, place);
+            Track track = codec.read(rows, order[place], clock);
             track.watchedSinceMs = (int) nowMs;
             track.wasDistinct = track.isPublishedLive()
                     && track.hits >= Tuning.SETTLED_HITS
@@ -145,6 +159,7 @@ public final class Tracker implements Tracking {
     @Override
     public Step finishStep(long nowMs) {
         enter(nowMs);
+        tracks.isOutOfMemory = !headroom.allowsMore(tracks.owned(), tracks.ghosts());
         tracks.index.followSilentTracks();
         reviewWhatIsDue();
         queue.drain(this::take);

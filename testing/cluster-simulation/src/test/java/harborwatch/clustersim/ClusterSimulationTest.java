@@ -3,7 +3,6 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.clustersim.RewoundShard.Hardship;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -55,9 +54,8 @@ class ClusterSimulationTest {
         assertThat(brokenAfterRewinds(Hardship.RESENDS)).isEmpty();
     }
 
-    /** Any change to the simulation shifts what a seed does, so a pass proves nothing. */
+    /** These once failed. A change to the simulation shifts what a seed does, so their cause has a test of its own. */
     @Test
-    @KnownBug(value = "b4-no-answer-beside-blocked-link", intermittent = true)
     void answersInTimeBesideABlockedLink() {
         assertThat(run(3458, SimulatedCluster::runSmall).brokenPromise()).isEmpty();
         assertThat(run(5837, SimulatedCluster::runSmall).brokenPromise()).isEmpty();

@@ -133,7 +133,8 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
                             process.copy,
                             process.gossip::health,
                             this,
-                            process::nowMs));
+                            process::nowMs,
+                            process.gossip.clock()::bestEstimateMs));
             controller = machine;
             replica.start(() -> machine);
         }

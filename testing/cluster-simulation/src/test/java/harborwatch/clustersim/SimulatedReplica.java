@@ -48,7 +48,7 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
     private final NodeProcess process;
     private final LocalNode localNode;
     private final int group;
-    private final List<Integer> members;
+    private List<Integer> members;
     private final List<Awaited> awaited = new ArrayList<>();
     private @Nullable Driven driven;
     private boolean dropped;
@@ -199,6 +199,16 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
     @Override
     public long writeMs() {
         return process.cluster.random.nextInt(2);
+    }
+
+    @Override
+    public void onPlaced(List<Integer> nodes) {
+        members = nodes;
+    }
+
+    @Override
+    public void onHolders(List<Integer> nodes) {
+        driver.tell(raft -> raft.onHolders(nodes));
     }
 
     @Override

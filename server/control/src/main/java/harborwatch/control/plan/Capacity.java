@@ -9,8 +9,9 @@ import java.util.List;
  * Which new copies a node could take.
  *
  * @param failedGroups the logs that it has lately been unable to start or copy
+ * @param heapIsFull it could not run the workers of all its copies if they had more tracks
  */
-public record Capacity(Space space, List<Integer> failedGroups) {
+public record Capacity(Space space, List<Integer> failedGroups, boolean heapIsFull) {
     /** The ordinals are sent. */
     public enum Space {
         FULL,
@@ -21,6 +22,10 @@ public record Capacity(Space space, List<Integer> failedGroups) {
 
     public static final Capacity AMPLE = new Capacity(Space.AMPLE, List.of());
 
+    public Capacity(Space space, List<Integer> failedGroups) {
+        this(space, failedGroups, false);
+    }
+
     boolean takes(int group) {
         return space != Space.FULL && !failedGroups.contains(group);
     }
@@ -28,9 +33,11 @@ public record Capacity(Space space, List<Integer> failedGroups) {
     public void write(ByteWriter out) {
         out.putByte(space.ordinal());
         Lists.write(out, failedGroups, (group, _) -> out.putSignedVarint(group));
+        out.putByte(heapIsFull ? 1 : 0);
     }
 
     public static Capacity read(ByteReader in) {
-        return new Capacity(Space.values()[in.getByte()], Lists.read(in, _ -> (int) in.getSignedVarint()));
+        return new Capacity(
+                Space.values()[in.getByte()], Lists.read(in, _ -> (int) in.getSignedVarint()), in.getByte() == 1);
     }
 }

@@ -16,6 +16,7 @@ import java.util.Set;
  * @param moved it has finished a move, and those members are committed
  * @param hasRoom false while it refuses load, since its own disk or a majority is nearly full
  * @param unreached the newcomers that it has lately given up on
+ * @param heldTracks all that take memory, hidden ones and a share for ghosts included
  */
 public record GroupReport(
         int group,
@@ -30,7 +31,8 @@ public record GroupReport(
         StrainedAreas strained,
         boolean moved,
         boolean hasRoom,
-        List<Integer> unreached) {
+        List<Integer> unreached,
+        int heldTracks) {
     /** Of a log whose worker refuses nothing, and that has finished no move. */
     public GroupReport(
             int group,
@@ -55,7 +57,8 @@ public record GroupReport(
                 StrainedAreas.NONE,
                 false,
                 true,
-                List.of());
+                List.of(),
+                0);
     }
 
     public GroupReport withMoved(boolean finished) {
@@ -72,12 +75,26 @@ public record GroupReport(
                 strained,
                 finished,
                 hasRoom,
-                unreached);
+                unreached,
+                heldTracks);
     }
 
     public GroupReport withTrouble(boolean room, List<Integer> nodes) {
         return new GroupReport(
-                group, leader, epoch, members, successors, tracks, cells, load, lagMs, strained, moved, room, nodes);
+                group,
+                leader,
+                epoch,
+                members,
+                successors,
+                tracks,
+                cells,
+                load,
+                lagMs,
+                strained,
+                moved,
+                room,
+                nodes,
+                heldTracks);
     }
 
     public GroupReport laggingBy(long moreMs) {
@@ -94,14 +111,28 @@ public record GroupReport(
                 strained,
                 moved,
                 hasRoom,
-                unreached);
+                unreached,
+                heldTracks);
     }
 
     public GroupReport withoutSuccessors(Set<Integer> nodes) {
         List<Integer> left =
                 successors.stream().filter(node -> !nodes.contains(node)).toList();
         return new GroupReport(
-                group, leader, epoch, members, left, tracks, cells, load, lagMs, strained, moved, hasRoom, unreached);
+                group,
+                leader,
+                epoch,
+                members,
+                left,
+                tracks,
+                cells,
+                load,
+                lagMs,
+                strained,
+                moved,
+                hasRoom,
+                unreached,
+                heldTracks);
     }
 
     public void write(ByteWriter out) {
@@ -112,6 +143,7 @@ public record GroupReport(
         strained.write(out);
         out.putByte(moved ? 1 : 0).putByte(hasRoom ? 1 : 0);
         Lists.writeInts(out, unreached);
+        out.putVarint(heldTracks);
     }
 
     public static GroupReport read(ByteReader in) {
@@ -128,6 +160,7 @@ public record GroupReport(
                 StrainedAreas.read(in),
                 in.getByte() == 1,
                 in.getByte() == 1,
-                Lists.readInts(in));
+                Lists.readInts(in),
+                in.getVarintAsInt());
     }
 }

@@ -23,8 +23,12 @@ public record Placement(List<Integer> replicas, List<Integer> target) {
 
     /** With a new target, while every node that has been given a copy keeps it. */
     public Placement stoppedAt(Collection<Integer> members) {
-        return new Placement(
-                Stream.concat(replicas.stream(), joining().stream()).toList(), List.copyOf(members));
+        return new Placement(holders(), List.copyOf(members));
+    }
+
+    /** The nodes that have a copy, or are being given one. */
+    public List<Integer> holders() {
+        return Stream.concat(replicas.stream(), joining().stream()).toList();
     }
 
     public boolean settled() {

@@ -179,6 +179,13 @@ public final class Gossip {
                 .map(Heard::heartbeat);
     }
 
+    /** Whether a node that is up, and has a copy of the shard, could hold no more tracks. */
+    public boolean hasANodeWithAFullHeap(int shard) {
+        return directory.replicas(shard).stream()
+                .flatMap(node -> current(node).stream())
+                .anyMatch(heartbeat -> heartbeat.condition().capacity().heapIsFull());
+    }
+
     /** Whether a node that is up knows a newer state than this one. */
     public boolean isBehind() {
         long version = copy.get().version();

@@ -4,6 +4,7 @@ import harborwatch.control.LocalReplicas;
 import harborwatch.control.plan.Capacity;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.topology.Topology;
+import harborwatch.model.StrainedAreas;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Replica;
@@ -65,6 +66,11 @@ public final class Hosting {
         }
 
         @Override
+        public void onHolders(List<Integer> nodes) {
+            replica.onHolders(nodes);
+        }
+
+        @Override
         public CompletableFuture<Void> transferLeader(int node) {
             return replica.transferLeader(node);
         }
@@ -75,12 +81,15 @@ public final class Hosting {
     private final Setbacks failedCopies = new Setbacks(FAILING_COPY_TOLERATED_MS, Hosting::nowMs);
     private volatile Capacity.Space space = Capacity.Space.AMPLE;
     private final HostedShards shards;
+    private final HeapBudget heap;
     private final LocalReplicas<Hosted> replicas;
 
-    public Hosting(int self, LogServer logs, Machines machines, HostedShards shards) throws IOException {
+    public Hosting(int self, LogServer logs, Machines machines, HostedShards shards, HeapBudget heap)
+            throws IOException {
         this.self = self;
         this.logs = logs;
         this.shards = shards;
+        this.heap = heap;
         var host = new LocalReplicas.Host<Hosted>() {
             private long term;
 
@@ -135,6 +144,8 @@ public final class Hosting {
     public Condition condition(boolean standingBy) {
         var waiting = new ArrayList<String>();
         var reports = new ArrayList<GroupReport>();
+        heap.review(replicas.running().keySet());
+        heap.warning().ifPresent(waiting::add);
         replicas.failures().forEach((group, reason) -> waiting.add(nameOf(group) + ": " + reason));
         replicas.running().forEach((group, hosted) -> {
             ReplicaStatus status = hosted.replica.status();
@@ -154,7 +165,7 @@ public final class Hosting {
                         .withTrouble(status.hasRoom(), unreached));
             });
         });
-        var capacity = new Capacity(space, failedCopies.recent());
+        var capacity = new Capacity(space, failedCopies.recent(), heap.isFull());
         if (capacity.space() != Capacity.Space.AMPLE && waiting.isEmpty()) {
             waiting.add("its disk is too full to be given its share of copies");
         }
@@ -174,7 +185,21 @@ public final class Hosting {
         List<Integer> members = status.members();
         ShardReport.Load load = report == null ? null : report.load();
         if (report == null || load == null) {
-            return new GroupReport(group, self, status.term(), members, status.caughtUp(), 0, 0, 0, 0);
+            return new GroupReport(
+                    group,
+                    self,
+                    status.term(),
+                    members,
+                    status.caughtUp(),
+                    0,
+                    0,
+                    0,
+                    0,
+                    StrainedAreas.NONE,
+                    false,
+                    true,
+                    List.of(),
+                    heap.heldBy(group));
         }
         long cells = Arrays.stream(load.sampledLeaves())
                 .map(report.ownership()::cellAround)
@@ -193,7 +218,8 @@ public final class Hosting {
                 load.strained(),
                 false,
                 true,
-                List.of());
+                List.of(),
+                heap.heldBy(group));
     }
 
     private static String nameOf(int group) {

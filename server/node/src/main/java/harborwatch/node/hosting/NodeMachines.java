@@ -43,6 +43,7 @@ public final class NodeMachines implements Hosting.Machines {
             History history,
             PromiseWatch promises,
             Evidence evidence,
+            HeapBudget heap,
             int tickMs) {}
 
     private final LogServer logs;
@@ -112,7 +113,7 @@ public final class NodeMachines implements Hosting.Machines {
                 parts.gossip().clock(),
                 parts.network(),
                 directory,
-                Tracker::new,
+                (territory, ids) -> new Tracker(territory, ids, parts.heap().forWorker(shard)),
                 parts.evidence(),
                 parts.picture()::publishingLagMs,
                 background);

@@ -150,7 +150,10 @@ public final class ReplicaFolder implements Closeable {
     /** For a replica that is closed, and whose log has gone on elsewhere to that term. What was abandoned stays. */
     public void delete(long term) throws IOException {
         if (holdsAReplica(folder)) {
-            if (Files.exists(diverged) || setAside.hasMissedAVouch(term)) {
+            // A later term than the leader's is of a history that the others have lost.
+            if (Files.exists(diverged)
+                    || setAside.hasMissedAVouch(term)
+                    || raft.term().orElse(0) > term) {
                 abandonEverything();
             }
             for (Path part : DurableFiles.list(folder)) {

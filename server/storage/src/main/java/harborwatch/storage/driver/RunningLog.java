@@ -204,6 +204,10 @@ public final class RunningLog implements Closeable {
         step(core -> core.onPlaced(members));
     }
 
+    public void onHolders(List<Integer> nodes) {
+        step(core -> core.onHolders(nodes));
+    }
+
     /** False if the vote gate was open. */
     public boolean vouch() {
         var waited = new CompletableFuture<Boolean>();

@@ -83,7 +83,7 @@ public final class Births {
         }
         lateReports.noteAtHead(track, report, 0);
         tracks.index.follow(track);
-        if (tracks.owned() > Tracking.MOST_TRACKS && !report.signals()) {
+        if ((tracks.isOutOfMemory || tracks.owned() > Tracking.MOST_TRACKS) && !report.signals()) {
             changes.finish(track, Status.ENDED, 0);
             return track;
         }

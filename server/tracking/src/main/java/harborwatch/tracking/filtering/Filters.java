@@ -63,6 +63,10 @@ public final class Filters {
     private double agility;
     private double stillness;
 
+    public void reserve(int slots) {
+        states = Arrays.copyOf(states, slots * STRIDE);
+    }
+
     /** Sets every model from one belief, centred on the track's position. */
     public void start(Track track, Gaussian belief, double agileShare, double stillShare) {
         int at = track.slot * STRIDE;

@@ -22,6 +22,7 @@ final class BoxGrid {
     /** The bit above each of a piece's fields, which a subtraction clears if that field falls short. */
     private static final long GUARDS = 0xa_8080_8080L;
 
+    private static final int USUAL_PIECES_A_BOX = 3;
     private static final int WORDS_PER_LINE = 8;
     // A bucket is a word too: where its entries start, how many it has room for, and how many it has.
     private static final int ROOM_SHIFT = 16;
@@ -48,6 +49,17 @@ final class BoxGrid {
     /** True once tiles share buckets too often. The owner then calls {@link #clearAndGrow}, and adds every box again. */
     boolean isCrowded() {
         return size > 2 * buckets.length && buckets.length < 1 << (Long.SIZE - 1 - Tiling.PIECE_BITS);
+    }
+
+    /** While it is empty. */
+    void expect(int boxes) {
+        int count = USUAL_PIECES_A_BOX * boxes;
+        int length = buckets.length;
+        while (count > 2 * length) {
+            length *= 4;
+        }
+        buckets = new long[length];
+        entries = new long[4 * count + length];
     }
 
     void clearAndGrow() {

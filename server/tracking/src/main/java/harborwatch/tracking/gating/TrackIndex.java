@@ -73,6 +73,11 @@ public final class TrackIndex {
         search.reserve(slots);
     }
 
+    /** Before the first track. */
+    public void expect(int count) {
+        listings.grid.expect(BoxGrid.LAYERS * count);
+    }
+
     /** Call it when a track's course has changed. */
     public void follow(Track track) {
         long nowMs = clock.nowMs();

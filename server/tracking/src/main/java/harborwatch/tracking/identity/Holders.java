@@ -12,6 +12,10 @@ public final class Holders {
 
     private final Long2ObjectOpenHashMap<Track> firstHolders = new Long2ObjectOpenHashMap<>();
 
+    public void reserve(int identities) {
+        firstHolders.ensureCapacity(identities);
+    }
+
     /** The rest follow by {@link Track#nextWithIdentity}. */
     public @Nullable Track first(long identity) {
         return firstHolders.get(identity);

@@ -10,6 +10,7 @@ import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.identity.Holders;
 import harborwatch.tracking.identity.Relays;
 import harborwatch.tracking.sensor.RadarCover;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -34,6 +35,9 @@ public final class Tracks {
     public final Rota rota;
     public final Prefetch prefetch = new Prefetch(this);
 
+    /** There is no room for more, however few there are. */
+    public boolean isOutOfMemory;
+
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
     private @Nullable Track[] bySlot = new Track[16];
@@ -48,6 +52,20 @@ public final class Tracks {
         rota = new Rota(alarms);
         census = new Census(this, clock);
         radarCover = new RadarCover(clock);
+    }
+
+    /** Before the first track. Growing on the way to so many would do much of a takeover's work twice. */
+    public void expect(int count) {
+        if (count >= RestoreOrder.MANY) {
+            // In the usual steps, so that no array ends up larger than a worker's that grew.
+            int room = HashCommon.nextPowerOfTwo(count);
+            bySlot = new Track[room];
+            byId.ensureCapacity(count);
+            holders.reserve(count);
+            filters.reserve(room);
+            index.reserve(room);
+            index.expect(count);
+        }
     }
 
     /** A blank track. The caller starts its filter and then indexes it. */

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -241,6 +242,64 @@ class CalmLogTest {
 
         assertThatThrownBy(() -> log.scheduler.runFor(3000)).isInstanceOf(DivergedException.class);
         assertThat(Objects.requireNonNull(log.leader()).node).isNotEqualTo(1);
+    }
+
+    /** No vouch is needed, so the log stays in its era, with lower terms than the newcomer's. */
+    @ParameterizedTest(name = "rebooted: {0}")
+    @ValueSource(booleans = {true, false})
+    void aNewcomerOfAStretchThatAllOtherDisksHaveLostDoesNotOutrankThem(boolean rebooted) {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.invariants.excuse();
+        List<Server> founders = List.of(log.server(1), log.server(2), log.server(3));
+        List<Disk> old = founders.stream()
+                .map(server -> Objects.requireNonNull(server.disk).copy())
+                .toList();
+        log.operator.moveTo(List.of(1, 2, 4));
+        log.scheduler.runFor(2000);
+        for (int term = 0; term < 10; term++) {
+            Objects.requireNonNull(log.leader())
+                    .tell(raft -> raft.resign(raft.status().term(), "to spend a term"));
+            log.scheduler.runFor(500);
+        }
+        if (rebooted) {
+            log.server(4).cutPower();
+        } else {
+            log.server(4).kill();
+        }
+        log.operator.placeOn(List.of(1, 2, 3));
+        for (Server server : founders) {
+            server.cutPower();
+            server.setDisk(old.get(server.node - 1));
+        }
+        log.forgetWhatWasApplied();
+        founders.forEach(Server::start);
+        log.scheduler.runFor(3000);
+        write(log, 5);
+        Status before =
+                Objects.requireNonNull(Objects.requireNonNull(log.leader()).status());
+
+        log.server(4).start();
+        log.scheduler.runFor(5000);
+        assertThat(Objects.requireNonNull(log.leader()).status()).isEqualTo(before);
+    }
+
+    @Test
+    void aBlankReplicaThatStartedAmidAMoveIsToldOfItsEnd() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        List<Integer> moved = List.of(2, 3, 4);
+        log.operator.moveTo(moved);
+        for (int step = 0; step < 4; step++) {
+            log.scheduler.runFor(1000);
+            log.operator.steer();
+        }
+        IntStream.rangeClosed(1, 4).forEach(node -> log.server(node).cutPower());
+        log.server(1).setDisk(null);
+        log.server(4).setDisk(Objects.requireNonNull(log.server(4).disk).replacedBy(new Disk()));
+        moved.forEach(node -> log.server(node).start());
+        assertThat(log.runUntil(() -> log.leader() != null, 3000)).isFalse();
+
+        log.operator.placeOn(moved);
+        assertThat(log.runUntil(() -> log.leader() != null, 3000)).isTrue();
     }
 
     private static void write(RaftSimulation log, int entries) {

@@ -36,6 +36,8 @@ public final class Driver implements Effects {
         /** {@code bulkBytes} is 0 for a small message, which waits behind no large one. */
         void send(int to, Consumer<Driver> delivery, int bulkBytes);
 
+        default void beforeFlush(Raft raft) {}
+
         /** How long a write that begins now takes. */
         long writeMs();
 
@@ -182,6 +184,7 @@ public final class Driver implements Effects {
 
     private void flush() {
         raft.onPlaced(process.members());
+        process.beforeFlush(raft);
         long dueMs = raft.flush();
         Invariants.require(dueMs > process.clockMs(), Rule.RESTS, "node %d wants a flush at once", node);
         flushAt(dueMs);

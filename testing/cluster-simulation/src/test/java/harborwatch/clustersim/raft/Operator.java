@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Moves the log from node to node as the controller does: it starts newcomers, and deletes those that have left. */
 final class Operator {
@@ -13,6 +14,7 @@ final class Operator {
     private final int most;
     private List<Integer> settled;
     private List<Integer> goal;
+    private List<Integer> holders;
 
     Operator(RaftSimulation simulation, int fewest, int most) {
         this.simulation = simulation;
@@ -22,10 +24,16 @@ final class Operator {
                 .boxed()
                 .toList();
         goal = settled;
+        holders = settled;
     }
 
     List<Integer> settled() {
         return settled;
+    }
+
+    /** As in a placement, the newcomers of a move that was called off stay on the list until a move ends. */
+    List<Integer> holders() {
+        return holders;
     }
 
     /** Fewer than half of any membership that the log has had. */
@@ -61,9 +69,21 @@ final class Operator {
                 next.add(node);
             }
         }
-        goal = next.stream().sorted().toList();
+        moveTo(next.stream().sorted().toList());
+    }
+
+    void moveTo(List<Integer> nodes) {
+        goal = nodes;
+        holders = Stream.concat(holders.stream(), goal.stream()).distinct().toList();
         startMembers();
         steer();
+    }
+
+    /** As the controller does when a move ends, or its own disks have gone back in time. */
+    void placeOn(List<Integer> nodes) {
+        settled = nodes;
+        goal = nodes;
+        holders = nodes;
     }
 
     /** Leaders that have been deposed, and do not know it, are asked as well. */
@@ -84,7 +104,7 @@ final class Operator {
                 .map(Server::driver)
                 .anyMatch(driver -> driver != null && driver.status().changingMembers());
         if (!changing && !possible.isEmpty() && possible.stream().allMatch(goal::equals)) {
-            settled = goal;
+            placeOn(goal);
             for (Server server : simulation.servers) {
                 // Some stay for a while, as on a node that has not heard of the move.
                 if (server.disk != null && !goal.contains(server.node) && simulation.random.nextInt(8) == 0) {

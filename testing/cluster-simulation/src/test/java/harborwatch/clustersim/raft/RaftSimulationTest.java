@@ -53,7 +53,7 @@ class RaftSimulationTest {
 
     /** In each, the log moves on while a blank replica, which was told of its old place, is still waiting. */
     @ParameterizedTest
-    @ValueSource(longs = {1492, 5182, 6897})
+    @ValueSource(longs = {1492, 5182, 6897, 200_728})
     void aBlankReplicaDoesNotWaitForNodesThatTheLogHasLeft(long seed) {
         assertThat(RaftSimulation.run(seed).commits()).isPositive();
     }

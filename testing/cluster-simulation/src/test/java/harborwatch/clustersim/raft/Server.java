@@ -159,6 +159,11 @@ final class Server implements Driver.Surroundings {
     }
 
     @Override
+    public void beforeFlush(Raft raft) {
+        raft.onHolders(simulation.operator.holders());
+    }
+
+    @Override
     public List<Integer> members() {
         return simulation.operator.settled();
     }
