@@ -12,7 +12,8 @@ each rule. Every new kind of breach is planted in a sound record, and each judge
 A reused `seq` that cannot be read back is asked for again at the end, and is then a breach. Three other reads were skipped in the same way: the choice
 of trails, a trail's first reading, and the choice of a track and an identity to query. Each now fails the audit.
 
-Its first run found three bugs: playback showed a new track [too late](playback-shows-new-track-late.md) or [too early](playback-shows-new-track-early.md), and
+Its first runs found four bugs. A [silent raft](silent-raft-live-beside-its-beacon.md) was live twice,
+playback showed a new track [too late](playback-shows-new-track-late.md) or [too early](playback-shows-new-track-early.md), and
 [search missed restored tracks](restored-search-misses-parts.md). It also blamed views for lacking tracks that had faded after the audit's streams had stopped.
 The streams now outlast the reads.
 

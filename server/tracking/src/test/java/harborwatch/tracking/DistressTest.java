@@ -77,6 +77,22 @@ class DistressTest {
     }
 
     @Test
+    void aRaftIsNotLiveBesideItsBeaconOnceBothAreSilent() {
+        desk.play(0, 180, second -> {
+            desk.fix("far", "mmsi:240000001", 0, 50_000, 0, 0);
+            if (second < 90) {
+                desk.report("radar", second, 0);
+                if (second % 5 == 0) {
+                    desk.fix("ais", "mmsi:970000001", second, 0, 1, 90);
+                }
+            }
+            if (second > 60) {
+                assertThat(desk.liveRows()).as("at %d s", second).hasSize(2);
+            }
+        });
+    }
+
+    @Test
     void anAircraftThatSquawksDistressAndVanishesStaysOnTheScreen() {
         desk.play(0, 400, second -> {
             desk.report("radar", 0, 5_000);

@@ -276,6 +276,24 @@ final class Duplicates {
         }
     }
 
+    /** A silent beacon no longer renews the doubt about its carrier, but only a later plot can show the two apart. */
+    boolean fellSilentWithBeacon(Track carrier) {
+        if (!carrier.isUnconfirmed || carrier.hasIdentity()) {
+            return false;
+        }
+        IntArrayList around = neighbours(carrier, CARRIER_SEARCH_M);
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null
+                    && other.isBeacon()
+                    && !Identities.isFresh(other, clock.nowMs())
+                    && Identities.isFresh(other, carrier.timeMs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Each plot of a nameless flight in distress is shown at once, before the plots can be seen to be one flight's. */
     void gatherFirstPlots(Track flight) {
         if (!flight.isFlying() || flight.spanMs() > FIRST_PLOTS_MS || flight.hits < 3) {

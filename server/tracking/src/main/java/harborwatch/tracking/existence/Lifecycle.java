@@ -334,7 +334,8 @@ public final class Lifecycle {
                     || WildFixes.isBeliedByScans(track)
                     || Namesakes.doubt(track, tracks, clock.awakeMs())
                     || wasLostInAnOutage(track)
-                    || isTooCoarseToTell(track);
+                    || isTooCoarseToTell(track)
+                    || duplicates.fellSilentWithBeacon(track);
         } else {
             unconfirmed = (isSteady(track) || (!track.isWithheld() && isProbablyReal(track, quietMs)))
                     && !duplicates.isBarredByAGhost(track);
