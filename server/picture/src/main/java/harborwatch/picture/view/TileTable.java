@@ -10,6 +10,7 @@ import harborwatch.picture.view.Tombstones.Tombstone;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.shard.ShardSnapshot;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -53,7 +54,10 @@ final class TileTable {
     private final TrackRows unpacked = new TrackRows();
     private final Tombstones tombstones = new Tombstones();
     private final LongArrayFIFOQueue sweepStamps = new LongArrayFIFOQueue();
-    private final Map<Integer, ShardCounters> receivedBySnapshot = new HashMap<>();
+    private final Map<Integer, ShardCounters> received = new HashMap<>();
+    /** By shard. What they say of {@link #received} is decoded only when a snapshot is loaded. */
+    private final Int2ObjectOpenHashMap<Commit> lastCommits = new Int2ObjectOpenHashMap<>();
+
     private ShardCounters snapshotsDependOn = ShardCounters.ZERO;
     private long stamp = 1;
     private long forgottenStamp;
@@ -134,6 +138,7 @@ final class TileTable {
 
     void apply(Commit commit) {
         putAll(commit.rows().unpackInto(unpacked), commit.shard(), commit.epoch(), commit.logTime());
+        lastCommits.put(commit.shard(), commit);
         Transit transit = Transit.of(commit);
         for (long id : commit.released()) {
             release(id, transit);
@@ -161,7 +166,12 @@ final class TileTable {
             }
         }
         matching(entry -> entry.shard == shard && !present.contains(entry.id)).forEach(this::lose);
-        receivedBySnapshot.put(shard, snapshot.received());
+        // A shard that was away can still list a transfer whose track has arrived, ended and been forgotten.
+        lastCommits
+                .values()
+                .forEach(last -> received.put(last.shard(), last.ledger().received()));
+        lastCommits.clear();
+        received.put(shard, snapshot.received());
         snapshotsDependOn = snapshotsDependOn.raise(snapshot.dependencies());
         inTransit.stream()
                 .map(entry -> entry.transit)
@@ -173,6 +183,7 @@ final class TileTable {
 
     /** Drops a shard's tracks, so that a later {@link #load} brings them back. */
     void unload(int shard) {
+        lastCommits.remove(shard);
         matching(entry -> entry.shard == shard).forEach(this::remove);
     }
 
@@ -318,11 +329,11 @@ final class TileTable {
         }
     }
 
-    /** A track that reached its new shard before that one's snapshot, and is not in it, has ended or moved on. */
+    /** A track that reached its new shard and has no newer version here has ended or moved on. */
     private void dropArrived(Transit transit) {
         for (ShardSnapshot.InTransit transfer : transit.transfers()) {
-            ShardCounters received = receivedBySnapshot.getOrDefault(transfer.toShard(), ShardCounters.ZERO);
-            if (received.get(transit.fromShard()) >= transfer.transferNumber()) {
+            ShardCounters consumed = received.getOrDefault(transfer.toShard(), ShardCounters.ZERO);
+            if (consumed.get(transit.fromShard()) >= transfer.transferNumber()) {
                 TrackRows sent = transfer.tracks();
                 for (int row = 0; row < sent.size(); row++) {
                     Entry entry = entries.get(sent.id(row));
