@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Adds what a cluster lists to a folder. It drops nothing that the folder held, and notes what it could not get. */
 final class BackupRun {
@@ -92,15 +93,41 @@ final class BackupRun {
         var observations = new ArrayList<Period>();
         for (int shard = 0; shard < now.expiries().size(); shard++) {
             Backups.Expiry expiry = now.expiries().get(shard);
-            if (expiry.below() > firstNeeded.getOrDefault((long) shard, 0L)) {
-                long from = Math.min(before.time(), expiry.before()) - Manifest.LATEST_MS;
+            if (expiry.below() > firstNeeded.getOrDefault((long) shard, 0L)
+                    && !wasCopiedByAnOldRelease(shard, expiry)) {
+                long from = lastHeldBefore(expiry.before()) - Manifest.LATEST_MS;
                 observations.add(new Period(Math.max(from, before.completeFrom()), expiry.before() - 1));
             }
         }
         long firstOpen = (before.time() - Manifest.LATEST_MS) / Manifest.MINUTE_MS * Manifest.MINUTE_MS;
+        if (firstOpen < now.trailsFrom() || before.time() > now.time()) {
+            long held = lastHeldBefore(Long.MAX_VALUE) - Manifest.LATEST_MS;
+            firstOpen = Math.min(firstOpen, held / Manifest.MINUTE_MS * Manifest.MINUTE_MS);
+        }
         return new Gaps(
                 notIn(before.gaps().observations(), observations),
                 notIn(before.gaps().trails(), List.of(new Period(firstOpen, now.trailsFrom() - 1))));
+    }
+
+    /** For a shard that has been quiet since a release before 0.7.0 copied it, the times tell better than the numbers. */
+    private boolean wasCopiedByAnOldRelease(int shard, Backups.Expiry expiry) {
+        List<BackupItem> segments = before.items().stream()
+                .filter(item -> item.kind().equals(BackupItem.OBSERVATIONS) && item.shard() == shard)
+                .toList();
+        return !segments.isEmpty()
+                && segments.stream().allMatch(segment -> segment.span() == null)
+                && expiry.before() + Manifest.LATEST_MS < lastHeldBefore(Long.MAX_VALUE);
+    }
+
+    /** The last run's own time is too late if its clock was fast, so what it copied decides. */
+    private long lastHeldBefore(long limit) {
+        long latest = Math.min(before.time(), limit);
+        return before.items().stream()
+                .flatMap(item -> Stream.ofNullable(item.span()))
+                .filter(span -> span.from() < latest)
+                .mapToLong(span -> Math.min(span.to() + 1, latest))
+                .max()
+                .orElse(latest);
     }
 
     private static List<Period> notIn(List<Period> known, List<Period> found) {

@@ -103,6 +103,30 @@ final class BackupRunTest {
     }
 
     @Test
+    void aRunUnderAFastClockDoesNotNarrowTheGapThatFollows() throws Exception {
+        now = minute(600);
+        run(segment(1, "a"), segment(2, "b"));
+        expiry = new Expiry(30, minute(30));
+        trailsFrom = minute(15);
+        now = minute(31);
+
+        assertThat(run().missed())
+                .isEqualTo(new Gaps(List.of(new Period(minute(3) - 35_000, minute(30) - 1)), List.of(minutes(2, 15))));
+    }
+
+    @Test
+    void whatAnOldReleaseCopiedFromAQuietShardIsNoGapOnceItExpires() throws Exception {
+        var old = new BackupItem(segment(1, "a").id(), "open", 1, 0);
+        BackupFolder.write(folder.fileOf(old, 0), new byte[1]);
+        folder.save(new Manifest(1, "coast", minute(10), 0, List.of(old), Gaps.NONE));
+        expiry = new Expiry(2, minute(2));
+        now = minute(11);
+
+        assertThat(run().missed()).isEqualTo(Gaps.NONE);
+        assertThat(run().missed()).isEqualTo(Gaps.NONE);
+    }
+
+    @Test
     void aFileThatCannotBeReadIsNamedAndCopiedAgain() throws Exception {
         BackupItem item = segment(1, "a");
         run(item);
