@@ -62,14 +62,15 @@ function geometryOf(parts: Vertex[][]): Geometry {
 /** One feature for each track, as of its last position, with the times of all its positions in `coordTimes`. */
 function* geojson(tracks: Excerpt[]): Generator<string> {
   yield '{"type":"FeatureCollection","features":[\n';
-  for (const [index, { points, beforePeriod, ...named }] of tracks.entries()) {
+  for (const [index, { points, beforePeriod, former_names, ...named }] of tracks.entries()) {
     const parts = partsOf(points);
     const [time, lat, lon, speed_mps, course_deg, alt] = points.at(-1) ?? [];
     const last = { time, lat, lon, speed_mps, course_deg, alt_m: alt ?? undefined };
     const coordTimes = parts.flat().map(([each]) => iso(each));
+    const { name, callsign } = former_names?.find(({ to }) => (time ?? 0) <= to) ?? named;
     const feature: Feature = {
       type: 'Feature',
-      properties: { ...named, ...last, shown: undefined, before_period: beforePeriod, coordTimes },
+      properties: { ...named, name, callsign, ...last, shown: undefined, before_period: beforePeriod, coordTimes },
       geometry: geometryOf(parts),
     };
     yield `${index === 0 ? '' : ',\n'}${JSON.stringify(feature)}`;

@@ -11,7 +11,9 @@ const spanAt = <T extends Span>(spans: T[] | undefined, timeMs: number) =>
   spans?.find(({ from, to }) => from <= timeMs && timeMs <= to);
 
 /** The identity that a track had at one of its positions, with the names only if they go with it. */
-export function namesAt({ identities, identity, name, callsign }: RecordedTrack, timeMs: number) {
+export function namesAt(track: RecordedTrack, timeMs: number) {
+  const { identities, identity, former_names } = track;
+  const { name, callsign } = former_names?.find(({ to }) => timeMs <= to) ?? track;
   const then = identities ? spanAt(identities, timeMs)?.identity : identity;
   return then === identity ? { identity, name, callsign } : { identity: then, name: undefined, callsign: undefined };
 }

@@ -105,13 +105,15 @@ export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kin
   before?: TrailPoint;
   after?: TrailPoint;
   identities?: (Span & { identity: string })[];
+  /** What the identity was called up to each time, if it was renamed in the period. */
+  former_names?: { to: number; name?: string; callsign?: string }[];
   emergencies?: (Span & { emergency: string })[];
 }
 
 export interface History {
   oldest: number;
   newest: number;
-  /** What a restore lacked. The first is all that came before the backup, and `oldest` lies after the last. */
+  /** What a restore lacked. The first is all that came before the backup. */
   gaps?: Span[];
   /** Where to go on from, if the reply was cut short. */
   next?: number;

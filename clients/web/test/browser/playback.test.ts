@@ -4,7 +4,7 @@ import { writeFileSync } from 'node:fs';
 import { setTimeout as delay } from 'node:timers/promises';
 import type { FeatureCollection } from 'geojson';
 import type { Page } from 'playwright-core';
-import { beforeAll, describe, expect, test } from 'vitest';
+import { beforeAll, expect, test } from 'vitest';
 import { OUTLINES } from '../../src/picture/symbols';
 import type { Emergencies, History, RecordedTrack } from '../../src/server/shapes';
 import { Desk, exported, soon, textOf, visit } from '../rig/desk';
@@ -138,15 +138,11 @@ test("a track's export claims no expiry on a new cluster, and says what it leave
   expect(await textOf(page, '.playback output')()).not.toContain('expired');
 });
 
-describe('a ship that was renamed', () => {
-  let shown = '';
-  beforeAll(async () => {
-    await desk.cluster.save('/v1/names', JSON.stringify({ names: [{ identity: CALLER.identity, name: 'SECOND' }] }));
-    const page = await desk.open(at(CALLER, times.calm));
-    await page.locator('.tracks tbody tr').waitFor({ timeout: 45_000 });
-    shown = await textOf(page, '.tracks tbody')();
-  }, 120_000);
-
-  // An open bug: journal/bugs/console-18-rename-changes-the-past.md
-  test.fails('keeps its former name in earlier playback', () => expect(shown).toContain('FIRST'));
+test('a ship that was renamed keeps its former name in earlier playback', async () => {
+  await desk.cluster.save('/v1/names', JSON.stringify({ names: [{ identity: CALLER.identity, name: 'SECOND' }] }));
+  const page = await desk.open(at(CALLER, times.calm));
+  await soon(textOf(page, '.tracks tbody')).toContain('FIRST');
+  await visit(page, at(CALLER, times.calm).replace(`,${times.end}&`, `,${Date.now()}&`));
+  await soon(textOf(page, '.tracks tbody')).toContain('FIRST');
+  expect(await exported(page, 'Export CSV')).toContain('FIRST');
 });

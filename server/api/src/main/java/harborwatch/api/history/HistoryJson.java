@@ -3,6 +3,7 @@ package harborwatch.api.history;
 import static harborwatch.model.JsonBytes.literal;
 
 import harborwatch.api.http.Replies;
+import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
 import harborwatch.history.Distress;
 import harborwatch.history.Playback;
@@ -11,11 +12,12 @@ import harborwatch.history.Trail;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Identity;
 import harborwatch.model.JsonBytes;
-import harborwatch.model.Names;
+import harborwatch.model.Name;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateJson;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Trails and playback as JSON: a track is its newest update with a list of points. */
 final class HistoryJson {
@@ -34,15 +36,19 @@ final class HistoryJson {
 
     private record Signal(String emergency, long from, long to) {}
 
-    private final Names names;
+    /** What the track's identity was called up to a time, from the one before on. */
+    private record FormerName(
+            long to, @Nullable String name, @Nullable String callsign) {}
 
-    HistoryJson(Names names) {
+    private final NameDirectory names;
+
+    HistoryJson(NameDirectory names) {
         this.names = names;
     }
 
     byte[] trail(Trail trail) {
         var out = new JsonBytes();
-        openTrack(out, trail.track());
+        openTrack(out, trail.track(), Long.MAX_VALUE);
         List<String> mergedFrom =
                 trail.mergedFrom().stream().map(TrackRows::idText).toList();
         out.put(literal(",\"merged_from\":")).put(Replies.JSON.writeValueAsBytes(mergedFrom));
@@ -69,7 +75,8 @@ final class HistoryJson {
         out.put(literal(",\"tracks\":["));
         for (int i = 0; i < playback.tracks().size(); i++) {
             Chunk track = playback.tracks().get(i);
-            openTrack(i == 0 ? out : out.put(','), track);
+            openTrack(i == 0 ? out : out.put(','), track, playback.coveredTo());
+            writeFormerNames(out, track.last().identity(0), playback);
             List<Point> points = track.points();
             writeIdentities(out, points);
             writeEmergencies(out, playback.distress().getOrDefault(track.id(), List.of()));
@@ -88,7 +95,7 @@ final class HistoryJson {
         return out.put(']').put('}').take();
     }
 
-    private void openTrack(JsonBytes out, Chunk track) {
+    private void openTrack(JsonBytes out, Chunk track, long namedAt) {
         long identity = track.last().identity(0);
         UpdateJson.openObject(
                 out,
@@ -96,7 +103,22 @@ final class HistoryJson {
                 0,
                 track.shard(),
                 track.epoch(),
-                identity == Identity.NONE ? null : names.find(identity));
+                identity == Identity.NONE ? null : names.findAt(identity, namedAt));
+    }
+
+    private void writeFormerNames(JsonBytes out, long identity, Playback playback) {
+        List<FormerName> former = names.renamings(identity)
+                .filter(time -> time >= playback.coveredFrom() && time <= playback.coveredTo())
+                .mapToObj(time -> {
+                    Name name = names.findAt(identity, time - 1);
+                    return name == null
+                            ? new FormerName(time - 1, null, null)
+                            : new FormerName(time - 1, name.name(), name.callsign());
+                })
+                .toList();
+        if (!former.isEmpty()) {
+            out.put(literal(",\"former_names\":")).put(Replies.JSON.writeValueAsBytes(former));
+        }
     }
 
     private static void writeIdentities(JsonBytes out, List<Point> points) {

@@ -24,9 +24,12 @@ final class NameChange {
     private static final Duration FLIGHT_HOLD = Duration.ofHours(1);
     private static final String FLIGHT_KEYS = NameDirectory.CALLSIGN + "icao:";
 
+    private static final String NOBODY = "-".repeat(StoredName.HOLDER_LENGTH);
+
     final Map<String, String> puts = new HashMap<>();
 
     private final Map<String, String> table;
+    private final long nowMs;
     private final long nowMinute;
     /** Those that were found to need no change, or to allow none. */
     private final Set<String> unwritten = new HashSet<>();
@@ -35,6 +38,7 @@ final class NameChange {
 
     NameChange(Map<String, String> table, long nowMs) {
         this.table = table;
+        this.nowMs = nowMs;
         nowMinute = Duration.ofMillis(nowMs).toMinutes();
     }
 
@@ -76,11 +80,21 @@ final class NameChange {
             }
         }
         puts.put(key, new StoredName(nowMinute, holderOf(caller), text).encode());
+        if (old != null && !old.text().equals(text) && !key.startsWith(NameDirectory.HULL)) {
+            keepForPlayback(key, old.text());
+        }
         return true;
     }
 
+    private void keepForPlayback(String key, String text) {
+        String pastKey = NameDirectory.PAST + key.substring(1);
+        StoredName earlier = StoredName.decode(puts.getOrDefault(pastKey, table.get(pastKey)));
+        String all = new PastName(key.substring(0, 1), nowMs, text).after(earlier == null ? "" : earlier.text());
+        puts.put(pastKey, new StoredName(nowMinute, NOBODY, all).encode());
+    }
+
     /**
-     * A tenth of the table, so that the sort is seldom needed: first what nobody holds, then from the token that holds
+     * A tenth of the table, so that the sort is seldom needed: first past names, then what nobody holds, then from the token that holds
      * most, so that one which floods the table loses its own.
      */
     Set<String> keysToForget() {
@@ -101,7 +115,8 @@ final class NameChange {
                 .filter(row -> !row.holder.isEmpty())
                 .collect(Collectors.groupingBy(Row::holder, Collectors.counting()));
         return rows.stream()
-                .sorted(Comparator.<Row>comparingLong(row -> -held.getOrDefault(row.holder, Long.MAX_VALUE))
+                .sorted(Comparator.<Row, Boolean>comparing(row -> !row.key.startsWith(NameDirectory.PAST))
+                        .thenComparingLong(row -> -held.getOrDefault(row.holder, Long.MAX_VALUE))
                         .thenComparingLong(Row::heardMinute)
                         .thenComparing(Row::identity))
                 .limit(rows.size() / 10)

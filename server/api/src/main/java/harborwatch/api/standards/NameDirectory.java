@@ -1,5 +1,6 @@
 package harborwatch.api.standards;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
 import harborwatch.control.registry.Registry;
@@ -22,6 +23,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,8 @@ public final class NameDirectory implements Names {
     static final String NAME = "n";
     static final String CALLSIGN = "c";
     static final String HULL = "h";
+    /** Holds an identity's {@link PastName}s. */
+    static final String PAST = "p";
 
     /**
      * In UTF-8. A ship with all three parts takes up to 150, so 100,000 are left after a tenth has been forgotten. The rest
@@ -62,6 +67,43 @@ public final class NameDirectory implements Names {
     @Override
     public @Nullable Name find(long identity) {
         return byIdentity.get(partOf(identity)).get(identity);
+    }
+
+    /** As it was at a time. A part that was first heard later counts too. */
+    public @Nullable Name findAt(long identity, long time) {
+        Name now = find(identity);
+        if (now == null) {
+            return null;
+        }
+        List<PastName> past = pastOf(now);
+        return new Name(
+                now.identity(),
+                textAt(time, NAME, past, now.name()),
+                textAt(time, CALLSIGN, past, now.callsign()),
+                now.hull());
+    }
+
+    /** The times at which a name or callsign gave way to another. */
+    public LongStream renamings(long identity) {
+        return Stream.ofNullable(find(identity))
+                .flatMap(name -> pastOf(name).stream())
+                .mapToLong(PastName::until)
+                .sorted()
+                .distinct();
+    }
+
+    private List<PastName> pastOf(Name name) {
+        StoredName stored = StoredName.decode(registry.table(TABLE).get(PAST + name.identity()));
+        return stored == null ? List.of() : PastName.decode(stored.text());
+    }
+
+    private static @Nullable String textAt(long time, String part, List<PastName> past, @Nullable String now) {
+        for (PastName each : past) {
+            if (each.part().equals(part) && each.until() > time) {
+                return Strings.emptyToNull(each.text());
+            }
+        }
+        return now;
     }
 
     /** The identities whose name or callsign matches at least so well, the best first. It looks at every name. */

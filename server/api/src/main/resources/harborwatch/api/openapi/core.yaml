@@ -33,7 +33,7 @@ paths:
                   - type: object
                     required: [oldest]
                     properties:
-                      oldest: {type: integer, format: int64, description: Nothing is missing from this time on.}
+                      oldest: {type: integer, format: int64, description: 'Nothing is missing from this time on, except from a backup to its restore.'}
                       gaps: {$ref: '#/components/schemas/Gaps'}
                       next: {type: string}
         default: {$ref: '#/components/responses/Error'}
@@ -141,7 +141,7 @@ paths:
                 type: object
                 required: [oldest, newest, from, to, step_ms, tracks]
                 properties:
-                  oldest: {type: integer, format: int64, description: Nothing is missing from this time on.}
+                  oldest: {type: integer, format: int64, description: 'Nothing is missing from this time on, except from a backup to its restore.'}
                   gaps: {$ref: '#/components/schemas/Gaps'}
                   newest: {type: integer, format: int64}
                   from: {type: integer, format: int64}
@@ -160,6 +160,13 @@ paths:
                             before: {$ref: '#/components/schemas/Point'}
                             after: {$ref: '#/components/schemas/Point'}
                             identities: {$ref: '#/components/schemas/Identities'}
+                            former_names:
+                              description: If the identity was renamed in the period, what it was called up to each `to`.
+                              type: array
+                              items:
+                                type: object
+                                required: [to]
+                                properties: {to: {type: integer, format: int64}, name: {type: string}, callsign: {type: string}}
                             shown:
                               description: When the track was on the screens, with its last position in the box.
                               type: array
@@ -373,7 +380,7 @@ components:
   schemas:
     Gaps:
       description: >-
-        The periods before `oldest` that may lack something, if there are several, as after a restore. The first is all
+        The periods that may lack something, if there are several, as after a restore. The first is all
         before what is kept, and the times between them are whole.
       type: array
       items:

@@ -13,7 +13,7 @@ import harborwatch.control.registry.Tables;
 import harborwatch.model.Hull;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +35,7 @@ class NameWriterTest {
     private final Map<String, Table> committed = new ConcurrentHashMap<>();
     private final AtomicInteger changes = new AtomicInteger();
     private volatile CompletableFuture<Void> controllerIsFree = CompletableFuture.allOf();
+    private volatile long nowMs = System.currentTimeMillis();
     private final Node one = new Node();
     private final Node other = new Node();
 
@@ -55,6 +56,23 @@ class NameWriterTest {
         one.put(NORTH, named(1, "SECOND"), named(1, "FIRST")).join();
 
         assertThat(committedName(1)).isEqualTo("FIRST");
+    }
+
+    @Test
+    void eachEarlierMomentHasTheNameOfItsTimeOrNoneOnceThatIsForgotten() {
+        long start = nowMs;
+        one.put(NORTH, new Name(identity(1), null, "OLD")).join();
+        for (int change = 0; change < 100; change++) {
+            nowMs = start + change;
+            one.put(NORTH, new Name(identity(1), "NAME " + change, change == 95 ? "NEW" : null))
+                    .join();
+        }
+
+        for (int change = 0; change < 100; change++) {
+            Name then = Objects.requireNonNull(one.directory.findAt(Identity.mmsi(1), start + change));
+            assertThat(then.name()).isEqualTo(change < 81 ? null : "NAME " + change);
+            assertThat(then.callsign()).isEqualTo(change < 95 ? "OLD" : "NEW");
+        }
     }
 
     @Test
@@ -124,7 +142,7 @@ class NameWriterTest {
     private final class Node implements Registry {
         private final Map<String, Table> copy = new ConcurrentHashMap<>();
         private final List<Runnable> watchers = new ArrayList<>();
-        final NameDirectory directory = new NameDirectory(this, InstantSource.system());
+        final NameDirectory directory = new NameDirectory(this, () -> Instant.ofEpochMilli(nowMs));
 
         CompletableFuture<List<Name>> put(Grant caller, Name... names) {
             return directory.writer().put(new NameWriter.Post(List.of(names), caller, List.of(NORTH, SOUTH), () -> {
