@@ -1,12 +1,14 @@
-# A read by id gives an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier
+# A read by id gave an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: an outside audit of an upgrade
 - Test: `HistoryTest.aTrackWhoseLastUpdatesAnOldReleaseDidNotStoreDoesNotGoBackInVersion`
 
-Those releases never stored the track's last updates, so its true last version is in no store. Later releases store them, and the case ends when the old
-history expires, a week after the upgrade by default.
+Those releases never stored the track's last updates, so its true last version is in no store.
 
-Two answers would keep the promise. A 404 would also take away the trails of all tracks that are merely hidden at the upgrade. An end with a made-up
-higher version would be untrue, and would make a track that is still alive go back at its next update. Neither was built.
+Their rows lack `FLAG_WAS_SHOWN`. If a track's newest stored update is such a row, hidden and not final, a read by id now gives 404 and names the cause. Playback still
+has its trail. A track that is merely hidden at an upgrade from those releases gets that answer too, until its next update. An end with a made-up higher version
+would have been untrue, and would have made a living track go back at its next update.
+
+A track that was hidden only by its first update on the new shard looks like a live one, and is not told apart.

@@ -1,12 +1,12 @@
-# A restored cluster answers for the time between its backup and the restore as for an empty sea
+# A restored cluster answered for the time between its backup and the restore as for an empty sea
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: an independent test of the fix to backups
 - Test: `KeptObservationsTest.aRestoredClusterReportsTheTimeSinceItsBackup`
 
-What the old cluster saved after its last backup is lost, and `restore` prints the backup's time. But reads list no gap for that period.
+What the old cluster saved after its last backup is lost, but reads listed no gap for that period.
 
-`oldest` lies after the last [gap](backup-with-holes.md). Adding this one would put it after everything in the backup, and a program that reads from
-`oldest` on would find nothing of a whole backup. The fix is a kind of gap that is listed and does not move `oldest`. Every shard already has the
-backup's time. It was not built.
+`oldest` lies after the last [gap](backup-with-holes.md). An ordinary gap would have put it after everything in the backup, and a program that reads from
+`oldest` on would have found nothing. So this is a kind of its own, an outage: reads list it under `gaps`, and it does not move `oldest`. The console and
+`export` name it, and later backups carry it on. Checkpoints and manifests gain the list at their ends. A restore by 0.7.0 or earlier noted none.

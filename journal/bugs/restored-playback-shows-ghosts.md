@@ -6,4 +6,4 @@
 - Test: `PlaybackTest.theTracksOfABackupAreShownUntilItsTimeAndNoLonger`
 
 No update ever ended those tracks. A restore now gives every shard the backup's time, and playback ends each restored track then. A cluster does not
-know that time for a restore by an earlier release, or for one that its own backup had come from.
+know that time for a restore by a release before 0.7.0. A [second restore](twice-restored-playback-shows-ghosts.md) keeps it.

@@ -7,6 +7,7 @@ import harborwatch.client.HarborClient;
 import harborwatch.client.Retries;
 import harborwatch.history.BackupItem;
 import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Origin;
 import harborwatch.model.ByteWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -70,10 +71,8 @@ public final class RestoreCommand implements Callable<Integer> {
                             item.id() + " can no longer be read; run this again, with --skip-damaged to load the rest");
                 }
             }
-            var lacking = new ByteWriter();
-            gaps.write(lacking);
-            lacking.putVarint(manifest.time());
-            Retries.patiently(() -> client.post("/v1/restore/gaps", lacking.toBytes()));
+            byte[] origin = ByteWriter.bytesOf(new Origin(gaps, manifest.time())::write);
+            Retries.patiently(() -> client.post("/v1/restore/gaps", origin));
             Retries.patiently(() -> client.delete("/v1/restore"));
             Manifest.describe(gaps).forEach(out::println);
             out.printf("Restored %,d items, as of %s.%n", whole, Instant.ofEpochMilli(manifest.time()));

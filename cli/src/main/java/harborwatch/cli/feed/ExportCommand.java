@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -102,8 +103,13 @@ final class ExportCommand implements Callable<Integer> {
         }
         query.putIfAbsent("to", Long.toString(System.currentTimeMillis()));
         try (HarborClient client = cluster.connect()) {
-            long oldest = ObservationPages.read(client, query, StandardOutput::write);
+            var gaps = new TreeMap<Long, Long>();
+            long oldest = ObservationPages.read(client, query, StandardOutput::write, gaps::put);
             System.err.println("Observations are kept from " + Instant.ofEpochMilli(oldest) + ".");
+            gaps.tailMap(oldest)
+                    .forEach((from, to) ->
+                            System.err.println("Those from %s to %s, between a backup and its restore, are missing."
+                                    .formatted(Instant.ofEpochMilli(from), Instant.ofEpochMilli(to))));
         }
         return 0;
     }

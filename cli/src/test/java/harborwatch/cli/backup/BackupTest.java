@@ -102,6 +102,7 @@ final class BackupTest {
             cluster.startAll();
             cluster.awaitReady();
             damageIsFoundBeforeAnythingIsLoaded(fresh);
+            aClusterIsNotBackedUpHalfRestored(fresh);
             Files.writeString(backup.resolve("manifest"), "damaged, so that its copy has to serve");
             assertThat(run("restore", fresh, 0)).contains("token restore");
             aTokenThatWasRevokedSinceTheBackupStaysOut(fresh, leaver);
@@ -109,7 +110,11 @@ final class BackupTest {
             try (var client = new HarborClient(fresh.urls(), officer)) {
                 assertThat(lines(client, "/v1/observations"))
                         .hasSize(10 * SHIPS + 1)
-                        .isEqualTo(observations);
+                        .startsWith(observations.subList(0, 10 * SHIPS).toArray(String[]::new));
+                JsonNode end = JSON.readTree(lines(client, "/v1/observations").getLast());
+                assertThat(end.required("oldest"))
+                        .isEqualTo(JSON.readTree(observations.getLast()).required("oldest"));
+                assertThat(end.required("gaps")).hasSize(2);
                 JsonNode restored = JSON.readTree(
                         client.get("/v1/tracks/" + trail.required("track").asString()));
                 assertThat(restored.required("status").asString()).isEqualTo("ended");
@@ -189,6 +194,20 @@ final class BackupTest {
 
         execute(0, "token", "restore", backup.toString(), data, "--except=" + id);
         assertThat(execute(0, "token", "list", data)).contains("cron").doesNotContain(id);
+    }
+
+    private void aClusterIsNotBackedUpHalfRestored(ClusterFolder fresh) throws IOException {
+        try (var client = new HarborClient(
+                fresh.urls(), Files.readString(fresh.adminToken()).strip())) {
+            client.post("/v1/restore", "{\"backup\":\"interrupted\"}".getBytes(UTF_8));
+        }
+        assertThat(execute(
+                        1,
+                        "backup",
+                        "--data",
+                        fresh.path().toString(),
+                        work.resolve("half").toString()))
+                .contains("a restore is unfinished");
     }
 
     private void damageIsFoundBeforeAnythingIsLoaded(ClusterFolder fresh) throws IOException {

@@ -5,11 +5,14 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 
@@ -27,6 +30,13 @@ public final class ObservationPages {
      */
     public static long read(HarborClient client, Map<String, String> query, ObjIntConsumer<byte[]> lines)
             throws IOException, InterruptedException {
+        return read(client, query, lines, (_, _) -> {});
+    }
+
+    /** The same. With each page, {@code gaps} takes both ends of each period that a restored cluster lacks. */
+    public static long read(
+            HarborClient client, Map<String, String> query, ObjIntConsumer<byte[]> lines, BiConsumer<Long, Long> gaps)
+            throws IOException, InterruptedException {
         var parameters = new LinkedHashMap<>(query);
         long oldest = 0;
         do {
@@ -43,6 +53,7 @@ public final class ObservationPages {
                     switch (name) {
                         case "oldest" -> oldest = in.getLongValue();
                         case "next" -> parameters.put("after", in.getString());
+                        case "gaps" -> readGaps(in, gaps);
                         default -> in.skipChildren();
                     }
                 }
@@ -52,6 +63,16 @@ public final class ObservationPages {
             lines.accept(page, lastLine);
         } while (parameters.containsKey("after"));
         return oldest;
+    }
+
+    private static void readGaps(JsonParser in, BiConsumer<Long, Long> gaps) {
+        while (in.nextToken() == JsonToken.START_OBJECT) {
+            var ends = new HashMap<String, Long>();
+            for (String name = in.nextName(); name != null; name = in.nextName()) {
+                ends.put(name, in.nextLongValue(0));
+            }
+            gaps.accept(ends.getOrDefault("from", 0L), ends.getOrDefault("to", 0L));
+        }
     }
 
     private static byte[] get(HarborClient client, Map<String, String> parameters)

@@ -1,6 +1,6 @@
 package harborwatch.history;
 
-import harborwatch.history.gaps.Period;
+import harborwatch.history.gaps.Gaps;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,14 +15,14 @@ import java.util.Map;
  *
  * @param oldest the start of what the shard retains
  * @param droppedBefore it may have dropped updates from before this time
- * @param holes the periods of which the backup that it was restored from lacked some trails
+ * @param holes what it lacks since it was restored from a backup
  * @param coveredTo the last time that the answer covers: less than was asked if it was cut short
  * @param presences by track, for a playback
  */
 record Answer(
         long oldest,
         long droppedBefore,
-        List<Period> holes,
+        Gaps holes,
         long logTime,
         long coveredTo,
         List<Chunk> chunks,
@@ -32,7 +32,7 @@ record Answer(
 
     ByteBuffer encode() {
         var out = new ByteWriter().putByte(VERSION).putLong(oldest).putLong(droppedBefore);
-        Period.write(out, holes);
+        holes.write(out);
         out.putLong(logTime).putLong(coveredTo);
         Chunk.write(out, chunks);
         out.putVarint(presences.size());
@@ -46,7 +46,7 @@ record Answer(
         var answer = new Answer(
                 in.getLong(),
                 in.getLong(),
-                Period.read(in),
+                Gaps.read(in),
                 in.getLong(),
                 in.getLong(),
                 Chunk.read(in, id -> true),

@@ -291,21 +291,36 @@ final class Archive {
                     return chunks;
                 }
                 minute = Keys.field(key, 1);
-                chunks.addAll(chunksAt(key));
+                chunks.addAll(chunksAt(id, minute, Keys.field(key, 2)));
             }
         }
         return chunks;
     }
 
-    /** The chunks of a track that were written last, for a shard whose minutes are not in the order of writing. */
+    /**
+     * The chunks of a track that were written last, for a shard whose minutes are not in the order of writing. Restored ones
+     * come before all of the shard's own, in the order of their versions, or of their minutes if 0.7.0 or earlier restored them.
+     */
     List<Chunk> lastWrittenChunksOf(long id, int limit) {
-        return erasNewestFirst(0, Long.MAX_VALUE).stream()
-                .flatMap(era -> indexEntries(era, Table.TRACK, id, 0, Long.MAX_VALUE - 1).stream())
-                .sorted(Comparator.<byte[]>comparingLong(key -> MinuteWriter.generationOf(Keys.field(key, 2)))
-                        .thenComparingLong(key -> Keys.field(key, 1))
-                        .reversed())
-                .limit(limit)
-                .flatMap(key -> chunksAt(key).stream())
+        record Written(long generation, long version, long minute, long block) {}
+        var all = new ArrayList<Written>();
+        for (int era : erasNewestFirst(0, Long.MAX_VALUE)) {
+            scan(Keys.of(era, Table.TRACK, id, 0), Keys.of(era, Table.TRACK, id, Long.MAX_VALUE), (key, value) -> {
+                long block = Keys.field(key, 2);
+                all.add(new Written(
+                        isRestored(block) ? -1 : MinuteWriter.generationOf(block),
+                        value.length == 0 ? 0 : new ByteReader(value).getVarint(),
+                        Keys.field(key, 1),
+                        block));
+            });
+        }
+        Comparator<Written> order = Comparator.comparingLong(Written::generation)
+                .thenComparingLong(Written::version)
+                .thenComparingLong(Written::minute);
+        all.sort(order.reversed());
+        return all.stream()
+                .takeWhile(each -> all.size() <= limit || order.compare(each, all.get(limit - 1)) >= 0)
+                .flatMap(each -> chunksAt(id, each.minute, each.block).stream())
                 .toList();
     }
 
@@ -347,9 +362,8 @@ final class Archive {
     }
 
     /** The cluster that a restored track was live in is gone, so the track has ended. */
-    private List<Chunk> chunksAt(byte[] trackKey) {
-        long block = Keys.field(trackKey, 2);
-        List<Chunk> chunks = block(Keys.field(trackKey, 1), block, id -> id == Keys.field(trackKey, 0));
+    private List<Chunk> chunksAt(long track, long minute, long block) {
+        List<Chunk> chunks = block(minute, block, id -> id == track);
         for (Chunk chunk : chunks) {
             TrackRows last = chunk.last();
             if (isRestored(block) && !last.status(0).isFinal()) {

@@ -1,10 +1,8 @@
 package harborwatch.history;
 
 import harborwatch.model.Bbox;
-import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
-import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -55,12 +53,8 @@ final class AreaScan {
         long first = Minute.of(question.from()) - Presence.SILENT_MINUTES;
         followEmergencies(Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS, first - 1);
         long coveredTo = read(first, Minute.of(question.to()) + MINUTES_AFTER_A_SPAN);
-        // The cluster that showed a restored track is gone.
-        if (history.restoredAsOf() > 0) {
-            var end = new Phase(
-                    Phase.lookOf(Status.ENDED, 0, Condition.NONE), history.restoredAsOf() + 1, Long.MAX_VALUE);
-            restored.forEach(id -> presenceOf(id).add(end));
-        }
+        history.endOfRestoredTracks()
+                .ifPresent(end -> restored.forEach(id -> presenceOf(id).add(end)));
         return coveredTo;
     }
 

@@ -68,8 +68,27 @@ public record Chunk(
         return new Chunk(shard, epoch, last, otherPoints, otherSensors);
     }
 
+    /** For a backup of a restored chunk, which would else seem to go on until that backup's time. */
+    Chunk endedBy(Phase end) {
+        return hasEndAfterBackup()
+                ? this
+                : with(Stream.concat(phases.stream(), Stream.of(end)).toList());
+    }
+
+    private boolean hasEndAfterBackup() {
+        return !phases.isEmpty() && phases.getLast().isEndAfterBackup();
+    }
+
+    private Chunk with(List<Phase> otherPhases) {
+        return new Chunk(shard, epoch, last, points, sensors, otherPhases);
+    }
+
     /** In order, and at least one. Releases before 0.7.0 noted none, so theirs follow from the last update. */
     List<Phase> phasesIn(long minute) {
+        if (hasEndAfterBackup()) {
+            List<Phase> own = with(phases.subList(0, phases.size() - 1)).phasesIn(minute);
+            return Stream.concat(own.stream(), Stream.of(phases.getLast())).toList();
+        }
         long firstMs = points.isEmpty() ? last.time(0) : points.getFirst().time();
         if (!phases.isEmpty() && phases.getLast().look() == Phase.lookOf(last, 0)) {
             return phases.stream()

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * version, era, SIZE,   minute, generation       the bytes that this writing of the minute took; written last
  * version, era, BOUNDS, minute, block            the box around the block's points, and whether it has an emergency
  * version, era, BLOCK,  minute, block            the chunks of some neighbouring tracks
- * version, era, TRACK,  track, minute, block     (empty) the block that holds a track's chunk
+ * version, era, TRACK,  track, minute, block     the block that holds a track's chunk, and its version if it was restored
  * version, era, MERGE,  survivor, minute, track  (empty) a track was merged into the survivor
  * version, era, IDENTITY, identity key, track  (empty) the track had that identity
  * version, era, LEFT,   minute, track            the identity, if any, of a track that was off the screens at the minute's end

@@ -144,6 +144,7 @@ final class Minute {
         if (identity != state[at + USUAL_IDENTITY]
                 || identity == UNUSUAL
                 || Phase.lookOf(status, flags, (char) rows.conditions[row]) != state[at + USUAL_LOOK]
+                || isHandedOver(flags)
                 || !isMeasured(status, flags, time)) {
             state[at + USUAL_IDENTITY] = UNUSUAL;
             return NONE;
@@ -177,11 +178,13 @@ final class Minute {
     /** Takes what {@link #slotOf} gave, and returns the track's slot. */
     int record(int slot, TrackRows updates, int row, Commit commit) {
         boolean isMeasured = isMeasured(updates, row);
+        boolean isKeptElsewhere = isMeasured && isHandedOver(updates.flags(row));
         int look = Phase.lookOf(updates, row);
         if (slot == TrackTable.ABSENT) {
             slot = addSlot(updates, row);
-            if (!isMeasured) {
-                phases.begin(slot, new Phase(look, commit.logTime(), updates.version(row)));
+            if (!isMeasured || isKeptElsewhere) {
+                long since = isMeasured ? updates.time(row) : commit.logTime();
+                phases.begin(slot, new Phase(look, since, updates.version(row)));
             }
         } else {
             if (look != Phase.lookOf(rows(), slot)) {
@@ -192,7 +195,8 @@ final class Minute {
             }
             // A track that falls silent keeps its last reported position, though that was not due. Earlier releases
             // did not do so, and a replay of their records must give the minute that they may have stored.
-            if (!isMeasured && isNewestUnkept(slot) && !commit.isOld()) {
+            // One that comes back keeps the position at which it left, which no other shard has.
+            if ((!isMeasured || isKeptElsewhere) && isNewestUnkept(slot) && !commit.isOld()) {
                 keep(slot * EMPTY_SLOT.length, Point.of(rows(), slot));
             }
             if (rows().identity(slot) != updates.identity(row)) {
@@ -202,7 +206,9 @@ final class Minute {
         }
         int at = slot * EMPTY_SLOT.length;
         noteRecorded(slot, commit.epoch(), updates, row);
-        if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
+        if (isKeptElsewhere) {
+            noteKept(slot, offset(updates.time(row)), updates.latE7(row) / 10, updates.lonE7(row) / 10);
+        } else if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
             keep(at, Point.of(updates, row));
         }
         return slot;
@@ -218,6 +224,7 @@ final class Minute {
         int from = before.slotOf(updates.id(row));
         if (from == TrackTable.ABSENT
                 || !isMeasured(updates, row)
+                || isHandedOver(updates.flags(row))
                 || !before.isMeasured(before.rows(), from)
                 || updates.time(row) - before.rows().time(from) >= LONGEST_GAP_MS) {
             return TrackTable.ABSENT;
@@ -464,6 +471,10 @@ final class Minute {
         return TrackRows.isOnScreen(status, flags)
                 && (flags & TrackRows.FLAG_COASTING) == 0
                 && Long.compareUnsigned(time - number * LENGTH_MS, LENGTH_MS) < 0;
+    }
+
+    private static boolean isHandedOver(int flags) {
+        return (flags & TrackRows.FLAG_HANDED_OVER) != 0;
     }
 
     /** Exact, except for the hash of a text. */

@@ -96,7 +96,11 @@ final class MinuteWriter {
         put(Keys.of(era, Table.BLOCK, minute, block), scratch.toBytes());
         writeBounds(block, chunks);
         for (Chunk chunk : chunks) {
-            put(Keys.of(era, Table.TRACK, chunk.id(), minute, block), EMPTY);
+            put(
+                    Keys.of(era, Table.TRACK, chunk.id(), minute, block),
+                    Archive.isRestored(block)
+                            ? new ByteWriter().putVarint(chunk.version()).toBytes()
+                            : EMPTY);
             for (long identity : chunk.identities()) {
                 index(identity, chunk.id());
             }

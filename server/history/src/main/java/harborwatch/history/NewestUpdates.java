@@ -25,7 +25,15 @@ final class NewestUpdates {
         // Most tracks that are asked for are in an open minute, which spares a search of every era.
         List<Chunk> recent = join(ask(ids, Long.MAX_VALUE));
         return (recent.isEmpty() ? ifKept(ask(ids, 0)) : following(recent))
-                .stream().findFirst();
+                .stream().filter(chunk -> !mayHaveUnstoredUpdates(chunk)).findFirst();
+    }
+
+    /**
+     * Releases before 0.5.0, whose rows lack the flag, stored nothing more of a hidden track once it had changed shard. Clients
+     * may have seen later versions than this, so it is no answer. If the track is alive, its next update is stored.
+     */
+    private static boolean mayHaveUnstoredUpdates(Chunk chunk) {
+        return !isFinal(chunk) && !chunk.last().wasEverShown(0);
     }
 
     /** Of the last tracks that had one of some identities, the latest first. */

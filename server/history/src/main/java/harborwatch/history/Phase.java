@@ -32,6 +32,15 @@ record Phase(int look, long since, long version) {
                 | Condition.emergency(condition).ordinal() << EMERGENCY_SHIFT;
     }
 
+    /** The end of a track that was in a backup of that time. No update says so. */
+    static Phase endAfterBackup(long asOf) {
+        return new Phase(lookOf(Status.ENDED, 0, Condition.NONE), asOf + 1, Long.MAX_VALUE);
+    }
+
+    boolean isEndAfterBackup() {
+        return version == Long.MAX_VALUE;
+    }
+
     Status status() {
         return Status.of(look & STATUS_MASK);
     }

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import java.util.List;
 import java.util.Map;
@@ -7,8 +8,8 @@ import java.util.Map;
 /**
  * The tracks that were in an area.
  *
- * @param gaps the periods that may lack some tracks. The first is all before the retained history.
- * @param newest the end of that history, which is now
+ * @param missing the periods that may lack some tracks
+ * @param newest the end of the retained history, which is now
  * @param coveredFrom the first time covered: later than was asked if some shard has dropped that
  * @param coveredTo the last: earlier than was asked if there was too much for one answer
  * @param tracks as they were then, with their points, and the nearest one before and after where there is one
@@ -16,15 +17,18 @@ import java.util.Map;
  * @param distress by track, for those that had any
  */
 public record Playback(
-        List<Period> gaps,
+        Gaps.Missing missing,
         long newest,
         long coveredFrom,
         long coveredTo,
         List<Chunk> tracks,
         Map<Long, List<Period>> shown,
         Map<Long, List<Distress>> distress) {
-    /** The time from which nothing is missing. */
+    public List<Period> gaps() {
+        return missing.periods();
+    }
+
     public long oldest() {
-        return Period.after(gaps);
+        return missing.oldest();
     }
 }

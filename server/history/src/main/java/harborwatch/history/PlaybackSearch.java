@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Condition;
 import harborwatch.model.Status;
@@ -7,7 +8,6 @@ import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Gathers a playback from all shards. It blocks, so use a virtual thread. */
 final class PlaybackSearch {
@@ -95,9 +95,8 @@ final class PlaybackSearch {
         return answers.stream().mapToLong(Answer::droppedBefore).max().orElseThrow();
     }
 
-    private static List<Period> gapsOf(List<Answer> answers) {
+    private static Gaps.Missing gapsOf(List<Answer> answers) {
         long start = Math.max(answers.stream().mapToLong(Answer::oldest).min().orElseThrow(), droppedBefore(answers));
-        return Period.union(Stream.concat(
-                Stream.of(Period.before(start)), answers.stream().flatMap(answer -> answer.holes().stream())));
+        return answers.stream().map(Answer::holes).reduce(Gaps.NONE, Gaps::and).ofTrails(start);
     }
 }

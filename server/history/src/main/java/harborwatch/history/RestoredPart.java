@@ -2,6 +2,7 @@ package harborwatch.history;
 
 import com.google.common.hash.Hashing;
 import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Origin;
 import harborwatch.history.observations.SegmentCopy;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -30,8 +31,8 @@ final class RestoredPart {
     /** They replace those of any earlier part. */
     static byte[] prepare(Gaps gaps, long asOf) {
         var out = new ByteWriter().putByte(GAPS);
-        gaps.write(out);
-        return out.putVarint(asOf).toBytes();
+        new Origin(gaps, asOf).write(out);
+        return out.toBytes();
     }
 
     /**
@@ -65,7 +66,7 @@ final class RestoredPart {
         var in = new ByteReader(prepared);
         switch (in.getByte()) {
             case OBSERVATIONS -> history.observations.addRestored(in.getVarint(), SegmentCopy.read(in), timeline);
-            case GAPS -> history.onRestored(Gaps.read(in), in.getVarint());
+            case GAPS -> history.onRestored(Origin.read(in));
             case TRAILS -> {
                 long minute = in.getVarint();
                 long generation = in.getVarint();

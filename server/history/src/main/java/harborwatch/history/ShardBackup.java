@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -95,7 +96,10 @@ final class ShardBackup {
         var chunks = new ArrayList<Chunk>();
         if (number <= view.lastArchivedMinute()) {
             for (long block : history.archive.blocksIn(number, Bbox.WORLD)) {
-                chunks.addAll(history.archive.block(number, block, wanted));
+                Optional<Phase> end = history.endOfRestoredTracks().filter(_ -> Archive.isRestored(block));
+                for (Chunk chunk : history.archive.block(number, block, wanted)) {
+                    chunks.add(end.map(chunk::endedBy).orElse(chunk));
+                }
             }
         }
         for (Minute minute : view.minutes()) {

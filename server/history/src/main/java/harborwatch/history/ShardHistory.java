@@ -1,6 +1,7 @@
 package harborwatch.history;
 
 import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Origin;
 import harborwatch.history.observations.Holdings;
 import harborwatch.history.observations.ObservationStore;
 import harborwatch.history.observations.OldCheckpoint;
@@ -14,6 +15,7 @@ import harborwatch.stream.segment.SegmentPart;
 import harborwatch.stream.shard.CommitListener;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,8 +40,7 @@ public final class ShardHistory implements CommitListener {
     private final Function<Timeline, Budget.Cut> budget;
     private final Executor background;
     private volatile Recording recording;
-    private volatile Gaps holes = Gaps.NONE;
-    private volatile long restoredAsOf;
+    private volatile Origin origin = Origin.NONE;
     private Timeline timeline = new Timeline(0);
     private volatile long lastMinuteLeft;
     private volatile long newestSequence;
@@ -149,17 +150,16 @@ public final class ShardHistory implements CommitListener {
 
     /** What is missing here without having expired. */
     Gaps gaps() {
-        return holes.and(Gaps.inObservations(observations.unkept()));
+        return origin.gaps().and(Gaps.inObservations(observations.unkept()));
     }
 
-    /** The time of the backup that the shard was restored from, or 0. */
-    long restoredAsOf() {
-        return restoredAsOf;
+    /** The cluster that showed a restored track is gone, so the track ended with its backup. */
+    Optional<Phase> endOfRestoredTracks() {
+        return Optional.of(origin.asOf()).filter(asOf -> asOf > 0).map(Phase::endAfterBackup);
     }
 
-    void onRestored(Gaps gaps, long asOf) {
-        holes = gaps;
-        restoredAsOf = asOf;
+    void onRestored(Origin backup) {
+        origin = backup.restoredAt(timeline.logTime());
     }
 
     /** Of the newest commit whose observations are here, or may be in a moment. */
@@ -237,16 +237,14 @@ public final class ShardHistory implements CommitListener {
             Consumer<ByteWriter> ofReplica = replica.capture();
             Consumer<ByteWriter> ofHistory = recording.capture().andThen(observations.capture());
             byte[] ofTimeline = ByteWriter.bytesOf(timeline::write);
-            Gaps gaps = holes;
-            long asOf = restoredAsOf;
+            Origin restoredFrom = origin;
             return out -> {
                 int section = out.putByte(VERSION).beginSection();
                 ofReplica.accept(out);
                 out.endSection(section);
                 ofHistory.accept(out);
                 out.putBytes(ofTimeline, ofTimeline.length);
-                gaps.write(out);
-                out.putVarint(asOf);
+                restoredFrom.write(out);
             };
         }
 
@@ -262,12 +260,11 @@ public final class ShardHistory implements CommitListener {
                 var old = new OldCheckpoint(in, version, restored.logTime());
                 timeline = Timeline.read(in, restored.logTime());
                 held = observations.migrate(old, timeline);
-                holes = new Gaps(old.holes(), List.of());
+                origin = new Origin(new Gaps(old.holes(), List.of()), 0);
             } else {
                 held = Holdings.read(in);
                 timeline = Timeline.read(in, restored.logTime());
-                holes = Gaps.read(in);
-                restoredAsOf = in.getVarint();
+                origin = Origin.read(in);
             }
             archive.load();
             archiveLoaded = true;

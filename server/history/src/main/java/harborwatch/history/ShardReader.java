@@ -37,8 +37,7 @@ final class ShardReader {
             case Question.BackupItems _ -> new ShardBackup(history, view).list();
             case Question.BackupPart(BackupItem item, int part) -> new ShardBackup(history, view).read(item, part);
             case Question.Observations(ObservationQuery query) ->
-                ObservationScan.answer(
-                                history.observations, query, history.gaps().observations(), view.logTime())
+                ObservationScan.answer(history.observations, query, history.gaps(), view.logTime())
                         .encode();
         };
     }
@@ -48,7 +47,10 @@ final class ShardReader {
         long first = Minute.of(question.from());
         long last = Math.min(Minute.of(question.to()), view.lastArchivedMinute());
         boolean seeksNewest = question.chunksEach() != Integer.MAX_VALUE && question.from() != Long.MAX_VALUE;
-        boolean timeSteppedBack = history.archive.oldestMinute() <= view.lastMinuteLeft();
+        // Time may also have stepped back in the cluster that a backup came from. Only a read by id looks at all of
+        // those.
+        long lastDisordered = Math.max(view.lastMinuteLeft(), question.from() == 0 ? view.lastRestoredMinute() : 0);
+        boolean timeSteppedBack = history.archive.oldestMinute() <= lastDisordered;
         for (long id : question.ids()) {
             List<Chunk> chunks = recentChunks(id);
             if (chunks.isEmpty() && seeksNewest && timeSteppedBack) {
@@ -173,7 +175,7 @@ final class ShardReader {
         return new Answer(
                 oldest,
                 history.archive.droppedBefore(view.logTime()),
-                history.gaps().trails(),
+                history.gaps(),
                 view.logTime(),
                 coveredTo,
                 paths.joined(),

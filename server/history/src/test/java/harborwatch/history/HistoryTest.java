@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
@@ -103,7 +104,6 @@ class HistoryTest {
     }
 
     @Test
-    @KnownBug("b8-trail-changes-when-cell-moves")
     void aTrailDoesNotChangeWhenItsSilentTrackIsHandedOver() {
         run(10, now -> sail(0, 7, now));
         run(
@@ -113,21 +113,77 @@ class HistoryTest {
                         .revisions
                         .add(sail(0, 7, 9), START + 8_000, 39_000_000, 23_000_800, 86, 0, Float.NaN));
         List<Point> before = trail(7).orElseThrow().track().points();
-        run(1, now -> sail(1, 7, 9));
+        run(1, now -> handOver(1, 7, 9));
 
         assertThat(trail(7).orElseThrow().track().points()).isEqualTo(before);
     }
 
     @Test
-    @KnownBug("b7-old-hidden-track-goes-back-in-version")
+    void aTrackThatGoesToAndFroKeepsItsLastPointAndGetsItsNextWhenThatIsDue() {
+        run(11, now -> sail(0, 7, now));
+        for (int shard : new int[] {1, 0, 1}) {
+            run(1, now -> handOver(shard, 7, 10));
+            assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 3, 6, 9, 10);
+        }
+        run(6, now -> sail(1, 7, now - 3));
+
+        assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 3, 6, 9, 10, 13, 16);
+        assertThat(playback(Bbox.WORLD, 0, 16, 1).shown().get(7L)).containsExactly(new Period(START, START + 16_000));
+    }
+
+    @Test
+    @KnownBug("trail-point-too-soon-at-handoff")
+    void aMovingTracksPointsAreTwoSecondsApartAlsoWhereItChangesShard() {
+        run(11, now -> sail(0, 7, now));
+        run(1, now -> handOver(1, 7, 10));
+        run(6, now -> sail(1, 7, now - 1));
+
+        int[] times = seconds(trail(7).orElseThrow().track());
+        assertThat(IntStream.range(1, times.length - 1).map(i -> times[i] - times[i - 1]))
+                .allMatch(gap -> gap >= 2);
+    }
+
+    @Test
+    @KnownBug("sensor-counts-low-after-early-handoff")
+    void reportsCountAlsoIfTheirTrackChangesShardBeforeItIsFirstShown() {
+        run(1, now -> node.shards.get(0).lineage.add(update(0, 7, Status.TENTATIVE, now, 23, 0), "radar", now));
+        run(1, now -> node.shards.get(0).released = new long[] {7});
+        run(1, now -> node.shards.get(1).lineage.add(sail(1, 7, now), "radar", now));
+
+        assertThat(trail(7).orElseThrow().track().sensors())
+                .extracting(Contribution::reports)
+                .containsExactly(2);
+    }
+
+    @Test
+    void aRestoredTrackKeepsItsNewestVersionWhicheverClustersClockStepsBack() {
+        run(600, now -> IntStream.range(0, 12).forEach(id -> sail(0, id, now)));
+        second = 100;
+        run(100, now -> IntStream.range(0, 6).forEach(id -> sail(0, id, now)));
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(START + 3_600_000);
+            old.copyTo(node);
+        }
+
+        for (long now : new long[] {START + 3_601_000, START + 3_000_000}) {
+            node.commit(now);
+            versions.forEach((id, version) ->
+                    assertThat(trail(id).orElseThrow().track().version()).isEqualTo(version));
+        }
+    }
+
+    @Test
     void aTrackWhoseLastUpdatesAnOldReleaseDidNotStoreDoesNotGoBackInVersion() {
         run(3, now -> sail(0, 7, now));
-        run(1, now -> update(0, 7, Status.TENTATIVE, 2, 23, 0));
-        // Before 0.5.0, a shard that took a hidden track over could not tell it from clutter.
+        // Before 0.5.0 rows had no flag for having been shown, and a shard stored only the tracks that it had shown
+        // itself.
         shown.clear();
+        run(1, now -> node.shards.get(0).updates.setMemo(update(0, 7, Status.TENTATIVE, 2, 23, 0), 3, 1L << 39 | 1));
         run(1, now -> update(1, 7, Status.ENDED, 2, 23, 0));
 
         assertThat(trail(7).stream()).allMatch(trail -> trail.track().version() >= 5);
+        assertThat(playback(Bbox.WORLD, 0, 5, 1).tracks()).hasSize(1);
     }
 
     @Test
@@ -573,6 +629,10 @@ class HistoryTest {
     /** East at a ten-thousandth of a degree a second. */
     private int sail(int shard, long id, int at) {
         return update(shard, id, Status.LIVE, at, 23 + at * 1e-4, 0);
+    }
+
+    private void handOver(int shard, long id, int at) {
+        update(shard, id, Status.LIVE, at, 23 + at * 1e-4, TrackRows.FLAG_HANDED_OVER);
     }
 
     private int update(int shard, long id, Status status, int at, double lon, int flags) {

@@ -16,7 +16,6 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.SegmentEncoder;
-import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -180,7 +179,6 @@ final class KeptObservationsTest {
     }
 
     @Test
-    @KnownBug("restored-cluster-claims-time-after-backup")
     void aRestoredClusterReportsTheTimeSinceItsBackup() {
         report(10);
         long backupMs = now;
@@ -189,6 +187,7 @@ final class KeptObservationsTest {
         node.backups.restoreGaps(Gaps.NONE, backupMs).join();
 
         assertThat(readAll().gaps()).anyMatch(gap -> gap.encloses(new Period(backupMs + 1, now - 1)));
+        assertThat(readAll().oldest()).isEqualTo(START);
     }
 
     @Test

@@ -147,6 +147,15 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
         shards.forEach(shard -> shard.commit(logTime));
     }
 
+    /** Backs this up, and restores it into another. */
+    void copyTo(OneNode other) {
+        Backups.Listing listing = backups.list().join();
+        for (BackupItem item : listing.items()) {
+            other.backups.restore(item.id(), backups.read(item, 0).join(), 0).join();
+        }
+        other.backups.restoreGaps(listing.gaps(), logTime).join();
+    }
+
     @Override
     public CompletableFuture<Void> commitRestored(int shard, byte[] part) {
         shards.get(shard).restored = part;

@@ -267,6 +267,28 @@ final class PlaybackTest {
         assertThat(play(Bbox.WORLD, 4, 20, 1).tracks()).isEmpty();
     }
 
+    @Test
+    void afterASecondRestoreTheFirstBackupsTracksStayEndedAndBothOutagesAreListed() {
+        new Ship(1).report();
+        Stream.of(0, 1, 2, 3).forEach(_ -> tick());
+        for (int restoredAt : new int[] {20, 60}) {
+            try (OneNode old = node) {
+                node = new OneNode(Retention.DEFAULT);
+                node.commit(at(restoredAt));
+                old.copyTo(node);
+            }
+            node.commit(at(restoredAt + 10));
+            node.shards.forEach(shard -> shard.restartFrom(shard.machine.checkpoint()));
+        }
+
+        Playback all = play(Bbox.WORLD, 0, 70, 1);
+        assertThat(all.shown().get(1L)).containsExactly(new Period(START, at(3)));
+        assertThat(all.oldest()).isEqualTo(START);
+        assertThat(all.gaps())
+                .containsExactly(
+                        Period.before(START), new Period(at(3) + 1, at(20) - 1), new Period(at(30) + 1, at(60) - 1));
+    }
+
     private static Map<Long, List<Object>> described(Playback playback) {
         var tracks = new HashMap<Long, List<Object>>();
         playback.tracks()

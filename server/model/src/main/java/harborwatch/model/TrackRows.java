@@ -36,6 +36,8 @@ public final class TrackRows {
     public static final int FLAG_IDENTITY_CORRECTED = 32;
     /** It takes the reports of a track that a supervisor has removed, so that they start no other. */
     public static final int FLAG_SUPPRESSED = 64;
+    /** The shard that the track came from has shown it at this time already, so the row is no new point of its trail. */
+    public static final int FLAG_HANDED_OVER = 128;
     /** From this format on, the memo of a suppressed track begins with the id that was removed. */
     public static final int CORRECTED_MEMO = 2;
 

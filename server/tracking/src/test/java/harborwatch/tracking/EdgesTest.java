@@ -3,7 +3,9 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
 import harborwatch.tracking.geometry.Earth;
+import java.util.HashSet;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,20 @@ class EdgesTest {
         assertThat(desk.handoffs).isEqualTo(1);
         assertThat(desk.hides).isZero();
         desk.assertAllApplied();
+    }
+
+    @Test
+    void onlyTheRowWithWhichATrackArrivesIsMarkedAsHandedOver() {
+        var marked = new HashSet<Long>();
+        desk.play(0, 80, second -> {
+            desk.report("radar", 15.0 * (second - 40), 0);
+            TrackRows rows = desk.picture.rows();
+            desk.liveRows().stream()
+                    .filter(row -> (rows.flags(row) & TrackRows.FLAG_HANDED_OVER) != 0)
+                    .forEach(row -> marked.add(rows.time(row)));
+        });
+
+        assertThat(marked).hasSize(1);
     }
 
     @Test

@@ -13,6 +13,7 @@ import harborwatch.control.state.Change;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups;
 import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Origin;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -100,22 +101,30 @@ public final class BackupEndpoints implements Endpoints {
                 request,
                 reads,
                 "application/json",
-                () -> registry.sync().thenCompose(_ -> backups.list()).thenApply(stored -> {
-                    var items = new ArrayList<>(stored.items());
-                    for (String name : TABLES) {
-                        Map<String, String> table = table(name);
-                        items.add(new BackupItem(
-                                TABLE_PREFIX + name, "at" + now, 1 + table.size() / ENTRIES_PER_PART, 0));
-                    }
-                    return Replies.JSON.writeValueAsBytes(new Listing(
-                            cluster,
-                            now,
-                            stored.completeFrom(),
-                            items,
-                            stored.expiries(),
-                            stored.trailsFrom(),
-                            stored.gaps()));
-                }));
+                () -> backups.list()
+                        .thenCompose(stored -> registry.sync().thenApply(_ -> stored))
+                        .thenApply(stored -> {
+                            // All the past counts as a gap until then, and a backup's folder never forgets a gap.
+                            if (!registry.table(RESTORE).isEmpty()) {
+                                throw new ApiException(
+                                        409,
+                                        "a restore is unfinished; run it to its end, or give it up with DELETE /v1/restore");
+                            }
+                            var items = new ArrayList<>(stored.items());
+                            for (String name : TABLES) {
+                                Map<String, String> table = table(name);
+                                items.add(new BackupItem(
+                                        TABLE_PREFIX + name, "at" + now, 1 + table.size() / ENTRIES_PER_PART, 0));
+                            }
+                            return Replies.JSON.writeValueAsBytes(new Listing(
+                                    cluster,
+                                    now,
+                                    stored.completeFrom(),
+                                    items,
+                                    stored.expiries(),
+                                    stored.trailsFrom(),
+                                    stored.gaps()));
+                        }));
     }
 
     private void noteDone(RoutingContext request) {
@@ -167,8 +176,8 @@ public final class BackupEndpoints implements Endpoints {
             Period all = Period.before(clock.millis());
             answerWhen(
                     request,
-                    backups.restoreGaps(new Gaps(List.of(all), List.of(all)), 0)
-                            .thenCompose(_ -> registry.update(RESTORE, Map.of(BACKUP, backup), Set.of())));
+                    registry.update(RESTORE, Map.of(BACKUP, backup), Set.of())
+                            .thenCompose(_ -> backups.restoreGaps(new Gaps(List.of(all), List.of(all)), 0)));
         });
     }
 
@@ -190,8 +199,8 @@ public final class BackupEndpoints implements Endpoints {
 
     private CompletableFuture<Void> load(String id, byte[] content, long completeFrom) {
         if (id.equals(GAPS)) {
-            var in = new ByteReader(content);
-            return backups.restoreGaps(Gaps.read(in), in.getVarint());
+            Origin origin = Origin.read(new ByteReader(content));
+            return backups.restoreGaps(origin.gaps(), origin.asOf());
         }
         return id.startsWith(TABLE_PREFIX)
                 ? loadTable(tableOf(id), Change.readTable(new ByteReader(content)))

@@ -51,7 +51,9 @@ public final class HistoryEndpoints implements Endpoints {
 
     private void trail(RoutingContext request) {
         String id = request.pathParam("id");
-        var unknown = new ApiException(404, "no such track: it was never live, or its history is no longer kept");
+        var unknown = new ApiException(
+                404,
+                "no such track: it was never live, or its history is no longer kept, or a release before 0.5.0 did not store its last updates");
         if (!id.matches("\\p{XDigit}{1,16}")) {
             throw unknown;
         }

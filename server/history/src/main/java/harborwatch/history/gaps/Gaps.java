@@ -3,15 +3,25 @@ package harborwatch.history.gaps;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
-/** The periods of which a backup, or a cluster that was restored from it, may lack something. */
-public record Gaps(List<Period> observations, List<Period> trails) {
+/**
+ * The periods of which a backup, or a cluster that was restored from it, may lack something.
+ *
+ * @param outages each from a backup to its restore. Manifests of 0.7.0 have none.
+ */
+public record Gaps(List<Period> observations, List<Period> trails, List<Period> outages) {
     public static final Gaps NONE = new Gaps(List.of(), List.of());
 
     public Gaps {
         observations = Period.union(observations.stream());
         trails = Period.union(trails.stream());
+        outages = Period.union(Objects.requireNonNullElse(outages, List.<Period>of()).stream());
+    }
+
+    public Gaps(List<Period> observations, List<Period> trails) {
+        this(observations, trails, List.of());
     }
 
     public static Gaps inObservations(Period period) {
@@ -22,18 +32,51 @@ public record Gaps(List<Period> observations, List<Period> trails) {
         return new Gaps(List.of(), List.of(period));
     }
 
+    public static Gaps outage(Period period) {
+        return new Gaps(List.of(), List.of(), List.of(period));
+    }
+
     public Gaps and(Gaps more) {
-        return new Gaps(
-                Stream.concat(observations.stream(), more.observations.stream()).toList(),
-                Stream.concat(trails.stream(), more.trails.stream()).toList());
+        return new Gaps(both(observations, more.observations), both(trails, more.trails), both(outages, more.outages));
+    }
+
+    /** What a read of observations lacks, if they are kept from a time on. */
+    public Missing ofObservations(long keptFrom) {
+        return missing(keptFrom, observations);
+    }
+
+    public Missing ofTrails(long keptFrom) {
+        return missing(keptFrom, trails);
+    }
+
+    /**
+     * What one kind of read lacks.
+     *
+     * @param periods the first is all before what is kept
+     * @param oldest nothing is missing from then on, except in an outage
+     */
+    public record Missing(List<Period> periods, long oldest) {}
+
+    /** An outage does not move {@code oldest} past the whole backup, or a program that reads from there would find none of it. */
+    private Missing missing(long keptFrom, List<Period> holes) {
+        List<Period> others = both(List.of(Period.before(keptFrom)), holes);
+        long end = Period.after(others);
+        List<Period> all = both(others, outages);
+        return new Missing(
+                all, Period.after(all.stream().filter(gap -> gap.from() < end).toList()));
+    }
+
+    private static List<Period> both(List<Period> some, List<Period> more) {
+        return Period.union(Stream.concat(some.stream(), more.stream()));
     }
 
     public void write(ByteWriter out) {
         Period.write(out, observations);
         Period.write(out, trails);
+        Period.write(out, outages);
     }
 
     public static Gaps read(ByteReader in) {
-        return new Gaps(Period.read(in), Period.read(in));
+        return new Gaps(Period.read(in), Period.read(in), Period.read(in));
     }
 }

@@ -2,6 +2,7 @@ package harborwatch.history.observations;
 
 import static harborwatch.model.TrackedObservations.NO_TRACK;
 
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -14,7 +15,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * An answer to an {@link ObservationQuery}, from one shard or from all.
@@ -25,13 +25,12 @@ import java.util.stream.Stream;
  * @param holes the periods that lack observations for another reason: a backup lacked them, or a release kept none
  * @param earliest the time of the earliest that is kept, or the present if none is
  */
-public record ObservationPage(
-        TrackedObservations found, Cursor through, long completeFrom, List<Period> holes, long earliest) {
+public record ObservationPage(TrackedObservations found, Cursor through, long completeFrom, Gaps holes, long earliest) {
     /** Nothing is given from a time that some shard no longer has whole. */
     public static ObservationPage join(List<ObservationPage> pages, int limit) {
         long completeFrom =
                 pages.stream().mapToLong(ObservationPage::completeFrom).max().orElseThrow();
-        List<Period> holes = Period.union(pages.stream().flatMap(page -> page.holes.stream()));
+        Gaps holes = pages.stream().map(ObservationPage::holes).reduce(Gaps.NONE, Gaps::and);
         long earliest =
                 pages.stream().mapToLong(ObservationPage::earliest).min().orElseThrow();
         var all = new TrackedObservations();
@@ -47,14 +46,18 @@ public record ObservationPage(
         return new ObservationPage(all, through, completeFrom, holes, earliest).first(limit);
     }
 
-    /** The time from which all observations are kept. */
+    /** The time from which all observations are kept, but for those between a backup and its restore. */
     public long oldest() {
-        return Period.after(gaps());
+        return missing().oldest();
     }
 
     /** The periods that may lack some. The first is all before the earliest that is kept. */
     public List<Period> gaps() {
-        return Period.union(Stream.concat(Stream.of(Period.before(Math.max(completeFrom, earliest))), holes.stream()));
+        return missing().periods();
+    }
+
+    private Gaps.Missing missing() {
+        return holes.ofObservations(Math.max(completeFrom, earliest));
     }
 
     /** True if an observation is still on its way to the shard that will apply it. */
@@ -153,14 +156,14 @@ public record ObservationPage(
         var out = new ByteWriter();
         found.write(out);
         through.write(out);
-        Period.write(out.putLong(completeFrom), holes);
+        holes.write(out.putLong(completeFrom));
         return out.putLong(earliest).view();
     }
 
     public static ObservationPage decode(ByteBuffer bytes) {
         var in = new ByteReader(bytes);
         return new ObservationPage(
-                TrackedObservations.read(in), Cursor.read(in), in.getLong(), Period.read(in), in.getLong());
+                TrackedObservations.read(in), Cursor.read(in), in.getLong(), Gaps.read(in), in.getLong());
     }
 
     /** A sensor that wrongly uses one number in two places has both saved, so the place counts too. */

@@ -1,6 +1,6 @@
 package harborwatch.history.observations;
 
-import harborwatch.history.gaps.Period;
+import harborwatch.history.gaps.Gaps;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.PlotBlock;
@@ -37,7 +37,7 @@ public final class ObservationScan {
         }
     }
 
-    private ObservationScan(ObservationStore.View view, ObservationQuery query, List<Period> holes, long logTime) {
+    private ObservationScan(ObservationStore.View view, ObservationQuery query, Gaps holes, long logTime) {
         this.view = view;
         this.query = query;
         List<Segment> all = view.segments();
@@ -46,8 +46,7 @@ public final class ObservationScan {
         page = new ObservationPage(new TrackedObservations(), query.through(), view.completeFrom(), holes, earliest);
     }
 
-    public static ObservationPage answer(
-            ObservationStore store, ObservationQuery query, List<Period> holes, long logTime) {
+    public static ObservationPage answer(ObservationStore store, ObservationQuery query, Gaps holes, long logTime) {
         ObservationStore.View view = store.view();
         var scan = new ObservationScan(view, query, holes, logTime);
         if (query.isIndexed()

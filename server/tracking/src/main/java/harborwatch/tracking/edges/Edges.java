@@ -209,6 +209,9 @@ public final class Edges {
         for (int row = 0; row < parcel.tracks().size(); row++) {
             Track track = codec.read(parcel.tracks(), row, clock);
             tracks.setOwner(track, Track.NONE);
+            if (parcel.tracks().isOnScreen(row) && (track.flags & TrackRows.FLAG_COASTING) == 0) {
+                track.handedOverMs = track.timeMs;
+            }
             track.countedAwakeMs = clock.awakeMs();
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
             Track twin = format == Parcel.BARE_FORMAT ? null : readNote(track, format, in);

@@ -129,6 +129,7 @@ public final class RowCodec {
         track.wasEverShown |= (track.wasEverLive && !track.isSuppressed()) || unconfirmed;
         int flags = track.flags
                 | (track.wasEverShown ? TrackRows.FLAG_WAS_SHOWN : 0)
+                | (track.timeMs == track.handedOverMs ? TrackRows.FLAG_HANDED_OVER : 0)
                 | (track.label != null ? TrackRows.FLAG_IDENTITY_CORRECTED : 0)
                 | (track.isSuppressed() ? TrackRows.FLAG_SUPPRESSED : 0)
                 | (unconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);

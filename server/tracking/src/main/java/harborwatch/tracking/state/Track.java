@@ -117,6 +117,9 @@ public final class Track extends Vitals {
     /** Until when it is not handed on. */
     public long stayAwakeMs;
 
+    /** The time of the position with which it came from another shard, if that had shown it there. */
+    public long handedOverMs = Long.MIN_VALUE;
+
     public @Nullable Track nextWithIdentity;
     /** False if no other track has its identity. */
     public boolean mayHaveNamesake;
