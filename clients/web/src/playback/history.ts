@@ -62,7 +62,7 @@ export async function fetchRecording(
       const {
         points = [],
         identities = [],
-        former_names = [],
+        former_names,
         emergencies,
         shown,
         before,
@@ -73,7 +73,7 @@ export async function fetchRecording(
         before,
         points: points.concat(track.points.filter(([time]) => time > lastMs)),
         identities: track.identities && identities.concat(track.identities),
-        former_names: former_names.concat(track.former_names ?? []),
+        former_names: former_names?.concat(track.former_names ?? []) ?? track.former_names,
         emergencies: joined(emergencies, track.emergencies),
         shown: joined(shown, track.shown),
       });
