@@ -82,8 +82,8 @@ public final class Timeline implements ShardClock {
         logTime = newLogTime;
     }
 
-    /** For how long the shard has run since its log time was last within a period, or in all if it never was. */
-    long ageOf(long from, long to) {
+    @Override
+    public long ageOf(long from, long to) {
         var stretches = new ArrayList<>(earlier);
         stretches.add(new Stretch(runningMs, logTime - runningMs));
         for (int i = stretches.size() - 1; i >= 0; i--) {

@@ -39,7 +39,7 @@ public final class OldCheckpoint {
         }
     }
 
-    /** Ages follow from the segments' times. If those have jumped, each jump counts as one segment at most. */
+    /** Ages follow from the segments' times, less outages. If time has stepped back, each jump counts as one segment at most. */
     Holdings migrate(SegmentShelf shelf, ShardClock clock) {
         var headers = new ArrayList<Header>();
         shelf.oldHeaders(first, open.number).stream()
@@ -48,13 +48,14 @@ public final class OldCheckpoint {
                 .forEach(headers::add);
         headers.add(open);
         findHoles(headers);
-        long longestStepMs = clock.stepsBack() == 0 ? Long.MAX_VALUE : SegmentEncoder.LONGEST_MS;
         var segments = new ArrayList<Segment>();
         long time = clock.logTime();
         long runningMs = clock.runningMs();
         for (Header header : headers.reversed()) {
             if (!header.span.isEmpty()) {
-                runningMs -= Math.clamp(time - header.span.latest(), 0, longestStepMs);
+                runningMs = clock.stepsBack() == 0
+                        ? Math.min(runningMs, clock.runningMs() - clock.ageOf(0, header.span.latest()))
+                        : runningMs - Math.clamp(time - header.span.latest(), 0, SegmentEncoder.LONGEST_MS);
                 time = header.span.latest();
             }
             segments.add(new Segment(header.number, header.startedAt, runningMs, header.span, header.bytes, 0));

@@ -9,6 +9,9 @@ public interface ShardClock {
     /** How often log time has gone back. */
     long stepsBack();
 
+    /** For how long the shard has run since its log time was last within a period, or in all if it never was. */
+    long ageOf(long from, long to);
+
     /** The lowest log time since a running time. */
     long lowestSince(long runningMs);
 
