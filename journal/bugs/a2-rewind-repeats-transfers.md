@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: data
 - Found by: the cluster simulation
-- Test: `ClusterSimulationTest.recoversFromARewoundShard`, `takesAResentReportForARepeatIfAnotherShardHasItAfterARewind`
+- Test: `ClusterSimulationTest.recoversFromARewoundShard`, `repeatsNothingThatWasOnItsWayToARewoundShard`, `takesAResentReportForARepeatIfAnotherShardHasItAfterARewind`
 
 A transfer that the shard had taken, but not yet confirmed, comes again. The simulation used to wait for empty outboxes before each rewind, which hid
 it. Without that wait about two seeds in three failed. The wait is gone, and the judge no longer lets an ended track come back.
@@ -15,6 +15,9 @@ deals with all that the lost records may have published.
   with a version above any that it can have had. The same goes for tracks in transfers that were under way.
 - **Reports in those transfers** are applied on the spot, before the shard answers any reader. A stream that had the lost records gets 410, and a new one
   begins after the repeats. A stream that never had them lists the reports once.
+- **Reports that the lost records had passed on** to a third shard would then be listed by both. With the shard's receipts lost for its last second, that
+  showed in 11 seeds of 300. A shard that passes a report on now says which transfers it had taken, the receiver keeps that (`Relays`), and the reports of
+  those transfers are not applied again.
 - **Reports that a sensor sends again.** The other shards give the ids that they hold for cells that are not theirs. For that, a shard now keeps the ids
   of reports that were forwarded to it.
 
@@ -26,4 +29,5 @@ already dead, and no survivor can tell the two cases apart. Letting the tracker 
 so its tracks keep their ids.
 
 **The cost.** After any vouch, also a harmless one, the shard's tracks get new ids. A supervisor's merge whose survivor is on another shard can come
-undone then. Each forwarded report is decoded twice, and its id is kept on two shards. A record's ledger has a new optional part.
+undone then. Each forwarded report is decoded twice, and its id is kept on two shards. A record that passes a report on has an extra small transfer
+for each neighbour. The ledger has two new optional parts.

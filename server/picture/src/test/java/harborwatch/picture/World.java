@@ -16,6 +16,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
+import harborwatch.stream.commit.Relays;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.log.LogReader;
@@ -219,7 +220,8 @@ final class World {
                 ShardCounters.ZERO,
                 shard.ownership,
                 new byte[0],
-                null);
+                null,
+                Relays.NONE);
         return new Commit.Draft(
                 1,
                 sequence - 1,

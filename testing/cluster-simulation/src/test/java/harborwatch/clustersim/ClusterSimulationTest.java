@@ -50,6 +50,11 @@ class ClusterSimulationTest {
     }
 
     @Test
+    void repeatsNothingThatWasOnItsWayToARewoundShard() {
+        assertThat(brokenAfterRewinds(Hardship.LOST_RECEIPTS)).isEmpty();
+    }
+
+    @Test
     void takesAResentReportForARepeatIfAnotherShardHasItAfterARewind() {
         assertThat(brokenAfterRewinds(Hardship.RESENDS)).isEmpty();
     }

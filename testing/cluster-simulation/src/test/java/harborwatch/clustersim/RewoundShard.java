@@ -27,6 +27,8 @@ final class RewoundShard {
         SILENT_OWNER,
         /** Nothing from one other shard, or from any, comes for 15 s. For every other seed the operator vouches for the old disks. */
         SILENT_SHARD,
+        /** The shard's receipts are lost for its last second, so all that it took then comes again. */
+        LOST_RECEIPTS,
         /** The sensors send all their reports again. */
         RESENDS
     }
@@ -52,6 +54,11 @@ final class RewoundShard {
                         .max(Comparator.comparingLong(disk -> disk.end().index()))
                         .orElseThrow();
         cluster.scheduler.runFor(cluster.random.nextInt(3_000, 10_000));
+        if (hardship == Hardship.LOST_RECEIPTS) {
+            cluster.isLost = message -> message instanceof Message.Receipt receipt && receipt.fromShard() == shard;
+            cluster.scheduler.runFor(1_000);
+            cluster.isLost = _ -> false;
+        }
         cluster.sensors.stop();
         moves.endAll();
         if (hardship == Hardship.RESENDS) {

@@ -65,6 +65,7 @@ final class SensorClients {
         }
         var resent = new HashSet<ObservationId>();
         for (Attempt attempt : open) {
+            attempt.savedBefore.clear();
             for (int row = 0; row < attempt.batch.size(); row++) {
                 resent.add(attempt.id(row));
             }

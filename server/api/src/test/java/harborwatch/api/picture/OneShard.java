@@ -18,6 +18,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
+import harborwatch.stream.commit.Relays;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.shard.ShardSnapshot;
@@ -128,8 +129,16 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
             rows.setPosition(row, now, 390_000_000, id * 10_000, 5, Float.NaN);
             rows.setIdentity(row, Identity.mmsi(id), null);
         }
-        var ledger =
-                new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0], null);
+        var ledger = new Ledger(
+                0,
+                new IdSet(),
+                List.of(),
+                ShardCounters.ZERO,
+                ShardCounters.ZERO,
+                null,
+                new byte[0],
+                null,
+                Relays.NONE);
         ByteBuffer entry = new Commit.Draft(
                         1,
                         sequence - 1,

@@ -16,6 +16,9 @@ public sealed interface Cargo {
      */
     record Tracks(Parcel parcel, ShardCounters causes) implements Cargo {}
 
+    /** Goes ahead of reports that are forwarded a second time. It names the transfers that brought them: see {@link Relays}. */
+    record Relayed(ShardCounters taken) implements Cargo {}
+
     /** Part of a cell's saved ids, sent ahead so that the move itself is small. */
     record Ids(IdSet savedIds) implements Cargo {}
 
@@ -34,6 +37,7 @@ public sealed interface Cargo {
                 PackedRows.write(out.putByte('P'), parcel.tracks());
                 causes.write(out.putBlob(parcel.detail()));
             }
+            case Relayed(ShardCounters taken) -> taken.write(out.putByte('L'));
             case Ids(IdSet savedIds) -> savedIds.write(out.putByte('I'));
             case Cell(CellSet cells, IdSet newestIds, long logTime) -> {
                 cells.write(out.putByte('R'));
@@ -55,6 +59,7 @@ public sealed interface Cargo {
             case 'P' -> new Tracks(new Parcel(PackedRows.read(in), in.getBlob()), ShardCounters.read(in));
             // From a release before 0.5.0.
             case 'T' -> new Tracks(new Parcel(TrackRows.read(in), in.getBlob()), ShardCounters.read(in));
+            case 'L' -> new Relayed(ShardCounters.read(in));
             case 'I' -> new Ids(IdSet.read(in));
             case 'R' -> new Cell(CellSet.read(in), IdSet.read(in), in.getLong());
             // As stored by releases before 0.5.0.

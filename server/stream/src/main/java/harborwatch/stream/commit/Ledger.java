@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param delivered by receiver, the last transfer known to be committed there
  * @param ownership the shard's cell map, if this record changes it
  * @param sensorModels what the tracker has learnt about its sensors, or nothing if this record leaves that as it was
+ * @param relays those that this record adds
  */
 public record Ledger(
         long tracksBorn,
@@ -26,12 +27,14 @@ public record Ledger(
         ShardCounters delivered,
         @Nullable CellMap ownership,
         byte[] sensorModels,
-        @Nullable Doubt doubt) {
+        @Nullable Doubt doubt,
+        Relays relays) {
     private static final int HAS_OWNERSHIP = 1;
     private static final int HAS_DOUBT = 2;
+    private static final int HAS_RELAYS = 4;
 
     public Ledger with(IdSet ids) {
-        return new Ledger(tracksBorn, ids, transfers, received, delivered, ownership, sensorModels, doubt);
+        return new Ledger(tracksBorn, ids, transfers, received, delivered, ownership, sensorModels, doubt, relays);
     }
 
     public void write(ByteWriter out) {
@@ -41,12 +44,17 @@ public record Ledger(
         transfers.forEach(transfer -> transfer.write(out));
         received.write(out);
         delivered.write(out);
-        out.putByte((ownership == null ? 0 : HAS_OWNERSHIP) | (doubt == null ? 0 : HAS_DOUBT));
+        out.putByte((ownership == null ? 0 : HAS_OWNERSHIP)
+                | (doubt == null ? 0 : HAS_DOUBT)
+                | (relays.isEmpty() ? 0 : HAS_RELAYS));
         if (ownership != null) {
             ownership.write(out);
         }
         if (doubt != null) {
             doubt.write(out);
+        }
+        if (!relays.isEmpty()) {
+            relays.write(out);
         }
         out.putLastBlob(sensorModels);
     }
@@ -63,6 +71,8 @@ public record Ledger(
         int parts = in.getByte();
         CellMap ownership = (parts & HAS_OWNERSHIP) == 0 ? null : CellMap.read(in);
         Doubt doubt = (parts & HAS_DOUBT) == 0 ? null : Doubt.read(in);
-        return new Ledger(tracksBorn, savedIds, transfers, received, delivered, ownership, in.getLastBlob(), doubt);
+        Relays relays = (parts & HAS_RELAYS) == 0 ? Relays.NONE : Relays.read(in);
+        return new Ledger(
+                tracksBorn, savedIds, transfers, received, delivered, ownership, in.getLastBlob(), doubt, relays);
     }
 }

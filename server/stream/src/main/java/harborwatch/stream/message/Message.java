@@ -5,6 +5,7 @@ import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 
 /** What routers and workers say to each other. A message is never changed once sent. */
@@ -115,6 +116,7 @@ public sealed interface Message {
      * @param provesLoss the two have exchanged a transfer that the asker has forgotten
      * @param confirmed the last transfer that the asker has confirmed
      * @param sent the last transfer to the asker
+     * @param relayed by sender, the last transfer of which the asker may have passed on a report
      * @param tracks those that may have come from the lost commits, each with its version
      * @param savedIds of reports that are saved, though the asker may own their cells
      */
@@ -125,6 +127,7 @@ public sealed interface Message {
             boolean provesLoss,
             long confirmed,
             long sent,
+            ShardCounters relayed,
             long[] tracks,
             long[] versions,
             IdSet savedIds)

@@ -9,6 +9,7 @@ import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.ClaimQuery;
@@ -71,6 +72,7 @@ public final class MessageCodec {
             case Recall m -> {
                 out.putByte('Q').putVarint(m.shard()).putVarint(m.fromShard()).putByte(m.isSecondRound() ? 1 : 0);
                 out.putByte(m.provesLoss() ? 1 : 0).putVarint(m.confirmed()).putVarint(m.sent());
+                m.relayed().write(out);
                 out.putVarint(m.tracks().length).putLongs(m.tracks(), m.tracks().length);
                 out.putVarint(m.versions().length).putLongs(m.versions(), m.versions().length);
                 m.savedIds().write(out);
@@ -114,6 +116,7 @@ public final class MessageCodec {
                         in.getByte() != 0,
                         in.getVarint(),
                         in.getVarint(),
+                        ShardCounters.read(in),
                         readLongs(in),
                         readLongs(in),
                         IdSet.read(in));

@@ -7,6 +7,7 @@ import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -28,6 +29,7 @@ import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -267,7 +269,8 @@ final class Composer {
                 outgoing.delivered(),
                 ownership,
                 step.sensorModels(),
-                record.doubt);
+                record.doubt,
+                record.relays);
         return new Commit.Draft(
                         epoch,
                         record.previous,
@@ -293,8 +296,9 @@ final class Composer {
             case Cargo.Tracks(Parcel parcel, ShardCounters causes) -> {
                 dependencies = dependencies.raise(causes);
                 taker.accept(parcel);
-                noteSaved(parcel.forwarded(), record.savedIds);
+                noteForwarded(record, delivery, parcel.forwarded());
             }
+            case Cargo.Relayed(ShardCounters taken) -> record.relays = record.relays.raise(delivery.fromShard(), taken);
             case Cargo.Ids(IdSet savedIds) -> record.savedIds.addUnknown(savedIds, earlierIds.toArray(IdSet[]::new));
             case Cargo.Cell(CellSet cells, IdSet newestIds, long releasedAt) -> {
                 record.savedIds.addUnknown(newestIds, earlierIds.toArray(IdSet[]::new));
@@ -308,12 +312,15 @@ final class Composer {
     }
 
     /** Should their sender lose its records, this shard can tell it that they are saved. */
-    private void noteSaved(Observations forwarded, IdSet ids) {
+    private void noteForwarded(Pending record, Delivery delivery, Observations forwarded) {
         long[] leaves = Cells.leavesOf(forwarded);
         for (int row = 0; row < forwarded.size(); row++) {
             long baseCell = Cells.parent(leaves[row], territory.ownership().baseLevel());
             var group = new IdSet.Group(baseCell, IdSet.Group.sliceOf(forwarded.time[row]), forwarded.sensor[row]);
-            ids.add(group, forwarded.seq[row], IdSet.fingerprint(forwarded, row));
+            record.savedIds.add(group, forwarded.seq[row], IdSet.fingerprint(forwarded, row));
+            record.forwardedSeqs.add(forwarded.seq[row]);
+            record.forwardedIn = record.forwardedIn.raise(
+                    delivery.fromShard(), delivery.transfer().number());
         }
     }
 
@@ -335,10 +342,22 @@ final class Composer {
         return releasing;
     }
 
+    /** Whether the step forwards a report that was forwarded to it. Two sensors' numbers may coincide, which does no harm. */
+    private static boolean mayPassOn(Pending record, TrackedObservations all) {
+        return !record.forwardedSeqs.isEmpty()
+                && IntStream.range(0, all.size())
+                        .anyMatch(row -> all.track(row) == TrackedObservations.NO_TRACK
+                                && record.forwardedSeqs.contains(all.rows().seq[row]));
+    }
+
     /** Turns the tracker's parcels into transfers and its ghosts into notices. Returns the tracks that leave. */
     private long[] writeToNeighbours(Pending record, Step step) {
         var released = new LongArrayList();
+        boolean passesOn = mayPassOn(record, step.observations());
         step.parcels().forEach((neighbour, parcel) -> {
+            if (passesOn) {
+                record.transfers.add(outgoing.compose(neighbour, new Cargo.Relayed(record.forwardedIn)));
+            }
             for (int row = 0; row < parcel.tracks().size(); row++) {
                 released.add(parcel.tracks().id(row));
             }

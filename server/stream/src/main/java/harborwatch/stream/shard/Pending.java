@@ -2,12 +2,15 @@ package harborwatch.stream.shard;
 
 import harborwatch.stream.commit.Doubt;
 import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Relays;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.ToShard;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,13 @@ final class Pending {
 
     final List<RecallQuery> recallQueries = new ArrayList<>();
     boolean takesTransfers = true;
+    Relays relays = Relays.NONE;
+
+    /** The numbers of the forwarded reports that it takes, and by sender the last transfer that had any. */
+    final LongSet forwardedSeqs = new LongOpenHashSet(0);
+
+    ShardCounters forwardedIn = ShardCounters.ZERO;
+
     Repair repair = Repair.NONE;
 
     @Nullable

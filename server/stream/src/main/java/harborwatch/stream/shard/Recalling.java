@@ -34,6 +34,7 @@ final class Recalling {
                 provesLoss,
                 confirmed,
                 state.outbox.lastNumber(asker),
+                state.relays.takenBy(asker),
                 held.tracks.toLongArray(),
                 held.versions.toLongArray(),
                 provesLoss && query.isSecondRound() ? idsOfOthersCells(query.shard(), state) : new IdSet());

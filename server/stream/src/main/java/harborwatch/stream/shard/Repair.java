@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.ShardCounters;
@@ -17,10 +18,17 @@ import java.util.function.LongSupplier;
  *
  * @param inFlight by sender, the last transfer that the lost records may have taken
  * @param confirmed by sender, the last that they are known to have taken
+ * @param relayed by sender, the last that they took and may have passed on a report of. Its reports are lost with them, or applied.
  * @param newestElsewhere by track, the highest version that another shard has
  */
-record Repair(ShardCounters inFlight, ShardCounters confirmed, Long2LongMap newestElsewhere, long versionSkip) {
-    static final Repair NONE = new Repair(ShardCounters.ZERO, ShardCounters.ZERO, new Long2LongOpenHashMap(), 0);
+record Repair(
+        ShardCounters inFlight,
+        ShardCounters confirmed,
+        ShardCounters relayed,
+        Long2LongMap newestElsewhere,
+        long versionSkip) {
+    static final Repair NONE =
+            new Repair(ShardCounters.ZERO, ShardCounters.ZERO, ShardCounters.ZERO, new Long2LongOpenHashMap(), 0);
 
     boolean isDoneBy(ShardCounters received) {
         for (int sender = 0; sender < inFlight.shardLimit(); sender++) {
@@ -47,7 +55,8 @@ record Repair(ShardCounters inFlight, ShardCounters confirmed, Long2LongMap newe
             }
             TrackRows tracks = parcel.tracks();
             TrackRows current = Salvage.part(tracks, row -> tracks.version(row) >= newestElsewhere.get(tracks.id(row)));
-            return Parcel.lastHop(renumber(current), parcel.forwarded());
+            boolean wasTaken = delivery.transfer().number() <= relayed.get(delivery.fromShard());
+            return Parcel.lastHop(renumber(current), wasTaken ? new Observations(0) : parcel.forwarded());
         }
 
         TrackRows renumber(TrackRows tracks) {

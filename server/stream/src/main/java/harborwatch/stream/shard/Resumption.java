@@ -50,6 +50,7 @@ final class Resumption {
     private final boolean spansReboot;
     private ShardCounters inFlight = ShardCounters.ZERO;
     private ShardCounters confirmed = ShardCounters.ZERO;
+    private ShardCounters relayed = ShardCounters.ZERO;
     private boolean isSuspected;
     private boolean isProven;
     private boolean isSecondRound;
@@ -95,6 +96,7 @@ final class Resumption {
             newestElsewhere.mergeLong(recall.tracks()[track], recall.versions()[track], Math::max);
         }
         confirmed = confirmed.raise(other, recall.confirmed());
+        relayed = relayed.raise(recall.relayed());
         if (isSecondRound) {
             idsElsewhere.add(recall.savedIds());
         } else {
@@ -143,7 +145,7 @@ final class Resumption {
             return null;
         }
         state.recentlyFinished().forEach((long id) -> newestElsewhere.put(id, Long.MAX_VALUE));
-        return new Repair(inFlight, confirmed, newestElsewhere, versionSkip);
+        return new Repair(inFlight, confirmed, relayed, newestElsewhere, versionSkip);
     }
 
     List<Rewrite> rewrites() {

@@ -11,6 +11,7 @@ import harborwatch.stream.commit.Doubt;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
+import harborwatch.stream.commit.Relays;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.Transfer;
@@ -45,6 +46,7 @@ final class ShardState {
     long resumedAtMs;
 
     byte[] sensorModels = {};
+    Relays relays = Relays.NONE;
 
     @Nullable
     Doubt doubt;
@@ -119,7 +121,8 @@ final class ShardState {
                 outbox.delivered(),
                 ownership,
                 sensorModels,
-                doubt);
+                doubt,
+                relays);
         return out -> {
             rows.get().write(out.putBytes(head.view()));
             ids.accept(saved -> ledger.with(saved).write(out));
@@ -147,6 +150,7 @@ final class ShardState {
         ledger.transfers().forEach(outbox::add);
         received = ledger.received();
         doubt = ledger.doubt();
+        relays = relays.raise(ledger.relays());
         ownership = Objects.requireNonNullElse(ledger.ownership(), ownership);
         sensorModels = ledger.sensorModels().length > 0 ? ledger.sensorModels() : sensorModels;
     }
