@@ -6,6 +6,7 @@
 - Test: `FirstShowingTest.aLateReportFromTheSameMinuteDoesNotAdvanceIt`
 
 A track that went live at its fourth plot was played back from its second, 5 s before. The positions were true. No fault is needed.
+In a run with faults on a busy machine, 43 of 1,269 tracks were played back 3 to 15 s early.
 
 A minute notes no phase for a track that looks the same throughout, which then counts as shown since its first point. A revision can add a point before the
 first update that was shown.
