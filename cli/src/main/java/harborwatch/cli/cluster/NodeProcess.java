@@ -18,10 +18,13 @@ import java.util.Objects;
 /** How to run a node in a JVM of its own, with the options that the launcher would give it. */
 public final class NodeProcess {
     // The optimising compiler would starve such nodes for minutes, and they must not count on each other's cores.
-    // Without it the JVM would pick a fifth of the usual room for code, and collect again and again to keep within
-    // that.
-    private static final List<String> WHEN_CROWDED =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1", "-XX:ReservedCodeCacheSize=240m");
+    // Without it the JVM would pick a fifth of the usual room for code, and keep collecting to stay within that.
+    // Cores are shared out by thread, so a lone collector would make pauses long enough to start elections.
+    private static final List<String> WHEN_CROWDED = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:ActiveProcessorCount=1",
+            "-XX:ReservedCodeCacheSize=240m",
+            "-XX:ParallelGCThreads=3");
 
     private NodeProcess() {}
 

@@ -71,6 +71,11 @@ public final class Picture implements CommitListener {
         return updateFeeds.loop().lagMs();
     }
 
+    /** The same for the views. */
+    public long viewsLagMs() {
+        return viewFeeds.loop().lagMs();
+    }
+
     /** Lets time pass. Commits are sent on as they come, without waiting for this. */
     public void poll() {
         updateFeeds.loop().post(() -> {});

@@ -9,8 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 
@@ -23,17 +24,35 @@ final class Compressor {
     private static final int LEAST_SHARED_BYTES = 4 << 10;
 
     private static final int RUN_BYTES = 128 << 10;
-    private static final Executor THREADS = Executors.newFixedThreadPool(
-            Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+    private static final int THREAD_COUNT = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    private static final ThreadPoolExecutor THREADS = new ThreadPoolExecutor(
+            THREAD_COUNT,
+            THREAD_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("gzip-", 0).daemon().factory());
     private static final ThreadLocal<Deflater> DEFLATER =
             ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED, true));
+
+    private record Waiting(long sinceNanos, Runnable task) implements Runnable {
+        @Override
+        public void run() {
+            task.run();
+        }
+    }
 
     /** Weak keys are compared by identity. */
     private final Cache<byte[], CompletableFuture<byte[]>> shared = CacheBuilder.newBuilder()
             .weakKeys()
             .expireAfterWrite(Duration.ofSeconds(3))
             .build();
+
+    static long lagMs() {
+        return THREADS.getQueue().peek() instanceof Waiting oldest
+                ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - oldest.sinceNanos)
+                : 0;
+    }
 
     /** The blocks, in order. A reader can inflate each to its end without the next. */
     CompletableFuture<List<byte[]>> deflate(List<byte[]> pieces) {
@@ -74,7 +93,8 @@ final class Compressor {
     }
 
     private static CompletableFuture<byte[]> start(List<byte[]> run) {
-        return CompletableFuture.supplyAsync(() -> block(run), THREADS);
+        return CompletableFuture.supplyAsync(
+                () -> block(run), task -> THREADS.execute(new Waiting(System.nanoTime(), task)));
     }
 
     private static byte[] block(List<byte[]> run) {

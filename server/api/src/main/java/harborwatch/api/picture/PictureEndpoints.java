@@ -31,6 +31,11 @@ public final class PictureEndpoints implements Endpoints {
         this.picture = picture;
     }
 
+    /** For how long the oldest piece of any reply has been waiting to be compressed. */
+    public static long compressionLagMs() {
+        return Compressor.lagMs();
+    }
+
     @Override
     public void addTo(Routes routes) {
         routes.subscription("/v1/updates", Access.READ, this::updates);

@@ -2,6 +2,7 @@ package harborwatch.node.hosting;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import harborwatch.api.monitoring.PromiseWatch;
+import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.control.Controller;
 import harborwatch.control.Request;
 import harborwatch.control.plan.GroupReport;
@@ -116,6 +117,7 @@ public final class NodeMachines implements Hosting.Machines {
                 (territory, ids) -> new Tracker(territory, ids, parts.heap().forWorker(shard)),
                 parts.evidence(),
                 parts.picture()::publishingLagMs,
+                () -> Math.max(parts.picture().viewsLagMs(), PictureEndpoints.compressionLagMs()),
                 background);
         return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
     }

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
  * @param nanoTime a monotonic clock
  * @param trackers makes a tracker, given its territory and a source of new track ids
  * @param publishingLagMs how long a commit has been waiting to be made ready for this node's readers
+ * @param deliveryLagMs the same for its views and for compression, on which readers can put any load
  * @param background runs, in order, what would hold up the replica's thread
  */
 public record ShardContext(
@@ -27,6 +28,7 @@ public record ShardContext(
         BiFunction<Territory, LongSupplier, Tracking> trackers,
         Evidence evidence,
         LongSupplier publishingLagMs,
+        LongSupplier deliveryLagMs,
         Executor background) {
 
     /** For a trial run. */
@@ -36,7 +38,7 @@ public record ShardContext(
             Network network,
             Directory directory,
             BiFunction<Territory, LongSupplier, Tracking> trackers) {
-        this(nanoTime, time, network, directory, trackers, Evidence.NONE, () -> 0, Runnable::run);
+        this(nanoTime, time, network, directory, trackers, Evidence.NONE, () -> 0, () -> 0, Runnable::run);
     }
 
     long monotonicMs() {

@@ -48,6 +48,8 @@ final class Worker {
     private static final long REST_AFTER_MS = 10_000;
     private static final int MAX_PENDING_RECORDS = 3;
     private static final long HARMLESS_PUBLISHING_LAG_MS = 200;
+    private static final long HARMLESS_DELIVERY_LAG_MS = 500;
+    private static final long HOPELESS_PUBLISHING_LAG_MS = 2_000;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
 
@@ -75,6 +77,7 @@ final class Worker {
     private long tickMs;
     private long progressAtMs;
     private long commitMs;
+    private long lastPublishingLagMs;
 
     Worker(
             long epoch,
@@ -269,7 +272,7 @@ final class Worker {
 
     private long nextRecordAtMs() {
         // Publishing what was accepted comes before accepting more.
-        long unpublishedMs = context.publishingLagMs().getAsLong() - HARMLESS_PUBLISHING_LAG_MS;
+        long unpublishedMs = publishingLagMs() - HARMLESS_PUBLISHING_LAG_MS;
         if (unpublishedMs > 0) {
             return lastRecordAtMs + Math.min(tickMs + unpublishedMs, 2 * IDLE_TICK_MS);
         }
@@ -351,7 +354,17 @@ final class Worker {
         if (!recovery.mayAdmit(context.monotonicMs()) && !recovery.mayAnswerReaders(context.monotonicMs())) {
             return List.of();
         }
-        return queue.takeStep(
-                log.hasRoom(), commitMs + context.publishingLagMs().getAsLong(), context.monotonicMs());
+        long lagMs = publishingLagMs();
+        // One long lag is a pause of the process.
+        boolean isHopeless = Math.min(lagMs, lastPublishingLagMs) > HOPELESS_PUBLISHING_LAG_MS;
+        lastPublishingLagMs = lagMs;
+        return queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
+    }
+
+    /** Views and compression count only in a strain, so that readers cannot close a cluster that has room. */
+    private long publishingLagMs() {
+        return Math.max(
+                context.publishingLagMs().getAsLong(),
+                queue.isStrained() ? context.deliveryLagMs().getAsLong() - HARMLESS_DELIVERY_LAG_MS : 0);
     }
 }

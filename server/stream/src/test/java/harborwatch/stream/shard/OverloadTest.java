@@ -330,6 +330,45 @@ class OverloadTest {
     }
 
     @Test
+    void nothingButDistressIsAcceptedWhileItCouldNotBePublishedInTime() {
+        var rig = new LoadRig(1);
+        Feed coast = rig.feed(300, 0, 3).at(1_000);
+        Feed beacon = rig.feed(1, 5, 1).at(10);
+        beacon.mmsi = 970_000_000;
+        rig.run(3_000);
+        rig.shard.publishingLagMs = 3_500;
+        rig.run(1_500);
+        rig.resetCounts();
+        rig.run(3_000);
+
+        assertThat(coast.saved).isZero();
+        assertThat(beacon.saved).isPositive();
+        assertThat(beacon.refused()).isZero();
+    }
+
+    @Test
+    void lateViewsAndCompressionHoldBackAFloodButNoUsualLoad() {
+        var rig = new LoadRig(1);
+        Feed coast = rig.feed(300, 0, 3).at(0.5 * CAPACITY);
+        rig.shard.deliveryLagMs = 1_500;
+        rig.run(5_000);
+        assertThat(coast.refused()).isZero();
+
+        coast.at(5 * CAPACITY);
+        rig.run(3_000);
+        rig.resetCounts();
+        rig.run(5_000);
+        assertThat(coast.saved).isBetween(1_000L, 25_000L);
+
+        coast.at(0.5 * CAPACITY);
+        rig.shard.deliveryLagMs = 0;
+        rig.run(3_000);
+        rig.resetCounts();
+        rig.run(3_000);
+        assertThat(coast.refused()).isZero();
+    }
+
+    @Test
     void theSuccessorOfAStrainedWorkerStartsStrainedAndCalmsDownByItself() {
         var intake = new Intake(0, TrackRows::new, true);
         intake.takeStep(true, 0, 300);

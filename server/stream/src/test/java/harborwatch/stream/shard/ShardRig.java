@@ -39,6 +39,7 @@ final class ShardRig implements ReplicatedLog {
     long nowMs = 1_800_000_000_000L;
     long clockErrorMs;
     long publishingLagMs;
+    long deliveryLagMs;
 
     private long nextIndex;
 
@@ -55,6 +56,7 @@ final class ShardRig implements ReplicatedLog {
                 trackers,
                 evidence::put,
                 () -> publishingLagMs,
+                () -> deliveryLagMs,
                 Runnable::run);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
