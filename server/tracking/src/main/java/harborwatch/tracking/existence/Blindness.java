@@ -15,6 +15,9 @@ public final class Blindness {
     /** A fix that is older than this when it comes does not say where its ship is now. */
     private static final long STALE_MS = 5_000;
 
+    /** In this time a ship can turn away, and a neighbour take its place. */
+    static final long DOUBTFUL_MS = 10_000;
+
     static final int UNSEEN_GAPS = 3;
     private static final double ERRORS = 3;
     private static final double NAMED_REACH_M = 30;
@@ -27,6 +30,15 @@ public final class Blindness {
         return unseenMs > (track.hadOnlyStaleFixes ? STALE_MS : UNSEEN_MS)
                 && !track.isFlying()
                 && (track.hasIdentity() || unseenMs >= UNSEEN_GAPS * track.usualGapMs);
+    }
+
+    /** True if a plot ends so long a silence of a ship's track that, unless it lies on its course, it may be a neighbour's. */
+    public static boolean isLongUnseen(Track track, Report report) {
+        return report.timeMs - track.timeMs > Math.max((double) DOUBTFUL_MS, 2 * track.usualGapMs)
+                && track.wasEverLive
+                && !report.hasIdentity()
+                && !track.isFlying()
+                && !track.isCoarse();
     }
 
     /** Call it before a report moves a track on. */

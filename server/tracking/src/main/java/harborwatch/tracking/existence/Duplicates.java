@@ -191,7 +191,7 @@ final class Duplicates {
             waiting |= doubled;
             // The junior's owner should act, but it may not be getting our ghosts.
             if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
-                    || (overdue && hasTakenOver(other, track))) {
+                    || (overdue && hasTakenOver(other, track, around))) {
                 if (!leavesItToTheFix(track, other)) {
                     merge(track, other);
                 }
@@ -226,9 +226,10 @@ final class Duplicates {
                     && isLiveRival(track, other)
                     && !Identities.conflict(track, other)
                     && mayHaveSprungFrom(track, other)
+                    && !successions.mayBeAnother(other, track, around)
                     && (track.hasIdentity() == other.hasIdentity() || mayBeOneShip(track, other))
                     && (sightings.judge(track, other, around) == Verdict.ONE_OBJECT
-                            || (overdue && hasTakenOver(other, track)))
+                            || (overdue && hasTakenOver(other, track, around)))
                     && !leavesItToTheFix(track, other)) {
                 merge(track, other);
                 return;
@@ -257,8 +258,8 @@ final class Duplicates {
         return track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
     }
 
-    private boolean hasTakenOver(Track fed, Track silent) {
-        return successions.tookOver(fed, silent) && !sightings.haveKeptCompany(silent, fed);
+    private boolean hasTakenOver(Track fed, Track silent, IntArrayList around) {
+        return successions.tookOver(fed, silent, around) && !sightings.haveKeptCompany(silent, fed);
     }
 
     /** A nameless track that keeps with a beacon is most likely the raft or boat that carries it. */

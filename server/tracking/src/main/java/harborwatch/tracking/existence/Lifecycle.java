@@ -211,6 +211,7 @@ public final class Lifecycle {
         } else if (track.isInDistress()
                 || (isOver(track, quietMs) && !isSteady(track))
                 || isStranded(track)
+                || Namesakes.isOutlived(track, tracks)
                 || tracing.hasLost(track)) {
             if (!track.wasEverLive && !track.isBehind && track.patch != null) {
                 track.patch.countStray();
@@ -370,7 +371,7 @@ public final class Lifecycle {
                 && (downtimeMs > LONG_OUTAGE_MS || isVague(track));
     }
 
-    /** After an outage a track's gate holds much else, so one report far from its course proves nothing. */
+    /** After a long gap a track's gate holds much else. One plot proves nothing, and a report far off its course is doubted. */
     public void noteFoundAgain(Track track, double offCourseM) {
         if (offCourseM > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M) && !track.isInDistress()) {
             track.score = (float) Math.min(track.score, Score.TO_LEAVE_SCREEN / 2);
@@ -378,6 +379,8 @@ public final class Lifecycle {
             if (track.isLive()) {
                 setStatus(track, Status.TENTATIVE);
             }
+        } else if (!track.isLive() && !Identities.hadAFixLast(track)) {
+            track.score = (float) Math.min(track.score, Score.TO_SHOW / 4);
         }
     }
 
@@ -421,6 +424,7 @@ public final class Lifecycle {
         }
         flag(track, quietMs);
         if (quietMs > longestShownQuietMs(track)
+                || Identities.outrunsItsShip(track)
                 || (!supportedByFixes && hasLostItsObject(track, quietMs))
                 || isPastFinding(track, quietMs)
                 || (track.isLoneFix() && !isProven(track))) {
@@ -459,7 +463,7 @@ public final class Lifecycle {
     }
 
     private boolean isProven(Track track) {
-        if (wildFixes.mayExplain(track)) {
+        if (wildFixes.mayExplain(track) || Identities.outrunsItsShip(track)) {
             return false;
         }
         if (track.isLoneFix()) {

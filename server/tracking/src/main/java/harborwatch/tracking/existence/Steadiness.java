@@ -1,8 +1,10 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 
@@ -26,6 +28,7 @@ public final class Steadiness {
 
     private static final int MISSES_TO_BE_GONE = 3;
     private static final long LATELY_MS = 45_000;
+    private static final double WILD_M = 2_000;
 
     private Steadiness() {}
 
@@ -89,10 +92,18 @@ public final class Steadiness {
         for (Track other = track.hasIdentity() ? tracks.holders.first(track.identity) : null;
                 other != null;
                 other = other.nextWithIdentity) {
-            if (other != track && (other.isOnScreen() || other.isWithheld())) {
+            if (other != track && ((other.isOnScreen() && !mayBeTheWildOne(other, track)) || other.isWithheld())) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Of two lone fixes of a ship that lie too far apart for any false velocity, the first is as likely to be wild. */
+    private static boolean mayBeTheWildOne(Track shown, Track track) {
+        return shown.isLoneFix()
+                && shown.kind == Kind.VESSEL
+                && !shown.isInDistress()
+                && Course.of(shown).distanceTo(track) > WILD_M;
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the track that has carried on where another fell silent. */
 final class Successions {
     private static final long OVERLAP_MS = 1_500;
+    private static final double ON_COURSE_M = 80;
 
     private final Tracks tracks;
     private final Sensors sensors;
@@ -25,12 +26,13 @@ final class Successions {
     }
 
     /** True if a track that is being fed was where a silent one was last seen, and no scan has seen the two. */
-    boolean tookOver(Track fed, Track silent) {
+    boolean tookOver(Track fed, Track silent, IntArrayList around) {
         int laterMs = Math.clamp(fed.timeMs - silent.timeMs, 0, 60_000);
         if (laterMs < silent.overdueMs() / 2
                 || Identities.reportsItself(silent, fed.timeMs)
                 || fliesPast(silent, fed)
-                || !mayCarryOn(fed, silent)) {
+                || !mayCarryOn(fed, silent)
+                || mayBeAnother(fed, silent, around)) {
             return false;
         }
         pair.at(silent, fed, silent.timeMs);
@@ -67,7 +69,35 @@ final class Successions {
                 }
             }
         }
-        return best;
+        return best == null || mayBeAnother(track, best, around) ? null : best;
+    }
+
+    /**
+     * After a long gap, as where scans are thinned, a newcomer could be any ship around that has gone unseen too. It is
+     * then taken for a lost one only on that one's course, and only if scans have not missed it there.
+     */
+    boolean mayBeAnother(Track track, Track lost, IntArrayList around) {
+        Course course = lastSureCourse(lost);
+        if (track.timeMs - course.timeMs() < Blindness.DOUBTFUL_MS
+                || lost.isFlying()
+                || (lost.isOnScreen() && course.distanceTo(track) < ON_COURSE_M + 3 * track.errM)) {
+            return false;
+        }
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null
+                    && other != lost
+                    && other != track
+                    && other.wasEverLive
+                    && (!lost.isOnScreen() || track.timeMs - other.timeMs > Blindness.DOUBTFUL_MS / 2)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Course lastSureCourse(Track lost) {
+        return lost.leap == null ? Course.of(lost) : lost.leap.before;
     }
 
     /** A named track that scans have missed for so long that a nameless one would have ended only waits for its fixes. */
@@ -87,7 +117,7 @@ final class Successions {
      * whose leap is in doubt counts as lost since before it.
      */
     private double shareOfReach(Track track, Track lost) {
-        Course course = lost.leap == null ? Course.of(lost) : lost.leap.before;
+        Course course = lastSureCourse(lost);
         long silentMs = track.timeMs - course.timeMs();
         if (!lost.wasEverLive
                 || fliesPast(lost, track)

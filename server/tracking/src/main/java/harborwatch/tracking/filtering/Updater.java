@@ -143,7 +143,7 @@ public final class Updater {
 
     private void advance(Track track, Report report, Contest contest) {
         weighVelocity(track, report);
-        boolean wasLost = lifecycle.wasLostInAnOutage(track);
+        boolean wasLost = lifecycle.wasLostInAnOutage(track) || Blindness.isLongUnseen(track, report);
         // A fix names its object, so it is believed further off than a plot is.
         double allowedM = report.hasIdentity()
                 ? Tuning.OFF_COURSE_SHARE * track.speedMps() * (report.timeMs - track.timeMs) * 1e-3

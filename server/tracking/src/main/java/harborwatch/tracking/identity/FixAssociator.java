@@ -44,6 +44,8 @@ public final class FixAssociator {
     private final LastWord lastWord;
     private final Contest contest = new Contest();
     private boolean isRelayed;
+    /** The fix in hand is one that its track took long ago, and so says nothing of where the ship is. */
+    private boolean isSurelyOld;
 
     public FixAssociator(Tracks tracks, Changes changes, Edges edges, Updater updater, Births births) {
         this.tracks = tracks;
@@ -57,7 +59,7 @@ public final class FixAssociator {
     }
 
     public void associate(Report fix, double newTrackCost) {
-        isRelayed = false;
+        isRelayed = isSurelyOld = false;
         Track track = bestTrack(fix, newTrackCost);
         if (track == null && (fix.signals() || fix.cancels())) {
             track = callerOf(fix);
@@ -84,7 +86,7 @@ public final class FixAssociator {
         }
         if (fix.cancels()) {
             cancelForNamesakes(track, fix);
-        } else if (!track.isGhost()) {
+        } else if (!track.isGhost() && !isSurelyOld) {
             lastWord.review(fix, track, fixBefore);
         }
     }
@@ -168,13 +170,17 @@ public final class FixAssociator {
             boolean fits = cost != Gate.NO_FIT && gate.distanceSquared < GOOD_FIT_SQUARED;
             boolean follows = Identities.followsItsLastFix(holder, fix);
             boolean isPlain = follows && movesAlike(holder, fix);
-            if (!isPlain && tracks.relays.isRepeat(holder, fix) && !carriesOn(holder, fix)) {
+            boolean isStrangers = Relays.isFromAStranger(holder, fix) && !fix.sensor.isPrompt;
+            if ((isStrangers || !(isPlain || carriesOn(holder, fix))) && tracks.relays.isRepeat(holder, fix)) {
                 holder.relayedFix = Course.of(fix, holder);
                 holder.relayKey = fix.sensor.key;
+                isSurelyOld = !follows && !fix.sensor.isPrompt && holder.lastSensorKey != fix.sensor.key;
                 isRelayed = true;
                 return holder;
             }
-            if (!follows && tracks.relays.seemsOld(holder, fix) && !carriesOn(holder, fix)) {
+            if (!follows
+                    && tracks.relays.seemsOld(holder, fix)
+                    && (!carriesOn(holder, fix) || (isStrangers && fix.sensor.key == holder.relayKey))) {
                 isRelayed = true;
                 return holder;
             }

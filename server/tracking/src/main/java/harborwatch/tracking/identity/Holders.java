@@ -21,13 +21,16 @@ public final class Holders {
         return firstHolders.get(identity);
     }
 
-    /** Another track with this one's identity, a live one if there is any. */
+    /** Another track with this one's identity, a live one if there is any, and of those the last heard. */
     public @Nullable Track namesake(Track track) {
         Track found = null;
         for (Track holder = track.mayHaveNamesake ? first(track.identity) : null;
                 holder != null;
                 holder = holder.nextWithIdentity) {
-            if (holder != track && (found == null || holder.isLive())) {
+            if (holder != track
+                    && (found == null
+                            || (holder.isLive()
+                                    && (!found.isLive() || holder.identityTimeMs > found.identityTimeMs)))) {
                 found = holder;
             }
         }

@@ -92,6 +92,16 @@ public final class Identities {
         return (track.hasIdentity() && track.identityTimeMs >= track.timeMs) || track.claimTimeMs >= track.timeMs;
     }
 
+    /** True if stray plots have flung a slow ship's track off at the speed of an aircraft. */
+    public static boolean outrunsItsShip(Track track) {
+        return track.kind == Kind.VESSEL
+                && track.isFlying()
+                && track.timeMs > track.identityTimeMs
+                && track.fixCourse != null
+                && track.fixCourse.speedMps() < track.speedMps() / 3
+                && track.believesVelocities();
+    }
+
     /** Silence is normal for a track that only its own transponder feeds. */
     public static boolean reportsItself(Track track, long timeMs) {
         return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && isFresh(track, timeMs);

@@ -1,5 +1,6 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -14,8 +15,22 @@ public final class Namesakes {
     private static final double LONGEST_LAG_S = 600;
 
     private static final double LEAST_REACH_M = 500;
+    private static final double OUTLIVED_S = 7;
+    private static final int OUTLIVED_FIXES = 4;
 
     private Namesakes() {}
+
+    /** True for a flight that has fallen silent while its transponder goes on elsewhere. It would collect wild fixes. */
+    public static boolean isOutlived(Track track, Tracks tracks) {
+        Track namesake = track.isFlying() ? tracks.holders.namesake(track) : null;
+        return namesake != null
+                && namesake.isLive()
+                && !track.isWithheld()
+                && track.label == null
+                && namesake.identityTimeMs - track.timeMs
+                        > 1_000 * Math.max(OUTLIVED_S, OUTLIVED_FIXES * namesake.identityIntervalS)
+                && (!track.wasEverLive || track.hits < Tuning.SETTLED_HITS);
+    }
 
     /** True if a live track, which no radar sees, may be a second one of a namesake's object. */
     public static boolean doubt(Track track, Tracks tracks, long awakeMs) {

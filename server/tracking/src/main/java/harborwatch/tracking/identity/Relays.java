@@ -1,6 +1,7 @@
 package harborwatch.tracking.identity;
 
 import harborwatch.model.TrackRows;
+import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Course;
@@ -17,6 +18,9 @@ public final class Relays {
 
     private static final double LONGEST_DELAY_S = 1_800;
     private static final double LONGEST_RELAY_GAP_S = 200;
+    /** About 45 m of latitude. */
+    private static final int BERTH_E7 = 4_000;
+
     private static final double WAKE_M = 50;
     private static final double WAKE_SPREAD = 0.15;
     private static final double USUAL_DELAY_S = 300;
@@ -36,6 +40,10 @@ public final class Relays {
         }
         long hash = hash(fix);
         fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track, fix);
+        if (isAtRest(fix)) {
+            long berth = berth(track, fix.position.latE7, fix.position.lonE7);
+            fixes[(int) berth & (REMEMBERED - 1)] = berth;
+        }
     }
 
     /** True if a track that is being heard has taken this very fix before. */
@@ -54,9 +62,40 @@ public final class Relays {
                 && Identities.isUpToDate(holder, fix)
                 && (followsARepeat(holder, fix)
                         || (!fix.sensor.isPrompt
-                                && isFromAStranger(holder, fix)
                                 && fix.hasVelocity()
-                                && liesInTheWakeOf(holder, fix)));
+                                && ((isFromAStranger(holder, fix) && liesInTheWakeOf(holder, fix))
+                                        || liesAtABerthOf(holder, fix))));
+    }
+
+    /** True if a ship that is under way has lain at rest where a fix has it at rest. */
+    private boolean liesAtABerthOf(Track track, Report fix) {
+        if (fixes.length == 0
+                || !isAtRest(fix)
+                || track.lastSensorKey == fix.sensor.key
+                || !track.believesVelocities()
+                || track.fixCourse == null
+                || track.fixCourse.speedMps() < Motion.ANCHORED_MPS) {
+            return false;
+        }
+        for (int tile = 0; tile < 9; tile++) {
+            long berth = berth(
+                    track,
+                    fix.position.latE7 + (tile / 3 - 1) * BERTH_E7,
+                    fix.position.lonE7 + (tile % 3 - 1) * BERTH_E7);
+            if (fixes[(int) berth & (REMEMBERED - 1)] == berth) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isAtRest(Report fix) {
+        return fix.hasVelocity() && fix.speedMps < Motion.ANCHORED_MPS;
+    }
+
+    private static long berth(Track track, int latE7, int lonE7) {
+        return HashCommon.murmurHash3(HashCommon.mix(track.id)
+                + Report.fingerprint(Math.floorDiv(latE7, BERTH_E7), Math.floorDiv(lonE7, BERTH_E7)));
     }
 
     private static boolean followsARepeat(Track track, Report fix) {
@@ -70,7 +109,7 @@ public final class Relays {
                 && missM < WAKE_M + seconds * Math.max(repeat.speedMps(), fix.velocity.length());
     }
 
-    private static boolean isFromAStranger(Track track, Report fix) {
+    static boolean isFromAStranger(Track track, Report fix) {
         return track.fixSensors != 0 && (track.fixSensors & fix.sensor.bit()) == 0;
     }
 

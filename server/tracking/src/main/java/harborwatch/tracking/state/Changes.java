@@ -287,6 +287,7 @@ public final class Changes {
         to.fixCourse = from.fixCourse;
         to.outline = from.outline;
         to.fixSensors = from.fixSensors;
+        to.statedVelocity = from.statedVelocity;
         to.hits = Math.max(to.hits, from.hits);
         Conditions.hear(to, from.condition, from.conditionTimeMs);
     }

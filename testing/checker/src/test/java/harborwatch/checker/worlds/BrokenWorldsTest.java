@@ -27,7 +27,6 @@ class BrokenWorldsTest {
     @CsvSource({
         "ABSENT,7300268,company craft-1 craft-1b merged-plots radar-0 radar-1 stragglers",
         "MISPLACED,7300148,craft-20 receiver-1 receiver-2 whole-seconds",
-        "TWICE,7300262,craft-4 receiver-0 receiver-1 whole-seconds wild-fixes"
     })
     void aSteadilyReportedCraftIsShownOnceAndInItsPlace(Symptom symptom, long seed, String names) {
         assertFreeOf(symptom, seed, names);
@@ -44,10 +43,40 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.ABSENT, 7_300_304, "comes-and-goes craft-0 craft-2 radar-0 speed-changes turns");
     }
 
-    @KnownBug("b13-late-relay-shows-ship-again")
     @Test
     void aLateRelayDoesNotMoveAShipBack() {
         assertFreeOf(Symptom.MISPLACED, 7_300_230, "craft-0 late-relay lost-fixes receiver-0 relay");
+        assertFreeOf(
+                Symptom.TWICE, 10_444, "antenna-offset craft-0 late-relay radar-0 receiver-0 relay stragglers turns");
+    }
+
+    @Test
+    void aShipWhoseFirstFixWasWildIsShownAtItsSecond() {
+        assertFreeOf(Symptom.ABSENT, 88, "craft-20 receiver-0 wild-fixes");
+    }
+
+    @Test
+    void aMergeKeepsInMindThatAStatedVelocityIsFalse() {
+        assertFreeOf(
+                Symptom.ABSENT,
+                242,
+                "comes-and-goes former-craft-0 former-craft-1 former-craft-3 former-craft-8 former-radar former-receiver-0 moved-from-afar radar-0 wrong-velocity");
+    }
+
+    @KnownBug("b13-late-relay-shows-ship-again")
+    @Test
+    void aLateRelayDoesNotShowAShipWithNoIdentityAgain() {
+        assertFreeOf(Symptom.TWICE, 11_188, "craft-5 late-relay receiver-0 relay zero-identity");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "7300262,craft-4 receiver-0 receiver-1 whole-seconds wild-fixes",
+        "10624,craft-0 receiver-0 receiver-1 whole-seconds wild-fixes",
+        "11497,craft-0 receiver-0 receiver-1 rounding wild-fixes"
+    })
+    void anAircraftsWildFixesDoNotAddUpToASecond(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
     }
 
     @KnownBug("g7-small-worlds-bounds")

@@ -1,0 +1,70 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In a deep overload an area is closed for a while, and ships turn unseen. Everything first sails east. */
+class ThinnedWaterTest {
+    private static final int CLOSED_S = 40;
+
+    private final Desk desk = new Desk(391_000_000, 232_000_000, 1, (_, _) -> 0);
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {14, 20, 26})
+    void aShipsIdDoesNotPassToAnotherThatIsFoundWellOffItsCourse(int gapS) {
+        desk.play(0, CLOSED_S, second -> {
+            plot(second, 8 * second, 0);
+            plot(second, 8 * second, -150);
+        });
+        long id = liveIdAt(8 * (CLOSED_S - 2), 0);
+        desk.play(CLOSED_S, CLOSED_S + gapS, _ -> {});
+
+        // The first has turned out of sight, the second is still unseen, and a third has come in.
+        desk.play(CLOSED_S + gapS, 90, second -> plot(second, 8 * second, 210));
+
+        assertThat(liveIdAt(8 * 88, 210)).isNotEqualTo(id);
+    }
+
+    @Test
+    void aLoneShipThatHasTurnedUnseenKeepsItsId() {
+        desk.play(0, CLOSED_S, second -> plot(second, 8 * second, 0));
+        long id = liveIdAt(8 * (CLOSED_S - 2), 0);
+        desk.play(CLOSED_S, 60, _ -> {});
+
+        desk.play(60, 90, second -> plot(second, 8 * second, 210));
+
+        assertThat(liveIdAt(8 * 88, 210)).isEqualTo(id);
+    }
+
+    @Test
+    void aFalsePlotBesideWhereAShipWouldBeDoesNotKeepItLive() {
+        IntConsumer farShip = second -> plot(second, 0, 20_000);
+        desk.play(0, CLOSED_S, farShip.andThen(second -> plot(second, 8 * second, 0)));
+        desk.play(CLOSED_S, 56, _ -> {});
+
+        desk.play(56, 58, farShip.andThen(second -> plot(second, 8 * second, 95)));
+
+        assertThat(desk.liveRows()).allMatch(row -> desk.missM(row, 0, 20_000) < 50);
+    }
+
+    private long liveIdAt(double eastM, double northM) {
+        return desk.liveRows().stream()
+                .filter(row -> desk.missM(row, eastM, northM) < 30)
+                .map(row -> desk.picture.rows().id(row))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void plot(int second, double eastM, double northM) {
+        if (second % 2 == 0) {
+            desk.report("radar", eastM + 3 * random.nextGaussian(), northM + 3 * random.nextGaussian());
+            desk.stateError(8);
+        }
+    }
+}
