@@ -13,7 +13,7 @@ been lost:
 
 | sign | what it waits for |
 | --- | --- |
-| Its log is blank, or its term is in a new era, which only a vouch begins | Every shard's answer, and then the maps of one moment. |
+| Its log is blank, or its term is in a new era that a vouch began | Every shard's answer, and then the maps of one moment. |
 | Another shard recalls a transfer that it has forgotten | The same. |
 | Its machine rebooted during the outage, so all the disks may be old | Every shard's answer. |
 | The controller gives one of its cells to another shard | That shard's answer. |

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>It confirms and commits only what it has matched with this term's leader and has on disk.
  *   <li>It truncates only from an entry that conflicts with the leader's, and never what a vouch may have cut off.
+ *       What a restart's era cuts off was mostly never committed, so the disk only keeps a copy of that.
  *   <li>While it hears its leader it backs no pre-vote, so one bad link causes no election.
  * </ul>
  */
@@ -139,7 +140,7 @@ final class Follower implements Role {
                 return false;
             }
             check(entry.index() > matched, "the leader changed its entry", entry.index());
-            if (Eras.of(log.at(entry.index()).term()) < Eras.of(raft.term()) && !Eras.covers(entry.end(), log.end())) {
+            if (hasMissedAVouch(entry.index()) && !Eras.covers(entry.end(), log.end())) {
                 throw new DivergedException(entry.index());
             }
             log.truncateFrom(entry.index());
@@ -147,6 +148,14 @@ final class Follower implements Role {
         }
         log.append(entry);
         return true;
+    }
+
+    /** Each of two histories may have had a vouch, so it also counts from the last entry that they share. */
+    private boolean hasMissedAVouch(long conflict) {
+        long now = Eras.of(raft.term());
+        long own = Eras.of(log.at(conflict).term());
+        long shared = Eras.of(log.at(conflict - 1).term());
+        return own < now && (Eras.hasVouchBetween(own, now) || Eras.hasVouchBetween(shared, now));
     }
 
     private void reject(long previousIndex, long hint) {

@@ -11,14 +11,16 @@ public final class LocalNode {
     final Succession succession = new Succession();
 
     private final LongSupplier monotonicMs;
+    private final LongSupplier epochMs;
     private volatile Room room = Room.AMPLE;
     private volatile boolean canServe = true;
     private volatile long diskGoodFromMs = Long.MIN_VALUE;
 
     /** Ids start at 1. */
-    public LocalNode(int id, LongSupplier monotonicMs) {
+    public LocalNode(int id, LongSupplier monotonicMs, LongSupplier epochMs) {
         this.id = id;
         this.monotonicMs = monotonicMs;
+        this.epochMs = epochMs;
     }
 
     public void setRoom(Room level) {
@@ -42,6 +44,10 @@ public final class LocalNode {
 
     long nowMs() {
         return monotonicMs.getAsLong();
+    }
+
+    long epochMs() {
+        return epochMs.getAsLong();
     }
 
     Room room() {

@@ -115,7 +115,7 @@ public final class Raft {
     }
 
     /**
-     * If all the members' disks have gone back in time, the log goes on in the same era, and a node that joined it in the lost
+     * If all the members' disks have gone back in time, and their clocks too, a node that joined it in the lost
      * stretch may outrank it. That node is neither a voter nor meant to become one. Behind the gate, anyone may know better.
      */
     private boolean isStranger(int from) {

@@ -167,22 +167,35 @@ final class VoteGate {
         if (vouched && (silent(fresh).isEmpty() || raft.nowMs - raft.startedMs >= LISTEN_BEFORE_WORD_MS)) {
             vouched = false;
             Progress highest = fresh.highest();
-            lowerTarget(new Progress(Eras.termAfterVouch(highest.term(), vouchedEra), highest.end()), true);
+            lowerTarget(new Progress(Eras.termAfterVouch(highest, vouchedEra), highest.end()), true);
             return;
         }
         if (!fresh.areEnough() || mayHaveGrown(fresh) || !isLower(fresh.highest())) {
             return;
         }
         if (fresh.leaveNoPromiseOpen()) {
-            lowerTarget(fresh.highest(), fresh.highest().end().equals(LogEnd.EMPTY));
+            takeTarget(fresh.highest(), fresh);
         } else {
             fence = fence == 0 ? fresh.highest().term() + 1 : fence;
             fenceAtMs = Math.min(fenceAtMs, raft.nowMs + FENCE_AFTER_MS);
             Witnesses fenced = fresh.only(report -> report.term() >= fence);
             if (fenced.areEnough()) {
-                Progress found = fenced.highest().max(new Progress(fence, LogEnd.EMPTY));
-                lowerTarget(found, found.end().equals(LogEnd.EMPTY));
+                takeTarget(fenced.highest().max(new Progress(fence, LogEnd.EMPTY)), fenced);
             }
+        }
+    }
+
+    /**
+     * Without a current witness, all the disks may be old copies, so the log goes on in a new era. Only one replica begins
+     * it, and is then the others' current witness. Two eras at once would make a failed election look like a loss.
+     */
+    private void takeTarget(Progress found, Witnesses witnesses) {
+        boolean isEmpty = found.end().equals(LogEnd.EMPTY);
+        if (isEmpty || witnesses.haveACurrentVoter()) {
+            lowerTarget(found, isEmpty);
+        } else if (witnesses.putTheAskerFirst()) {
+            long term = Eras.termAfterRestart(found.term(), Eras.at(raft.node.epochMs()));
+            lowerTarget(new Progress(term, found.end()), false);
         }
     }
 

@@ -86,6 +86,21 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
                                 !voters.contains(self) || reports.keySet().containsAll(voters));
     }
 
+    boolean haveACurrentVoter() {
+        return voters().stream()
+                .map(reports::get)
+                .anyMatch(report -> report != null && report.trust() == Trust.CURRENT);
+    }
+
+    /** Whether no voter has a longer log than the asker, or an equal one and a lower id. */
+    boolean putTheAskerFirst() {
+        LogEnd own = Objects.requireNonNull(reports.get(self)).end();
+        return voters().stream().noneMatch(voter -> {
+            Report report = reports.get(voter);
+            return report != null && (own.isBefore(report.end()) || (own.equals(report.end()) && voter < self));
+        });
+    }
+
     boolean areAllBlank() {
         return highest().equals(Progress.NONE);
     }

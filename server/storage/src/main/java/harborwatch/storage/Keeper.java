@@ -239,8 +239,8 @@ final class Keeper implements RunningLog.Owner {
                 // The rest of the node may have shown what the machine holds, so only a new start is clean.
                 folder.markDiverged();
                 running = false;
-                String why = "it holds entries that the other replicas went on without, after a vouch. Start the node"
-                        + " again: it will keep this copy in abandoned/, and take a peer's";
+                String why = "it holds entries that the other replicas went on without, after a vouch or a start"
+                        + " from old disks. Start the node again: it will keep this copy in abandoned/, and take a peer's";
                 services.onDiverged().accept(group, new IOException(why, failed));
             }
             if (failed != null) {

@@ -427,6 +427,19 @@ class BadDiskTest extends LogFixture {
         awaitComplete(1);
     }
 
+    @Test
+    void theOnlyReplicaKeepsNoCopyOfAWriteThatItSawFail() throws Exception {
+        nodes.giveFaultyDisk(1);
+        start(1, List.of(1));
+        write(1, 100);
+        nodes.disk(1).fillsAmidAWrite = true;
+        write(1, 30_000);
+
+        awaitComplete(1);
+        assertThat(nodes.disk(1).fillsAmidAWrite).isFalse();
+        assertThat(files(1, "").map(Path::toString)).noneMatch(file -> file.matches(".*/(damaged|abandoned)/.*"));
+    }
+
     private void awaitAbandoned() throws Exception {
         await(
                 "a file that is kept",

@@ -43,6 +43,9 @@ final class FaultyDisk extends FilterFileSystemProvider {
 
     volatile long freeBytes = TOTAL_BYTES;
 
+    /** The next write of several blocks fails after its first, as on a disk that has just filled. */
+    volatile boolean fillsAmidAWrite;
+
     private final Map<Path, Content> names = new HashMap<>();
     private final Map<Path, Content> durableNames = new HashMap<>();
     private int stepsToStall = -1;
@@ -266,6 +269,11 @@ final class FaultyDisk extends FilterFileSystemProvider {
         public int write(ByteBuffer bytes, long position) throws IOException {
             synchronized (FaultyDisk.this) {
                 step();
+                if (fillsAmidAWrite && bytes.remaining() > 4 * 4096) {
+                    fillsAmidAWrite = false;
+                    write(bytes.slice(bytes.position(), 4096), position);
+                    throw new IOException("No space left on device");
+                }
                 ByteBuffer source = bytes.duplicate();
                 byte[] written = new byte[super.write(bytes, position)];
                 source.get(written);

@@ -3,10 +3,12 @@ package harborwatch.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,78 @@ class ReturningDiskTest extends LogFixture {
         assertKept();
     }
 
+    /** No vouch is asked for. With no takeovers both histories would use the same terms, and with some the lost one's are higher. */
+    @ParameterizedTest(name = "takeovers: {0}")
+    @ValueSource(ints = {0, 3})
+    void aNewerDiskThatComesBackAfterAllWentBackInTimeIsKeptAndTakesNothingAway(int takeovers) throws Exception {
+        nodes.retention = NO_CHECKPOINTS;
+        start(1, 2, 3);
+        write(3, 100);
+        cutAllPower();
+        for (int node : THREE) {
+            copyFolder(nodes.data(node), root.resolve("old-" + node));
+        }
+        start(1, 2, 3);
+        for (int takeover = 0; takeover < takeovers; takeover++) {
+            int leader = leader();
+            stop(leader);
+            write(1, 100);
+            start(leader);
+        }
+        write(5, 100);
+        lastOnlyOnHolder = written.getLast();
+        cutAllPower();
+        for (int node : THREE) {
+            Files.move(nodes.data(node), root.resolve("new-" + node));
+            Files.move(root.resolve("old-" + node), nodes.data(node));
+        }
+        written.subList(3, written.size()).clear();
+        // Eras go by the second.
+        Thread.sleep(1000);
+        start(1, 2, 3);
+        write(2, 100);
+        awaitComplete(1, 2, 3);
+
+        holder = leader() % 3 + 1;
+        stop(holder);
+        DurableFiles.delete(nodes.data(holder));
+        Files.move(root.resolve("new-" + holder), nodes.data(holder));
+        nodes.clearMarks(holder);
+        start(holder);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+        assertKept();
+    }
+
+    @Test
+    void aPowerCutKeepsNoTornTailAndIsNotTakenForAVouch() throws Exception {
+        nodes.retention = NO_CHECKPOINTS;
+        start(1, 2, 3);
+        write(3, 100);
+        long before = replica(leader()).status().term();
+        cutAllPower();
+        Files.write(files(2, "log_").findFirst().orElseThrow(), new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+        await("the files to be settled", () -> !Files.exists(nodes.data(2).resolve("group_0/damaged")));
+
+        assertThat(files(2, "").map(Path::toString)).noneMatch(file -> file.contains("abandoned"));
+        assertThat(ReplicatedLog.hasVouchBetween(before, replica(2).status().term()))
+                .isFalse();
+    }
+
+    @Test
+    void theMachineCanTellAVouchAlsoAfterAPowerCut() throws Exception {
+        goOnWithoutTheHolder(0, false);
+        start(holder);
+        cutAllPower();
+        start(1, 2, 3);
+
+        assertThat(ReplicatedLog.hasVouchBetween(1, replica(leader()).status().term()))
+                .isTrue();
+    }
+
     @Test
     void aDiskThatHoldsNothingMoreThanTheOthersIsNotKept() throws Exception {
         goOnWithoutTheHolder(0, true);
@@ -157,6 +231,16 @@ class ReturningDiskTest extends LogFixture {
         vouchFor(stale, wiped);
         written.retainAll(kept);
         write(1, 100);
+    }
+
+    private void cutAllPower() throws Exception {
+        awaitComplete(1, 2, 3);
+        nodes.network.filter = (_, _, _) -> true;
+        stop(1, 2, 3);
+        nodes.network.filter = (_, _, _) -> false;
+        for (int node : THREE) {
+            nodes.clearMarks(node);
+        }
     }
 
     private void vouchFor(int one, int other) throws Exception {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's state as of one entry.
  *
  * @param members the log's last membership entry up to there; null only before the first entry
- * @param forks the last entry before each vouch, as far as that is known
+ * @param forks the last entry before each new era, as far as that is known
  * @param storeWrites how many writes the store had taken; a store with fewer is not this checkpoint's
  */
 public record Checkpoint(

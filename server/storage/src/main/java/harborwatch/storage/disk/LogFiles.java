@@ -1,6 +1,7 @@
 package harborwatch.storage.disk;
 
 import harborwatch.raft.Entry;
+import harborwatch.raft.Eras;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,10 +28,18 @@ public final class LogFiles implements Closeable {
     /** The largest entry that fits the write buffer. */
     private static final int MAX_ENTRY_BYTES = (2 << 20) + 1024;
 
+    /** Keeps a copy of entries that another era is about to replace. */
+    interface Fork {
+        /** {@code run} is all the files in order, and {@code first} the first entry to go. */
+        void keep(List<Segment> run, long first) throws IOException;
+    }
+
     private final Path folder;
+    private final Fork fork;
     private final int fileBytes;
     private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final AtomicLong bytesWritten = new AtomicLong();
+    private volatile long unfinishedFrom = Long.MAX_VALUE;
 
     // On the writing thread.
     private final ByteBuffer buffer;
@@ -39,7 +49,8 @@ public final class LogFiles implements Closeable {
     private boolean unwritten;
 
     /** The last of the segments is open, and has been scanned. */
-    LogFiles(Path folder, List<Segment> run, int fileBytes, ByteBuffer buffer, WriteReceipt receipt) {
+    LogFiles(Path folder, List<Segment> run, int fileBytes, ByteBuffer buffer, WriteReceipt receipt, Fork fork) {
+        this.fork = fork;
         this.receipt = receipt;
         this.fileBytes = fileBytes;
         this.folder = folder;
@@ -63,11 +74,18 @@ public final class LogFiles implements Closeable {
         }
         long first = entries.getFirst().index();
         if (!segments.isEmpty() && last().nextIndex() > first) {
+            long lastTerm = Objects.requireNonNull(last().slot(last().nextIndex() - 1))
+                    .end()
+                    .term();
+            if (Eras.of(lastTerm) != Eras.of(entries.getFirst().term())) {
+                fork.keep(List.copyOf(segments.values()), first);
+            }
             truncate(first);
         }
         if (!segments.isEmpty() && last().nextIndex() != first) {
             throw new IllegalStateException("the files do not end before entry " + first);
         }
+        unfinishedFrom = first;
         boolean namesChanged = false;
         for (Entry entry : entries) {
             int size = OwnFormat.size(entry);
@@ -91,6 +109,12 @@ public final class LogFiles implements Closeable {
         if (alone) {
             receipt.raiseTo(entries.getLast().index());
         }
+        unfinishedFrom = Long.MAX_VALUE;
+    }
+
+    /** Whether a write has failed, and a log that ends at this index has all that came before it. */
+    boolean hasFailedBy(long endIndex) {
+        return endIndex + 1 >= unfinishedFrom;
     }
 
     private void beginFile(long start) throws IOException {

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One log's folder: its term, and the repair of its entries at each start. */
 final class RaftFiles {
@@ -35,7 +36,7 @@ final class RaftFiles {
     static final String DAMAGED_AFTER = "its log is damaged after entry ";
 
     /** What the replica does about entries that a repair takes out of the log. */
-    interface Losses {
+    interface Losses extends LogFiles.Fork {
         /** Comes before anything is taken out that may have been acknowledged, with the whole files that lead up to that from the checkpoint. */
         void note(String what, List<Segment> before) throws IOException;
 
@@ -49,6 +50,7 @@ final class RaftFiles {
     private final Path folder;
     private final WriteReceipt receipt;
     private final ByteBuffer writeBuffer = LogFiles.newBuffer();
+    private @Nullable LogFiles lastOpened;
 
     /** The names of the folders are those that Ratis gave them, up to 0.5.0. */
     RaftFiles(Path root, int group) {
@@ -88,10 +90,12 @@ final class RaftFiles {
                             .filter(file -> file.nextIndex() > checkpoint.index() + 1 && !torn.contains(file))
                             .toList());
         }
+        // What this process failed to write, as on a full disk, it never confirmed.
+        boolean isOwnTear = lastOpened != null && lastOpened.hasFailedBy(end.index());
         Set<Segment> kept = Set.copyOf(run);
         for (Segment segment : all) {
             if (kept.contains(segment)) {
-                if (torn.contains(segment)) {
+                if (torn.contains(segment) && !isOwnTear) {
                     DurableFiles.write(losses.aside(segment.file()), Arrays.copyOf(segment.contents(), (int)
                             Files.size(segment.file())));
                 }
@@ -109,7 +113,8 @@ final class RaftFiles {
             }
         }
         DurableFiles.sync(folder);
-        return describe(run, checkpoint, new LogFiles(folder, run, fileBytes, writeBuffer, receipt));
+        lastOpened = new LogFiles(folder, run, fileBytes, writeBuffer, receipt, losses);
+        return describe(run, checkpoint, lastOpened);
     }
 
     private static boolean wentBeyond(Segment segment, LogEnd end) {

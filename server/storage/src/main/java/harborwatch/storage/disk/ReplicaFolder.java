@@ -152,7 +152,7 @@ public final class ReplicaFolder implements Closeable {
         if (holdsAReplica(folder)) {
             // A later term than the leader's is of a history that the others have lost.
             if (Files.exists(diverged)
-                    || setAside.hasMissedAVouch(term)
+                    || setAside.hasMissedAnEra(term)
                     || raft.term().orElse(0) > term) {
                 abandonEverything();
             }
@@ -194,6 +194,17 @@ public final class ReplicaFolder implements Closeable {
             @Override
             public Path aside(Path file) throws IOException {
                 return setAside.nameFor(file);
+            }
+
+            @Override
+            public void keep(List<Segment> run, long first) throws IOException {
+                long covered = checkpointEnd.index();
+                setAside.abandonCopies(
+                        checkpointFile,
+                        run.stream()
+                                .filter(file -> file.nextIndex() > covered + 1)
+                                .toList(),
+                        first);
             }
         });
         savedTerm = raft.term();

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * shows that its peers have all that the files held, they move to {@code abandoned/}, which only an operator deletes.
  *
  * <p>Damaged files cannot say how far they went. So a note holds the last {@link Eras era} in which the replica was
- * known to share its peers' history, and whatever is aside when a later one is met is kept.
+ * known to share its peers' history, and whatever is aside when a later vouch is met is kept.
  */
 final class SetAside {
     private static final Logger log = LoggerFactory.getLogger(SetAside.class);
@@ -64,6 +65,21 @@ final class SetAside {
         }
     }
 
+    /** Leaves the operator a copy of the files that hold the entries from {@code first} on. */
+    synchronized void abandonCopies(Path checkpoint, List<Segment> sinceCheckpoint, long first) throws IOException {
+        copyWhatLedUpTo(
+                checkpoint,
+                sinceCheckpoint.stream()
+                        .filter(file -> file.nextIndex() <= first)
+                        .toList());
+        for (Segment segment : sinceCheckpoint) {
+            if (segment.nextIndex() > first) {
+                DurableFiles.write(nameFor(segment.file()), Arrays.copyOf(segment.contents(), segment.soundBytes()));
+            }
+        }
+        abandon();
+    }
+
     /** A new name under which to keep this file. */
     Path nameFor(Path path) throws IOException {
         DurableFiles.createFolder(damaged);
@@ -92,8 +108,8 @@ final class SetAside {
         }
     }
 
-    /** Whether a vouch lies between the history that this replica last shared and that term. */
-    synchronized boolean hasMissedAVouch(long term) throws IOException {
+    /** Whether that term is of a later era than the history that this replica last shared. */
+    synchronized boolean hasMissedAnEra(long term) throws IOException {
         if (era < 0) {
             try {
                 era = DurableFiles.unseal(DurableFiles.read(eraNote), "the era").getLong();
@@ -106,8 +122,11 @@ final class SetAside {
 
     /** The files in use are now part of that term's history. */
     synchronized void enter(long term) throws IOException {
-        if (hasMissedAVouch(term)) {
-            abandon();
+        if (hasMissedAnEra(term)) {
+            // The era that follows a power cut has all that any voter confirmed, so torn tails need not be kept.
+            if (Eras.hasVouchBetween(era, Eras.of(term))) {
+                abandon();
+            }
             ByteBuffer next = ByteBuffer.allocate(Long.BYTES).putLong(0, Eras.of(term));
             DurableFiles.write(
                     eraNote,

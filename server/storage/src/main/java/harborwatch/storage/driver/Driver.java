@@ -43,7 +43,7 @@ public final class Driver implements AutoCloseable {
         this.workers = workers;
         this.room = room;
         this.canServe = canServe;
-        node = new LocalNode(links.self(), Driver::nowMs);
+        node = new LocalNode(links.self(), Driver::nowMs, System::currentTimeMillis);
         links.listen(APPENDS, this::receive);
         links.listen(SIGNALS, this::receive);
         links.onLost(peer -> logs.values().forEach(log -> log.step(raft -> raft.onLinkClosed(peer))));

@@ -7,8 +7,16 @@ public interface ReplicatedLog {
     /** The largest entry that a log must take. */
     int MAX_ENTRY_BYTES = 32 << 20;
 
-    /** A vouch skips at least so many terms, and so begins a new era. */
+    /** A log skips to a new era of so many terms wherever it may have lost entries. */
     long TERMS_IN_AN_ERA = 100_000;
+
+    /** A restart of all replicas skips a multiple of so many eras, and a vouch does not. */
+    long VOUCHES_COUNTED = 4;
+
+    /** Whether an operator vouched for the log between two of its terms. */
+    static boolean hasVouchBetween(long earlier, long later) {
+        return (later / TERMS_IN_AN_ERA - earlier / TERMS_IN_AN_ERA) % VOUCHES_COUNTED != 0;
+    }
 
     /**
      * Tries to append an entry, which the log may keep. Never blocks. Entries that land do so in the order of the

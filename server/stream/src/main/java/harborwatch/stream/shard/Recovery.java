@@ -42,7 +42,7 @@ final class Recovery {
         this.context = context;
         this.stepper = stepper;
         boolean isBlank = state.position.sequence() == 0;
-        boolean followsVouch = epoch / ReplicatedLog.TERMS_IN_AN_ERA > state.epoch / ReplicatedLog.TERMS_IN_AN_ERA;
+        boolean followsVouch = ReplicatedLog.hasVouchBetween(state.epoch, epoch);
         doubt = state.doubt;
         if (isBlank ? context.directory().shardCount() > 1 : followsVouch) {
             Doubt earlier = doubt == null ? new Doubt(state.position.sequence(), state.logTime, false, null) : doubt;

@@ -244,7 +244,7 @@ class CalmLogTest {
         assertThat(Objects.requireNonNull(log.leader()).node).isNotEqualTo(1);
     }
 
-    /** No vouch is needed, so the log stays in its era, with lower terms than the newcomer's. */
+    /** No vouch is needed, and the newcomer has higher terms than those disks. */
     @ParameterizedTest(name = "rebooted: {0}")
     @ValueSource(booleans = {true, false})
     void aNewcomerOfAStretchThatAllOtherDisksHaveLostDoesNotOutrankThem(boolean rebooted) {

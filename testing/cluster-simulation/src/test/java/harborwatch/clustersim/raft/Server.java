@@ -38,7 +38,7 @@ final class Server implements Driver.Surroundings {
         clockOffsetMs = simulation.random.nextLong(-1L << 42, 1L << 42);
         gainsOneMsEvery = simulation.random.nextLong(10, 1000);
         slowestWriteMs = simulation.drawsSlow(3) ? 60 : 4;
-        localNode = new LocalNode(node, this::clockMs);
+        localNode = new LocalNode(node, this::clockMs, () -> 0);
     }
 
     @Nullable
@@ -48,7 +48,7 @@ final class Server implements Driver.Surroundings {
 
     void start() {
         if (driver == null && disk != null) {
-            localNode = new LocalNode(node, this::clockMs);
+            localNode = new LocalNode(node, this::clockMs, () -> 0);
             driver = new Driver(
                     0,
                     node,
