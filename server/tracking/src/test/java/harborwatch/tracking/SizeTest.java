@@ -138,6 +138,20 @@ class SizeTest {
     }
 
     @Test
+    void threeThingsThatLieStillAndAreSeenByTurnsAreNoHull() {
+        desk.play(0, 34, second -> {
+            boolean isMiddle = second >= 14 && second < 22;
+            plot(second, isMiddle ? 0 : 90, 0);
+            if (!isMiddle) {
+                plot(second, -90, 0);
+            }
+            escort(second, 0);
+        });
+        assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, 90, 0) < 20);
+        assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, -90, 0) < 20);
+    }
+
+    @Test
     void twoBoatsThatPartInLineAreNotTakenForAHullForLong() {
         desk.play(0, 80, second -> hull(second, second > 30));
         assertThat(desk.liveRows()).hasSize(2);

@@ -96,13 +96,18 @@ final class Ends {
         if (span.length() < SHORTEST_M
                 || span.length() > Math.min(Hull.longestM(one), Hull.longestM(other))
                 || pair.partingMisfit() > PARTING_MISFIT
-                || !(Hull.liesAlong(one, span) || Hull.liesAlong(other, span))) {
+                || !(liesAlong(one, span) || liesAlong(other, span))) {
             return false;
         }
         double spanM = span.length();
         Measurement toMiddle = pair.at(one, middle, middle.timeMs).gap;
         gap.at(toMiddle.east - east, toMiddle.north - north).spread(toMiddle.ee, toMiddle.en, toMiddle.nn);
         return gap.distanceSquared() < MIDDLE_SQUARED && gap.length() < spanM / 4;
+    }
+
+    /** Any three things that lie still can be in line, and blink by turns, as echoes of the shore do. */
+    private static boolean liesAlong(Track end, Measurement span) {
+        return (Hull.hasAxis(end) || end.hasIdentity()) && Hull.liesAlong(end, span);
     }
 
     /** A named ship's track stays at its antenna. */
