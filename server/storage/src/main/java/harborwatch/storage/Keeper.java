@@ -286,6 +286,7 @@ final class Keeper implements RunningLog.Owner {
             Checkpoint checkpoint = delivery.capture();
             folder.save(checkpoint);
             checkpoints.onWritten(checkpoint.state().remaining());
+            services.room().onCheckpoint(group, checkpoint.state().remaining());
             checkpointFailure = "";
         } catch (IOException e) {
             services.driver().onDiskTrouble();
@@ -432,5 +433,6 @@ final class Keeper implements RunningLog.Owner {
 
     void awaitStop() throws InterruptedException {
         thread.join();
+        services.room().onCheckpoint(group, 0);
     }
 }

@@ -4,10 +4,14 @@ import harborwatch.raft.Room;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * How full a node's disk is. The logs never write into the last of it, since a log can be cut only after a checkpoint
- * has been written. That reserve is 512 MiB, or a sixteenth of a small disk. Thread-safe.
+ * has been written. That reserve is 512 MiB, or a sixteenth of a small disk, but never less than the largest checkpoint.
+ * Thread-safe.
  */
 public final class DiskRoom {
     private static final long LARGEST_RESERVE = 512 << 20;
@@ -15,14 +19,24 @@ public final class DiskRoom {
 
     private final FileStore disk;
     private final long totalBytes;
-    private final long reserve;
+    private final long leastReserve;
+    private final Map<Integer, Long> checkpointBytes = new HashMap<>();
+    private volatile long reserve;
     private volatile long spare;
     private volatile long staleFromNs = System.nanoTime();
 
     public DiskRoom(FileStore disk) throws IOException {
         this.disk = disk;
         totalBytes = disk.getTotalSpace();
-        reserve = Math.clamp(totalBytes / 16, 1, LARGEST_RESERVE);
+        leastReserve = Math.clamp(totalBytes / 16, 1, LARGEST_RESERVE);
+        reserve = leastReserve;
+    }
+
+    /** A log's next checkpoint is written beside this one. 0 once the log has stopped. */
+    public synchronized void onCheckpoint(int group, long bytes) {
+        checkpointBytes.put(group, bytes);
+        reserve = Math.max(leastReserve, Collections.max(checkpointBytes.values()));
+        staleFromNs = System.nanoTime();
     }
 
     public long totalBytes() {
