@@ -5,7 +5,9 @@
 - Found by: the `heavy-rain` scenario and an independent simulator
 - Test: `ShortfallsTest.heavyRainPutsNoShipOnTheScreenTwiceForLong`
 
-In the heaviest rain a tenth of the ships were lost in a minute, and were slow to return. With most packets lost, doubles lasted over 10 s. At a cold start, radars must be aligned to
-a quarter of a degree and 25 m. None of these has been traced, and no fix has been tried.
+In the heaviest rain a tenth of the ships were lost in a minute, and were slow to return. At a cold start, radars must be aligned to a quarter of a degree and 25 m. No fix has been tried for either.
 
-The test shows only a mild form: one ship in rain with an unconfirmed second track. The 22 long doubles that `harbor-without-radar` once had did not show on one seed of 2,000 ships.
+In rain, five seeds had no ship live twice for over 10 s. The doubles that were traced are of two kinds. A still, unconfirmed track of rain takes a plot of a ship that passes. Or a newcomer
+beside a named ship is proven by rain that falls in the same scans, and takes the ship's plots for up to 9 s. The test shows the first.
+
+With 80% of the packets lost, the long doubles were ids that [passed to a neighbour](ships-doubled-in-deep-overload.md) after a gap: one in three runs of 3,000 ships, before and after that fix.

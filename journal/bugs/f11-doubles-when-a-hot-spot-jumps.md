@@ -1,4 +1,4 @@
-# When a hot spot jumps, a few ships are on the screen twice for over 10 s
+# When a hot spot jumps, a few ships are on the screen twice for over 10 s, with one track unconfirmed
 
 - State: open
 - Kind: picture
@@ -8,4 +8,5 @@
 0.5.0 had 5 objects live twice in that scenario, and 21 on twelve nodes after a crowd appeared. Sensors that shared a name were the likely cause, and that has been mended, but the clusters
 were not run again.
 
-With no cluster, one seed each of `hot-spot-jumps` and `crowd-appears` has no object live twice for over 10 s. The first has 3 with unconfirmed tracks counted in, which the test shows. They have not been traced.
+With no cluster, three seeds of 2,000 objects have none live twice for over 5 s. They have five with unconfirmed tracks counted in, and the jump has no part in those. Three were a wild fix, two of them
+[a ship's first](f2-storm-doubles.md). One was a false aircraft beside a real one, and one a name on the next berth.

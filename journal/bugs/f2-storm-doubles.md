@@ -5,7 +5,11 @@
 - Found by: the `tessaly-storm` scenario
 - Test: `ShortfallsTest.aStormPutsNoObjectOnTheScreenTwiceForLong`
 
-In 0.6.0, 2 of 48 full storms had an object live twice for over 10 s, and each had about 26 with unconfirmed tracks counted in. Another 48 seeds had none of the first kind.
+In 0.6.0, 2 of 48 full storms had an object live twice for over 10 s, and each had about 26 with unconfirmed tracks counted in. [This release](../doubles-of-0.8.0.md) has about as many of the second kind. Traces show three:
 
-Most of the second kind are a ship's first fix that is wild. It is shown as unconfirmed until the next fix, since what a transponder reports must be on the screen.
-Nothing ties it to the ship's nameless radar track. No fix has been tried. The test shows the second kind only.
+- A ship at anchor whose first fix is wild. It is shown as unconfirmed until the next fix, three minutes later. The same reports would come from a small boat that no radar sees, which must be on the screen.
+- Two tracks that coast through a silence, while one ship turns to where the other's track is.
+- A track in a crowd that has lost its ship and lives on its neighbours' plots, or whose ship's fix has gone to a new track.
+
+Merging every unconfirmed track that takes turns with a live one was tried. It took two storms from 8 such spells to 6, but 24 of 27 such merges of nameless tracks in another joined two real ships.
+It is kept only where one of the two is a newcomer.

@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,25 @@ class ThinnedWaterTest {
         desk.play(CLOSED_S + gapS, 90, second -> plot(second, 8 * second, 210));
 
         assertThat(liveIdAt(8 * 88, 210)).isNotEqualTo(id);
+    }
+
+    @KnownBug("ships-doubled-in-deep-overload")
+    @Test
+    void aShipThatComesToTheVeryPlaceOfALostOneDoesNotGetItsId() {
+        desk.play(0, CLOSED_S, second -> {
+            plot(second, 8 * second, 0);
+            plot(second, 8 * second, -150);
+        });
+        long id = liveIdAt(8 * (CLOSED_S - 2), 0);
+        desk.play(CLOSED_S, 66, _ -> {});
+
+        // Both have edged north.
+        desk.play(66, 90, second -> {
+            plot(second, 8 * second, 150);
+            plot(second, 8 * second, 0);
+        });
+
+        assertThat(liveIdAt(8 * 88, 0)).isNotEqualTo(id);
     }
 
     @Test

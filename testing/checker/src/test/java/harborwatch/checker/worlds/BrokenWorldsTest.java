@@ -22,6 +22,12 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
+    @KnownBug("f3-long-doubles-by-cause")
+    @Test
+    void aLongShipWhoseScansAreMostlySplitIsLiveOnce() {
+        assertFreeOf(Symptom.TWICE, 204, "antenna-offset craft-1 no-dimensions radar-1 receiver-0 split-plots");
+    }
+
     @KnownBug("f4-small-worlds-break")
     @ParameterizedTest
     @CsvSource({
