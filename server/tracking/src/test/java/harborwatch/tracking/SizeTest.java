@@ -6,8 +6,10 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,6 +137,26 @@ class SizeTest {
         desk.play(14, 21, traffic);
         assertThat(desk.unconfirmedRows()).isEmpty();
         assertThat(secondsWithLive(2 + ESCORTS, 21, 100, traffic)).isZero();
+    }
+
+    @Test
+    void theFixOfABoatThatWasTakenForAnEchoIsNotListedOnTheShip() {
+        IntConsumer traffic = second -> {
+            if (second % 10 == 0) {
+                ship(0, 0, Outline.NONE);
+            }
+            plot(second, 130, 0);
+        };
+        desk.play(0, 41, traffic);
+        assertThat(desk.liveRows()).hasSize(1);
+        var listedOn = new ArrayList<Long>();
+        desk.onlooker = step -> IntStream.range(0, step.lineage().size())
+                .forEach(entry ->
+                        listedOn.add(step.changes().identity(step.lineage().trackRow(entry))));
+
+        desk.play(41, 42, _ -> fix("ais", "mmsi:240000456", Kind.VESSEL, 130, 0));
+
+        assertThat(listedOn).containsExactly(Identity.keyOf("mmsi:240000456"));
     }
 
     @Test

@@ -121,6 +121,10 @@ public final class Changes {
         if (whole == null || whole.isGhost()) {
             return track;
         }
+        // Another ship's fix shows that the part was a boat beside the whole.
+        if (report.hasIdentity() && report.identity != whole.identity && !Identities.areAliases(track, whole)) {
+            return track;
+        }
         openRow(whole);
         return whole;
     }
