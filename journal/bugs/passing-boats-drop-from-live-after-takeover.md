@@ -23,4 +23,5 @@ On three new seeds of 2,500 objects, with a takeover 25 s before the end:
 | `tessaly-storm` | 99.89, 99.92 | 98.32, 99.36 | 0, 0 | 3, 3 |
 | `real-coast` | 99.89, 99.91 | 98.88, 99.38 | 0, 0 | 49, 50 |
 
-The cost: a double that is live at the takeover can take a few scans longer to be merged.
+The cost: a double that is live at the takeover can take a few scans longer to be merged. Of 2,000 new small worlds with a takeover, 41 had a long double, against 38 without the presumption.
+Leaving it out for moving pairs, in `Passage` or in `Echoes`, changed nothing. [Other differences](takeover-changes-some-small-worlds.md) remain.
