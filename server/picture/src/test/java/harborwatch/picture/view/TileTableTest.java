@@ -14,6 +14,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
+import harborwatch.stream.commit.Relays;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.shard.ShardSnapshot;
 import java.nio.ByteBuffer;
@@ -56,7 +57,8 @@ class TileTableTest {
 
     private static Commit endOnTheReceiver() {
         ShardCounters received = ShardCounters.ZERO.raise(0, 1);
-        var ledger = new Ledger(0, new IdSet(), List.of(), received, ShardCounters.ZERO, null, new byte[0], null);
+        var ledger = new Ledger(
+                0, new IdSet(), List.of(), received, ShardCounters.ZERO, null, new byte[0], null, Relays.NONE);
         ByteBuffer none = ByteBuffer.allocate(0);
         var draft = new Commit.Draft(
                 1,
