@@ -13,6 +13,7 @@ deals with all that the lost records may have published.
 
 - **Tracks.** It gives up those of which another shard has a newer version. Nobody knows which of the rest had ended, so each is merged into a new id,
   with a version above any that it can have had. The same goes for tracks in transfers that were under way.
+  [Some keep their ids](silent-casualty-missing-from-playback-after-vouch.md), and so can still come back.
 - **Reports in those transfers** are applied on the spot, before the shard answers any reader. A stream that had the lost records gets 410, and a new one
   begins after the repeats. A stream that never had them lists the reports once.
 - **Reports that the lost records had passed on** to a third shard would then be listed by both. With the shard's receipts lost for its last second, that

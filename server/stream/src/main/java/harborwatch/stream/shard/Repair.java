@@ -1,5 +1,7 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -20,15 +22,19 @@ import java.util.function.LongSupplier;
  * @param confirmed by sender, the last that they are known to have taken
  * @param relayed by sender, the last that they took and may have passed on a report of. Its reports are lost with them, or applied.
  * @param newestElsewhere by track, the highest version that another shard has
+ * @param isProven if not, it may well be that nothing was lost
  */
 record Repair(
         ShardCounters inFlight,
         ShardCounters confirmed,
         ShardCounters relayed,
         Long2LongMap newestElsewhere,
-        long versionSkip) {
-    static final Repair NONE =
-            new Repair(ShardCounters.ZERO, ShardCounters.ZERO, ShardCounters.ZERO, new Long2LongOpenHashMap(), 0);
+        long versionSkip,
+        boolean isProven) {
+    static final Repair NONE = new Repair(
+            ShardCounters.ZERO, ShardCounters.ZERO, ShardCounters.ZERO, new Long2LongOpenHashMap(), 0, false);
+
+    private static final double RESTING_MPS = 0.5;
 
     boolean isDoneBy(ShardCounters received) {
         for (int sender = 0; sender < inFlight.shardLimit(); sender++) {
@@ -37,6 +43,12 @@ record Repair(
             }
         }
         return true;
+    }
+
+    /** Playback lists a new id only from its first report, which a casualty may never send, and a ship at rest only after minutes. */
+    private boolean keepsItsId(TrackRows tracks, int row) {
+        return Condition.emergency(tracks.condition(row)) != Emergency.NONE
+                || (!isProven && Math.hypot(tracks.eastMps(row), tracks.northMps(row)) < RESTING_MPS);
     }
 
     /** The part of the repair that falls in one record. */
@@ -61,7 +73,17 @@ record Repair(
 
         TrackRows renumber(TrackRows tracks) {
             var newIds = new Long2LongOpenHashMap();
+            TrackRows raised = tracks.copy();
             for (int row = 0; row < tracks.size(); row++) {
+                if (keepsItsId(tracks, row)) {
+                    raised.setHead(
+                            row,
+                            tracks.version(row) + versionSkip,
+                            tracks.status(row),
+                            tracks.kind(row),
+                            tracks.flags(row));
+                    continue;
+                }
                 newIds.put(tracks.id(row), newTrackIds.getAsLong());
                 int last = merged.add(tracks, row);
                 merged.setHead(
@@ -75,7 +97,7 @@ record Repair(
                 }
                 merged.setMergedInto(last, newIds.get(tracks.id(row)));
             }
-            return tracks.renumbered(id -> newIds.getOrDefault(id, id));
+            return raised.renumbered(id -> newIds.getOrDefault(id, id));
         }
 
         /** Adds the old ids' last rows. */

@@ -145,7 +145,7 @@ final class Resumption {
             return null;
         }
         state.recentlyFinished().forEach((long id) -> newestElsewhere.put(id, Long.MAX_VALUE));
-        return new Repair(inFlight, confirmed, relayed, newestElsewhere, versionSkip);
+        return new Repair(inFlight, confirmed, relayed, newestElsewhere, versionSkip, isProven);
     }
 
     List<Rewrite> rewrites() {
