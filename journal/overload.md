@@ -15,7 +15,7 @@ refused distress with the rest: 55 of 200 fixes in one case. The tests could sho
 | A client sends one in 32 of the rows that it could refuse | the worker guesses what is withheld | Demand is then measured alike for senders that heed the header and those that do not. |
 | Sensors are thinned by how often they report an object | all by the same share, or the loudest first | A stuck sensor goes first and a usual radar last, with no rule for either. The harbor's radar is loud, and must not be slowed for that. |
 | Bodies are read off the event loops | read as they come | A loop that parses cannot also refuse or publish in time. |
-| Thinning is done by the worker, after the search for repeats | at the gateway, for less CPU | A gateway cannot tell a repeat. It refuses only whole bodies. |
+| Thinning is done by the worker, after the search for repeats | at the gateway, for less CPU | A gateway must [ask](bugs/b2-repeat-refused-as-overload.md) which rows are repeats, and knows nothing of the water. |
 | Senders share rows | they share time, by a learnt cost for each | That cost was one of the six loops, and the one that most often went wrong. Two floods of unequal cost now share unequally. |
 | A worker takes fewer steps while its node is behind with encoding updates | count that lag in the delay alone | It acts at once. No reader's own pace counts, so a slow one cannot close ingest. |
 | What is known is read from committed tracks | the order in which areas were first heard | It survives a takeover and a move of cells. |
@@ -105,15 +105,48 @@ Accepted reports of the flood had a p99 of 2.0 s, refusals ended 2.0 s after it,
 
 What four loops cost a small node on an ordinary day was not measured. Pausing a flooding sender's sockets was not tried, since its distress would wait in them too.
 
+## On starved nodes
+
+These runs were for 0.8.0, on a virtual machine with two to three times as much work as cores. Its cores did about a third of their usual work, and runs differ widely. Each row is one run of
+`harbor-watch flood --plain` on three new nodes. In a run marked *void* the sender itself ran over 1 s late, which adds to the p99. [E7](bugs/e7-cold-cluster-is-late.md),
+[E2](bugs/e2-flood-goes-unanswered.md) and [E3](bugs/e3-accepted-reports-late-in-flood.md) explain the changes, each of which is on top of those above it.
+
+| `--objects 6000 --times 12 --more-objects`, two cores, 141,000 a second | saved a second | p99 on the stream, in views, s | no answer in 2 s, thousands | distress unconfirmed | least on screen |
+| --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 885 | 4.7, 6.9 | 1,124 | 16 | 15% |
+| The quick compiler alone | 19,800 | 1.7, 1.6 | 111 | 0 | 97.8% |
+| The port rehearsed, and repeats sought | 17,300 | 2.5, 5.0 | 1,436 | 0 | 95.0% |
+| | 13,500 | 3.0, 4.7 | 1,944 | 1 | 95.3% |
+| | 14,600 | 3.1, 5.0 | 1,137 | 5 | 94.8% |
+| No step beside a slow one, and births weighed (both dropped) | 5,100 | 3.8, 7.8 | 2,159 | 13 | 89.1% |
+| Slow start, and epochs in submissions | 27,600 | 2.2, 2.8 | 591 | 0 | 99.0% |
+| Room for code, and bodies let go | 11,400 | 3.5, 3.9 | 890 | 0 | 97.6% |
+| Three collectors, and giving way to views | 12,700 | 1.9, 4.4 | 656 | 0 | 98.7% |
+| | 8,400 | 1.9, 2.8 | 1,147 | 0 | 89.1% |
+
+The second row has the fewest slow answers. It may have met a quiet spell, but a true refusal does wait for every shard, where the old 429 waited for nothing.
+
+| other floods | cores | build | saved a second | p99 on the stream, s | distress unconfirmed | least on screen |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--objects 6000 --times 38`, void | 2 | 0.7.0 | 23 | 64 | 312 of 485 | 14% |
+| `--objects 3000 --times 60`, void | 2 | before bodies were let go | 3,300 | 19 | 68 of 441 | 79% |
+| the same, void | 2 | after | 21,700 | 5.8 | 0 | 95% |
+| `--objects 3000 --times 45`, void | 2 | with room for code | 24,500 | 2.4 | 0 | 99.5% |
+| the same, void | 2 | last | 24,800 | 3.4 | 0 | 97% |
+| `--objects 6000 --times 40 --more-objects` | 2 | last | 5,000 | 8.2 | 0 | 86% |
+| `--objects 3000 --times 45` | 1 | with room for code | 2,900 | 7.8 | 1 of 511 | 42% |
+| `--objects 3000 --times 95`, void | 1 | 0.7.0 | 0 | | 439 of 453 | 0% |
+| the same, void | 1 | last | 427 | 43 | 241 of 481 | 59% |
+
+The floods of reports that the nodes survived also had 1 to 9 long doubles, as [before](bugs/ships-doubled-in-deep-overload.md).
+
 ## Not cured
 
 - **Plain JSON can still swamp the event loops,** at some rate. Every body is received and searched for distress, and streams share the loops
-  with uploads. At 450,000 a second on two cores, the audit still has 2% unanswered. Ten times capacity on one core was not measured again.
-- A gateway with no time to read cannot tell a repeat. If the repeat shares a body with distress, the body gets a turn of its own. If that
-  turn does not come in time either, the distress is taken alone, and the repeat's line is refused as `overload` although it was saved before.
+  with uploads. At 450,000 a second on two cores, the audit still has 2% unanswered.
 - A flood's first seconds, and a handover during one, take longer than 1.5 s on starved nodes. The compilers are then at work on code that has never run.
 - Refused JSON is still parsed, unless the gateway is behind. So what a plain sender gets saved falls as it offers more.
-- A report in doubt is sent until it is saved or late. After a pause in a flood, some are saved 20 s after they were first sent.
+- A report in doubt is sent until it is saved or late. After a pause in a flood, some are saved 10 s after they were first sent.
 - New objects in water that is already known cannot be told from the known ones, since births are paced by areas of 9 km.
 - The code is not shorter than what it replaced. `Triage` is 256 lines, but with measuring, the queue, the lanes for distress and the gateway it is
   about 1,300, against 970.

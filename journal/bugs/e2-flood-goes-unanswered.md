@@ -3,10 +3,21 @@
 - State: open
 - Kind: overload
 - Found by: the outside audit
-- Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
+- Test: `OverloadTest.soDoesOneWithEvenLessTime`, and `SmallNodesFloodTest`
 
-At 450,000 rows a second on two cores, 2.5% of requests had none. The cause is [C4](c4-json-swamps-event-loops.md).
+A verdict waits for the step that is running, for its own, and for its commit to be seen, which can be behind a third. In a flood's first seconds a starved worker's step took up to 2.5 s,
+even with no rows: a birth costs 6 rows in its own step, and about 40 in the next seconds. One such worker holds up every request, since each has rows or ids for all shards.
 
-No fix was tried.
+**Mended.**
 
-To see it alone, run `PYTHONPATH=testing python3 -m audit local DIR --storm 3000 --node-cores 0-1 --faults calm flood`.
+- Rows from water that a sensor has only just begun to report enter steps by slow start (`OverloadTest.aStarvedWorkerAnswersTheOnsetOfAFloodOfShipsInTime`).
+- After each takeover, a refusal became 503, since the earlier attempt might have been saved. A submission now names its worker's epoch, and a later worker declines it. So that worker's refusal is
+  final (`RouterTest.refusesOnceALaterWorkerHasFencedTheEarlierAttempt`).
+- Collections of over 500 ms started elections. Bodies are let go once read, those that are shed have a budget, and crowded nodes collect with three threads.
+
+**Tried and dropped.** Starting no step until a slow one was committed saved at least 4% less in the seeded rig, and a real run was worse. Counting births four times before a strain made no steady difference.
+
+On two busy cores, a sample put 9% of one flood's requests over 3 s, though none got 503. See [the runs](../overload.md#on-starved-nodes). What is left to try is to bound the work that the tracker
+does in one step, so that refusals need not wait for it.
+
+To see it alone, run `PYTHONPATH=testing python3 -m audit local DIR --storm 3000 --node-cores 0-1 --faults calm flood`. That was not run again.

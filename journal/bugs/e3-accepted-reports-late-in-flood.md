@@ -1,13 +1,17 @@
-# In a large flood on small nodes, accepted reports take over 3 s to reach readers
+# In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers
 
 - State: open
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
 - Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
 
-The p99 was 4.5 to 30 s for plain JSON on one core, and 3.3 to 6.5 s for `--objects 6000 --times 40 --more-objects` on two. Time in sockets and on starved event loops
-([C4](c4-json-swamps-event-loops.md)) is only partly seen by admission. A worker's limit on waiting also leaves out the step itself, which births can make half a second long.
+Most of the time went to [cold code](e7-cold-cluster-is-late.md), and to [long steps and elections](e2-flood-goes-unanswered.md). Admission also heeds more now:
 
-No fix was tried.
+- After two slow steps in a row, a row's wait must leave room for two more.
+- A worker whose node is 2 s behind with publishing takes only distress. It used to take a step's rows every half second (`OverloadTest.nothingButDistressIsAcceptedWhileItCouldNotBePublishedInTime`).
+- A strained worker gives way to the views and to [compression](e1-gzip-streams-lag-in-flood.md).
+
+On two busy cores the stream's p99 in a flood of objects is now about 2 s, and that of views 3 to 4 s. On one it is still several times that. [The runs](../overload.md#on-starved-nodes) have each.
+Why views are a second or two behind the stream was not traced.
 
 To see it alone, run `harbor-watch flood --data DIR --objects 3000 --times 95 --plain`, with three nodes on one core.

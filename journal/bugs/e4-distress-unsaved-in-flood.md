@@ -1,26 +1,20 @@
-# In a large plain JSON flood on small nodes, a few reports of distress are not confirmed as saved
+# In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed
 
 - State: open
 - Kind: distress
 - Found by: the project's own floods
 - Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
 
-Three floods left 12 of 630, 1 of 720 and 2 of 680 unsaved. A body with distress now waits 800 ms for its turn to be read, and not 100. That was not enough.
+Three floods of 0.6.0 left 12 of 630, 1 of 720 and 2 of 680 unconfirmed. Distress had several ways to be held up, and these are mended:
 
-These runs are of the flood above, on a busy machine whose other work swamps any difference between the builds. Each offered 144,000 reports a second.
+- In a body that was shed, it waited up to 800 ms for the whole body to be read. It is now submitted at once (`BusyGatewayTest`).
+- It then waited behind its sender's flood at the worker. A batch of distress alone now goes first (`UrgentBatchesTest`).
+- It was dropped if its sender had given up on the request (`BusyGatewayTest.distressIsStillSavedWhenItsSenderHasGivenUp`).
+- Its request got 503 after [each takeover](e2-flood-goes-unanswered.md), or timed out on a [cold port](e7-cold-cluster-is-late.md).
 
-| build | distress not confirmed | saved a second | least on the screen |
-| --- | --- | --- | --- |
-| 0.6.0 | 0 of 763 | 93,000 | 99.4% |
-| 0.6.0 | 28 of 755 | 27,000 | 87.2% |
-| with the longer wait | 0 of 751 | 47,000 | 83.0% |
-| with the longer wait | 14 of 745 | 12,000 | 96.3% |
-| the same, answering 429 as 0.6.0 did | 0 of 749 | 18,000 | 94.7% |
+The three floods were run again on a busy machine. With `--objects 6000 --more-objects --plain` on two cores, `--times 12` confirmed all in the last four runs, where 0.7.0 left 16 of 504.
+`--times 40` confirmed all 458, in one run. [The runs](../overload.md#on-starved-nodes) have the earlier builds, which did worse.
 
-One run of `--objects 3000 --times 95` on one core confirmed all 737. The flood with `--times 40` was not run again.
-
-It was not traced whether the 14 were lost or only unconfirmed. Those runs had the [attempt at answering 503](b2-repeat-refused-as-overload.md), since
-undone, under which a reply could not confirm one line. A request can also time out on a starved
-event loop ([C4](c4-json-swamps-event-loops.md)), or be turned away at the limit of connections or memory. Distress in a request of its own is confirmed more surely.
-
-To see it alone, run `harbor-watch flood --data DIR --objects 6000 --times 12 --more-objects --plain` with three nodes on two cores.
+**It stays open for one core.** There `--objects 3000 --times 95 --plain` left 241 of 481 unconfirmed, against 439 of 453 on 0.7.0, and `--times 45` left 1 of 511. The nodes can then hardly
+[receive the bytes](c4-json-swamps-event-loops.md), and distress lies among them. It was not traced how many of those were saved all the same. A reply confirms all lines or none, so distress in a
+request of its own is confirmed more surely.

@@ -1,13 +1,20 @@
-# A cluster's first seconds under load can delay reports by up to 9 s, or refuse them
+# Three new nodes that share one core delay or refuse their first reports
 
 - State: open
 - Kind: overload
 - Found by: the outside audit
 - Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
 
-Code that is not compiled yet, and the compilers themselves, take the cores. A new cluster at 400,000 a second also refused 5% in one run of two. The seeded rig
-slows only the worker, which then answers within 3 s, so the delay probably lies in the gateway and the streams.
+On a busy machine, three new nodes on two cores refused most of an ordinary 12,000 reports a second, and had an eighth of the ships on the screen after 15 s. There were three causes.
 
-No fix was tried.
+- **The client port was never rehearsed.** Under load the compiler's thread got a thirtieth of the cores, so the code stayed in the interpreter. A node now posts a thousand requests to
+  servers of its own before it is ready (`IngestRehearsalTest`).
+- **The optimising compiler ran on nodes with two thirds of a core.** Without it, the same flood had 20,000 a second saved in place of 900, and 98% of ships on the screen in place of 15%. It is now off below
+  three quarters of a core (`NodeProcessTest`). That lowers such nodes' top rate, which was not measured.
+- **Without that compiler the JVM keeps only 48 MB for code,** and collects to throw away what has not run lately. So it threw away what had been rehearsed. With the usual 240 MB,
+  the interpreter on the event loops fell from 10% of all CPU to 2%. No node ages its code any more.
 
-To see it alone, run `harbor-watch flood --data DIR --objects 6000 --times 16 --plain`, on three new nodes that share two cores.
+On two cores the first ten seconds now refuse nothing, and their worst second had a p99 of 0.2 to 1.4 s. On one busy core most of 6,000 a second are still refused, and some seconds have a p99 of 6 s.
+Heartbeats, views and the logs' writers alone take a third of that core. [The runs](../overload.md#on-starved-nodes) have more.
+
+The views and the sending of streams are still not rehearsed. A node that is started by `harbor-watch node` keeps the optimising compiler. A new cluster at 400,000 a second was not run again.

@@ -3,7 +3,7 @@
 - State: open
 - Kind: tests
 - Found by: the release's fault suite
-- Test: `harbor-watch faults overload overload-both`
+- Test: `ShortOfTimeTest.aSenderWithinItsShareLosesNothingThoughTheFloodSlowsTheWorker`
 
 The test was wrong. Its first coast of 60,000 objects sends 150,000 reports a second, to three nodes of one core that take 150,000 to 200,000. That is far
 over an equal share, which is all that is promised. The case was written with `--objects 12000`, where it lost 0 and 0.28%.
@@ -17,3 +17,6 @@ A second, at the defaults on twelve cores that other tests also used, refused 2.
 `overload-both` failed there too, with a p99 of 10.8 s and [doubled ships](ships-doubled-in-deep-overload.md).
 
 An independent test of the fixes checked the change of load. It judged the case less strict than before, with good reason, and noted that the capacity is an estimate.
+
+The test is a model of the likely cause. Shares are of what the worker serves, and the CPU that receiving a flood takes is charged to nobody. In the seeded rig, a sender that needs a fifth of the core
+loses nothing while the flood takes 55% of it, and 19% of its rows at 60%. The real case, `harbor-watch faults overload overload-both`, was not run again.

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * Finds each line's id and signs of distress, in a fifth of the time that reading it takes. This runs for every line of a flood, so
+ * Finds each line's id and signs of distress, without reading the line. This runs for every line of a flood, so
  * it makes no objects. Where it is unsure of an id, it gives none.
  */
 final class JsonSkimmer {

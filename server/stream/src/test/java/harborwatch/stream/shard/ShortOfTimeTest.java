@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Observations;
 import harborwatch.stream.shard.LoadRig.Feed;
 import harborwatch.testing.KnownBug;
 import java.util.List;
@@ -46,6 +47,28 @@ class ShortOfTimeTest {
         }
 
         assertThat(rig.refused()).isLessThan(rig.saved() / 1_000);
+    }
+
+    /** A client has up to 40,000 rows under way when a node freezes. */
+    @Test
+    @KnownBug("e10-report-in-doubt-saved-late")
+    void allThatAPauseHasPutInDoubtIsSavedInTime() {
+        rig.laterRowsPerBirth = 0;
+        Feed flood = rig.feed(500, 0, 1).at(50_000);
+        Feed resender = rig.feed(500, 0, 1).at(0).sentBy(flood);
+        rig.run(5_000);
+
+        for (int request = 0; request < 2; request++) {
+            var rows = new Observations();
+            for (int row = 0; row < 10_000; row++) {
+                long seq = 1_000_000_000L + 10_000L * request + row;
+                rows.add(flood.sensor, seq, rig.shard.nowMs - 2_500 + row / 50, 30_000 * (1 + row % 50), 0);
+            }
+            resender.submit(rows, true);
+        }
+        rig.run(3_000);
+
+        assertThat(resender.saved).isEqualTo(20_000);
     }
 
     /** Only a strained worker heeds compression, or readers could close a cluster that has room. */
