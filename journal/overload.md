@@ -131,7 +131,8 @@ The second row has the fewest slow answers. It may have met a quiet spell, but a
 | `--objects 6000 --times 38`, void | 2 | 0.7.0 | 23 | 64 | 312 of 485 | 14% |
 | `--objects 3000 --times 60`, void | 2 | before bodies were let go | 3,300 | 19 | 68 of 441 | 79% |
 | the same, void | 2 | after | 21,700 | 5.8 | 0 | 95% |
-| `--objects 3000 --times 45`, void | 2 | with room for code | 24,500 | 2.4 | 0 | 99.5% |
+| `--objects 3000 --times 45` | 2 | 0.7.0 | 1,800 | 20 | 40 of 541 | 84% |
+| the same, void | 2 | with room for code | 24,500 | 2.4 | 0 | 99.5% |
 | the same, void | 2 | last | 24,800 | 3.4 | 0 | 97% |
 | `--objects 6000 --times 40 --more-objects` | 2 | last | 5,000 | 8.2 | 0 | 86% |
 | `--objects 3000 --times 45` | 1 | with room for code | 2,900 | 7.8 | 1 of 511 | 42% |

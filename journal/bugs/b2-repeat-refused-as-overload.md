@@ -13,7 +13,7 @@ as bitmaps. A worker answers with its next commit, which proves that it still is
 submitted as usual, and only the rest is refused. If a shard does not answer, or a large body of repeats gets no turn in 800 ms, the answer is 503.
 So it is for a body with repeats that had to be dropped, since those that wait may hold only half of a node's memory for requests.
 
-Beside each of three plain floods, the flooding sender repeated a saved report 150 times. All were confirmed in two. In the largest, 7 got 503 and none a refusal.
+Beside each of three plain floods, the flooding sender repeated a saved report 150 times. All were confirmed in two. In the largest, 7 got 503 and none a refusal. On 0.7.0, 102 got 429.
 
 **What failed or was ruled out.**
 
