@@ -1,8 +1,19 @@
-# After a power cut of all nodes, service took 14 to 20 s to return
+# After a power cut of all nodes, service takes about 15 s to return
 
 - State: open
 - Kind: stalls
 - Found by: the outside audit
-- Test: none, since it takes separate machines
+- Test: `LocalReplicasTest.aReplicaThatIsSlowToOpenHoldsUpNoOther`
 
-That was timed on 0.2.0 and 0.3.0, and includes the machines' own start. The audit leaves 28 s out after such a cut. It has not been timed again.
+**How it shows.** On separate machines, 0.2.0 and 0.3.0 took 14 to 20 s, with the machines' own start. The audit leaves 28 s out after such a cut.
+We killed three nodes with six shards and 3,000 ships, cleared their marks as a reboot does, and started them on three cores of a very busy machine. Until a batch was saved on all shards:
+
+| | s |
+| --- | --- |
+| After `precompile` | 14.4, 13.5, 16.1 |
+| Without it | 27.2, 24.5, 19.7 |
+
+**The cause.** We found no long timer. In the run of 16.1 s, the processes took 6 s to start and hear each other, and the controller's log was open after 9. The shards' logs then opened one after another, up to 1.2 s apart,
+since a node starts its replicas in turn, and the rehearsal competes for its core. No shard serves until it has heard from every other, so all wait for the last.
+
+**Why it is open.** Starting the replicas side by side could save up to 5 s where there are cores to spare, and the rehearsal could wait for them. Neither has been tried. The rest is the start of a JVM, and of the machine.

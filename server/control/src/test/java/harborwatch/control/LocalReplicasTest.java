@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 final class LocalReplicasTest {
@@ -53,6 +55,30 @@ final class LocalReplicasTest {
         }
 
         assertThat(calls).containsExactly("start 0", "transfer 2", "transfer 4", "members [2, 3, 4]");
+    }
+
+    @Test
+    @KnownBug("c7-slow-after-power-cut")
+    void aReplicaThatIsSlowToOpenHoldsUpNoOther() {
+        var second = new CompletableFuture<Boolean>();
+        var host = new LocalReplicas.Host<Led>() {
+            @Override
+            public Led start(int group, List<Integer> members) {
+                if (group == 0) {
+                    var _ = second.completeOnTimeout(false, 500, TimeUnit.MILLISECONDS)
+                            .join();
+                } else {
+                    second.complete(true);
+                }
+                return new Led();
+            }
+
+            @Override
+            public void drop(int group) {}
+        };
+        new LocalReplicas<>(1, host, List.of()).startMissing(ONE_SHARD.with(1, Placement.on(List.of(1, 2, 4))));
+
+        assertThat(second.join()).isTrue();
     }
 
     /** A leader of nodes 1, 2 and 4, for which nothing succeeds. */
