@@ -1,13 +1,12 @@
-# A relay that rounds a casualty's position raises a second alarm
+# A late relay that rounds the position of a casualty under way can raise a second alarm
 
-- State: fixed
+- State: open
 - Kind: distress
 - Found by: a reading of the tracker
-- Test: `AlarmLifeTest.aRelayThatRoundsACasualtysFixesRaisesNoSecondAlarm`
+- Test: `AlarmLifeTest.norDoesALateOneAfterTheCasualtyHasTurned`
 
-A relayed signal with a velocity went to its casualty only if it was an exact repeat, or lay in the wake. A ship at rest has no wake, and one that has turned has left it.
+A relayed signal with a velocity went to its casualty only if it was an exact repeat, or lay in the wake. It now also does within 200 m, which mends it for a ship at rest. Beacons are left as they were,
+since one boat may carry several under one identity.
 
-Such a signal now goes to the casualty with its identity within a mile and five minutes' run. From a receiver that hears the casualty itself it must lie within 200 m, since that
-receiver would also hear a second ship. Beacons are left as they were, since one boat may carry several under one identity.
-
-The cost: two ships that share an MMSI, are both in distress that close together, and are heard by different receivers, can have one alarm.
+A rounded fix from further back, and off the straight wake, still gets its own alarm. Allowing a mile and five minutes' run cured that, but [hid a second casualty](second-casualty-taken-for-relay.md),
+which is worse. Measuring from the casualty's past places should cure both, but its trail keeps only half a minute. That was not tried.

@@ -8,6 +8,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -269,10 +270,35 @@ class AlarmLifeTest {
         assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 6 * 298, 0) < 40);
     }
 
-    /** The ship turns north at second 100, and the relay gives its places to the nearest 200 m. */
     @ParameterizedTest
-    @CsvSource({"0,0", "0,60", "8,30", "8,120"})
-    void aRelayThatRoundsACasualtysFixesRaisesNoSecondAlarm(float speedMps, int delayS) {
+    @CsvSource({"1500,0", "30000,120"})
+    void aSecondCasualtyWithItsIdentityThatAnotherReceiverHearsHasItsOwnAlarm(double northM, float speedMps) {
+        desk.play(0, 100, second -> {
+            if (second % 6 == 0 || (second % 6 == 3 && second > 60)) {
+                boolean isFirst = second % 6 == 0;
+                desk.fix(isFirst ? "one" : "other", SHIP, speedMps * second, isFirst ? 0 : northM, speedMps, 90);
+                desk.stateError(10);
+                desk.signal(Emergency.DISTRESS);
+            }
+        });
+
+        assertThat(desk.alarms()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void aRelayThatRoundsACasualtysFixesRaisesNoSecondAlarm(int delayS) {
+        assertOneAlarmUnderARoundingRelay(0, delayS);
+    }
+
+    @Test
+    @KnownBug("rounded-relay-raises-second-alarm")
+    void norDoesALateOneAfterTheCasualtyHasTurned() {
+        assertOneAlarmUnderARoundingRelay(8, 120);
+    }
+
+    /** The ship turns north at second 100, and the relay gives its places to the nearest 200 m. */
+    private void assertOneAlarmUnderARoundingRelay(float speedMps, int delayS) {
         desk.play(0, 300, second -> {
             boolean isRelayed = second % 30 == 3 && second > delayS + 20;
             if (second % 6 == 0 || isRelayed) {

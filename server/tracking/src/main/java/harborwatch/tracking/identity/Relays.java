@@ -23,7 +23,6 @@ public final class Relays {
 
     private static final double WAKE_M = 50;
     private static final double WAKE_SPREAD = 0.15;
-    private static final double USUAL_DELAY_S = 300;
     /** A tenth of a minute, as long-range AIS gives it, or three decimals of a degree. */
     private static final double ROUNDED_M = 200;
     /** A minute of latitude. */
@@ -127,20 +126,11 @@ public final class Relays {
         // A fix with a velocity may be a second ship's, which needs an alarm unless the one that it follows has one.
         boolean fits = call.hasVelocity()
                 ? holder.isInDistress()
-                        && (offset.length() < relayedReachM(holder, call) || liesInTheWakeOf(holder, call))
+                        && ((offset.length() < ROUNDED_M && !holder.isBeacon()) || liesInTheWakeOf(holder, call))
                 : offset.length() < CALL_M + call.reachM() || liesInTheWakeOf(holder, call);
         return (fits || wasTakenBy(holder, call))
                 && holder.isOnScreen()
                 && Identities.isBeingHeard(holder, call.timeMs);
-    }
-
-    /** A receiver that hears a casualty itself would also hear a second one, and a boat may carry several beacons. */
-    private static double relayedReachM(Track casualty, Report call) {
-        boolean hearsIt = (casualty.fixSensors & call.sensor.bit()) != 0;
-        if (casualty.isBeacon() || hearsIt) {
-            return casualty.isBeacon() ? 0 : ROUNDED_M;
-        }
-        return CALL_M + call.reachM() + USUAL_DELAY_S * Math.max(casualty.speedMps(), call.speedMps);
     }
 
     private boolean liesInTheWakeOf(Track track, Report fix) {
