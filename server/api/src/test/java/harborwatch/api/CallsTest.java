@@ -17,6 +17,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.UnplacedCall;
 import harborwatch.picture.view.TrackList;
 import harborwatch.stream.gateway.Outcome;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
@@ -84,6 +85,18 @@ final class CallsTest {
 
         nowMs.addAndGet(UnplacedCall.LIFE_MS + 1);
         assertThat(unplaced()).isEmpty();
+    }
+
+    @Test
+    @KnownBug("calls-out-of-order-after-outage")
+    void aCancellationThatWaitedOutAnOutageEndsTheCallBeforeIt() {
+        int row = addTrack();
+        call("dsc", "distress", 0);
+        picture.setCondition(row, saved.getFirst().condition[0]);
+        nowMs.addAndGet(60_000);
+        call("dsc", "cancelled", 40_000);
+
+        assertThat(Condition.navStatus(saved.getLast().condition[0])).isEqualTo(NavStatus.DISTRESS_CANCELLED);
     }
 
     @Test

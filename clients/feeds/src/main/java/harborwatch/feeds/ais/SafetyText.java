@@ -20,32 +20,37 @@ final class SafetyText {
             + "|(NOT|NO|NEVER|CANNOT|(DO|IS|ARE|CA)N ?T)( AN?| IN| LONGER| YET| BEEN| BE)* (" + PRACTICE
             + "|CANCEL\\w*|SINKING|DISTRESS|RECEIVED)"
             + "|(DURING|AFTER)( \\w+){0,2} " + PRACTICE + "|DRILL (SHIP|RIG|FLOOR)"
-            + "|(NOT|NEVER|DO ?N ?T) (DISREGARD|IGNORE)|(NOT|NO|NEVER)( YET| BEEN)* (ACKNOWLEDGED|COPIED)"
-            + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS|REQUEST\\w*|NEEDED|REQUIRED)");
+            + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS|REQUESTED|NEEDED|REQUIRED)");
 
-    private static final Pattern CANCELS = words(
-            "(CANCEL\\w*|DISREGARD|IGNORE)( MY| OUR| THE| OF| LAST| PREVIOUS| EARLIER| FALSE| ACCIDENTAL| DSC| VHF| AIS)* ("
-                    + SIGNAL
+    private static final Pattern CANCELS =
+            words("CANCEL\\w*( MY| OUR| THE| OF| LAST| PREVIOUS| EARLIER| FALSE| ACCIDENTAL| DSC| VHF| AIS)* (" + SIGNAL
                     + "|ALERT|ALARM)"
                     + "|" + SIGNAL + "( ALERT| CALL| MESSAGE| IS| WAS| HAS| BEEN| NOW| SENT| ACTIVATED| PLEASE)*"
                     + " (CANCEL\\w*(?! (MY|OUR|THE|ALL) (?!" + SIGNAL
                     + "))|FINI|FEENEE|IN ERROR|BY (MISTAKE|ACCIDENT))"
-                    + "|^(\\w+ )?" + SIGNAL + "( IS| NOW)* OFF$"
-                    + "|^DISTRESS OVER$|DISTRESS( TRAFFIC)?( IS| NOW)* (ENDED|FINISHED)|DISTRESS IS OVER"
                     + "|^CANCEL$|SEELONCE FEENEE|SILENCE FINI|FALSE AL(ARM|ERT)");
+    /** These words also stand in true calls, so they cancel only as the whole text. */
+    private static final Pattern ONLY_CANCELS = Pattern.compile(
+            "(PLEASE |PLS )?(DISREGARD|IGNORE)( MY| OUR| THE| LAST| PREVIOUS)* " + SIGNAL + "( ALERT| CALL| MESSAGE)?"
+                    + "|DISTRESS( TRAFFIC)?( IS| NOW)* (OVER|ENDED|FINISHED)"
+                    + "|((?!MAY ?DAY|SOS|SINKING)\\w+ )*" + SIGNAL + "( ALERT| CALL| IS| WAS| NOW)* OFF");
+
+    private static final Pattern ONLY_ANSWERS =
+            Pattern.compile("(ROGER|COPY|COPIED|WHO (SENT|CALLED|IS CALLING))( THE)? " + SIGNAL + "|" + SIGNAL
+                    + " (ACKNOWLEDGED|COPIED)");
     private static final Pattern EXERCISE = words("^" + PRACTICE + "|" + PRACTICE + "( ONLY)?$|(IS|ONLY|FOR)( AN?)? "
             + PRACTICE + "|" + SIGNAL + "( ALERT| CALL)? " + PRACTICE + "|" + PRACTICE + " " + SIGNAL);
     /** The radio phrases for another ship's distress. */
     private static final Pattern PASSED_ON =
-            words("^SECURITE|" + SIGNAL + " (RELAY|RECEIVED|ACKNOWLEDGED|COPIED)|(RELAY\\w*|RECEIVED|SEELONCE"
-                    + "|^ROGER|^COPY|COPIED|ACKNOWLEDGING|WHO (SENT|CALLED|IS CALLING)"
+            words("^SECURITE|" + SIGNAL + " (RELAY|RECEIVED)|(RELAY\\w*|RECEIVED|SEELONCE"
                     + "|SILENCE|YOUR|HEARD|RESPONDING TO|PROCEEDING TO|ASSISTING)( AN?| THE| OF)? " + SIGNAL);
 
     private static final Pattern CALL = words("MAY ?DAY|SOS|^DISTRESS|DISTRESS (ALERT|CALL)|ABANDON(ING)? SHIP"
             + "|(SART|EPIRB|MOB) ACTIVE|(WE ARE|WE RE|I AM|I M) (SINKING|IN DISTRESS)");
     /** These are a call unless the text is about somebody else, or says that all is well. */
-    private static final Pattern TROUBLE = words(
-            "IN DISTRESS|SINKING(?! (CONTAINERS?|BUOY|DEBRIS|OBJECT|WRECK)\\b)|(MAN|PERSON) OVER ?BOARD|^MOB( MOB)*($| AT| POS\\w*| \\d\\w*)|MOB MOB");
+    private static final Pattern TROUBLE =
+            words("IN DISTRESS|SINKING(?! (CONTAINERS?|BUOY|DEBRIS|OBJECT|WRECK)\\b)|(MAN|PERSON) OVER ?BOARD"
+                    + "|^MOB($| AT| POS\\w*| \\d{1,4}( \\d+)* ?[NS]\\w*)|MOB MOB");
 
     private static final Pattern ABOUT_OTHERS = words(
             "(PROCEEDING|RESPONDING|EN ?ROUTE|HEADING) TO( AN?| THE| ASSIST)?"
@@ -61,10 +66,12 @@ final class SafetyText {
     static @Nullable Emergency signalOf(String text) {
         String plain =
                 DENIED.matcher(text.replaceAll("[^A-Z0-9]+", " ").strip()).replaceAll("_");
-        if (CANCELS.matcher(plain).find()) {
+        if (CANCELS.matcher(plain).find() || ONLY_CANCELS.matcher(plain).matches()) {
             return Emergency.NONE;
         }
-        if (EXERCISE.matcher(plain).find() || PASSED_ON.matcher(plain).find()) {
+        if (EXERCISE.matcher(plain).find()
+                || PASSED_ON.matcher(plain).find()
+                || ONLY_ANSWERS.matcher(plain).matches()) {
             return null;
         }
         Matcher trouble = TROUBLE.matcher(plain);

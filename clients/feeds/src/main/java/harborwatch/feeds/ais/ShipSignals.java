@@ -33,7 +33,7 @@ final class ShipSignals {
         if (emergency == null) {
             out.skip(OTHER_TEXT, place);
         } else {
-            note(mmsi, emergency, timeMs);
+            note(sensor, mmsi, emergency, timeMs);
             reportUnplaced(sensor, mmsi, emergency, timeMs, place);
         }
     }
@@ -46,7 +46,7 @@ final class ShipSignals {
             out.skip(ANSWER, place);
             return;
         }
-        note(call.mmsi(), call.emergency(), timeMs);
+        note(sensor, call.mmsi(), call.emergency(), timeMs);
         boolean cancels = call.emergency() == Emergency.NONE;
         if (Double.isNaN(call.lat()) || (cancels && signals.lastSighting(identity) != null)) {
             reportUnplaced(sensor, call.mmsi(), call.emergency(), timeMs, place);
@@ -71,9 +71,9 @@ final class ShipSignals {
     }
 
     /** Many ships share the MMSI 0, so it stands for none of them. */
-    private void note(int mmsi, Emergency emergency, long timeMs) {
+    private void note(Sensor sensor, int mmsi, Emergency emergency, long timeMs) {
         if (mmsi != 0 && emergency == Emergency.NONE) {
-            signals.close(AisValues.identity(mmsi), timeMs);
+            signals.close(sensor, AisValues.identity(mmsi), timeMs);
         } else if (mmsi != 0) {
             signals.open(AisValues.identity(mmsi), emergency, timeMs, timeMs + Calls.LIFE_MS);
         }

@@ -46,7 +46,7 @@ public final class Calls {
         }
     }
 
-    public synchronized boolean isCancelled(String identity, long timeMs) {
+    synchronized boolean isCancelled(String identity, long timeMs) {
         Call call = at(Identity.keyOf(identity), timeMs);
         return call != null && call.emergency == Emergency.NONE;
     }

@@ -39,7 +39,11 @@ public final class Signals {
         calls.open(key, ofBeacon == Emergency.NONE ? emergency : ofBeacon, timeMs, untilMs);
     }
 
-    public void close(String identity, long timeMs) {
+    /** The cluster is told too, since it may list a call of this craft that had no position. */
+    public void close(Sensor sensor, String identity, long timeMs) {
+        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)) {
+            out.call(new UnplacedCall(sensor.name(), identity, Emergency.NONE, timeMs));
+        }
         calls.cancel(Identity.keyOf(identity), timeMs);
     }
 
@@ -62,8 +66,8 @@ public final class Signals {
             report(sensor, last, emergency, timeMs, place);
             return;
         }
-        Emergency ofBeacon = emergency == Emergency.NONE ? emergency : Emergency.ofBeacon(Identity.keyOf(identity));
-        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)) {
+        Emergency ofBeacon = Emergency.ofBeacon(Identity.keyOf(identity));
+        if (emergency != Emergency.NONE && !calls.isOutdated(Identity.keyOf(identity), timeMs)) {
             out.call(new UnplacedCall(sensor.name(), identity, Transponders.either(ofBeacon, emergency), timeMs));
         }
         out.skip(UNPLACED, place);

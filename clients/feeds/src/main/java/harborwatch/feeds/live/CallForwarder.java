@@ -2,9 +2,7 @@ package harborwatch.feeds.live;
 
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
-import harborwatch.feeds.decode.Calls;
 import harborwatch.feeds.decode.Recent;
-import harborwatch.model.Emergency;
 import harborwatch.model.UnplacedCall;
 import java.io.IOException;
 import java.time.InstantSource;
@@ -31,22 +29,25 @@ final class CallForwarder {
     private record Offer(UnplacedCall call, Stage stage, long dueMs) {}
 
     private final HarborClient client;
-    private final Calls calls;
     private final InstantSource clock;
     private final Map<String, Offer> offers = new Recent<>(10_000);
 
-    CallForwarder(HarborClient client, Calls calls, InstantSource clock) {
+    CallForwarder(HarborClient client, InstantSource clock) {
         this.client = client;
-        this.calls = calls;
         this.clock = clock;
     }
 
-    /** It is dated by its arrival, so that no wrong clock in a radio can make it lapse. */
+    /** Keeps only a craft's last word. */
     synchronized void submit(UnplacedCall call) {
+        var heard = new UnplacedCall(
+                call.sensor(), call.identity(), call.emergency(), Math.min(call.timeMs(), clock.millis()));
         Offer last = offers.get(call.identity());
-        long dueMs = last != null && last.call.emergency() == call.emergency() ? last.dueMs : 0;
-        var heard = new UnplacedCall(call.sensor(), call.identity(), call.emergency(), clock.millis());
-        offers.put(call.identity(), new Offer(heard, Stage.UNSENT, dueMs));
+        if (clock.millis() - heard.timeMs() > UnplacedCall.LIFE_MS) {
+            log.warn("call-without-position identity=\"{}\" outcome=\"too old\"", call.identity());
+        } else if (last == null || last.call.timeMs() <= heard.timeMs()) {
+            long dueMs = last != null && last.call.emergency() == call.emergency() ? last.dueMs : 0;
+            offers.put(call.identity(), new Offer(heard, Stage.UNSENT, dueMs));
+        }
     }
 
     synchronized boolean hasUnsent() {
@@ -79,10 +80,6 @@ final class CallForwarder {
     private synchronized List<Offer> due() {
         long nowMs = clock.millis();
         offers.values().removeIf(offer -> nowMs - offer.call.timeMs() > UnplacedCall.LIFE_MS);
-        // A craft that has given its position since is cancelled by an observation, which the list knows nothing of.
-        offers.replaceAll((identity, offer) -> offer.stage == Stage.LISTED && calls.isCancelled(identity, nowMs)
-                ? new Offer(new UnplacedCall(offer.call.sensor(), identity, Emergency.NONE, nowMs), Stage.UNSENT, 0)
-                : offer);
         return offers.values().stream()
                 .filter(offer -> offer.stage != Stage.DONE && offer.dueMs <= nowMs)
                 .sorted(Comparator.comparingLong(Offer::dueMs))
@@ -93,6 +90,7 @@ final class CallForwarder {
     private synchronized void settle(Offer sent, String outcome) {
         UnplacedCall call = sent.call;
         if (sent.stage == Stage.UNSENT
+                && !(call.cancels() && outcome.equals("over"))
                 && (sent.dueMs == 0 || !List.of("placed", "listed").contains(outcome))) {
             log.warn("call-without-position identity=\"{}\" outcome=\"{}\"", call.identity(), outcome);
         }

@@ -95,7 +95,7 @@ public final class Feed implements AutoCloseable {
         sender = client.sender(Format.BINARY);
         refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), disk, clock);
         names = new NameForwarder(client, clock);
-        unplaced = new CallForwarder(client, calls, clock);
+        unplaced = new CallForwarder(client, clock);
         var start = new Progress(source, resumption.reports, nextSeq);
         forwarder = new Forwarder(spool, start, sender, refusals, clock, random, ended::completeExceptionally);
     }

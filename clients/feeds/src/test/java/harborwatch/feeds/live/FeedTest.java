@@ -10,7 +10,9 @@ import harborwatch.feeds.ais.AisSentences;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.recording.Recording;
 import harborwatch.feeds.recording.Timeline;
+import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
+import harborwatch.model.UnplacedCall;
 import harborwatch.model.Verdict;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -213,6 +215,34 @@ final class FeedTest {
 
         assertThat(node.latitudesInDistress).containsExactly(call.latE7[0]);
         assertThat(node.timeByLatitude.get(call.latE7[0])).isGreaterThanOrEqualTo(calledMs + 30_000);
+    }
+
+    @Test
+    void theClusterHearsOfACancellationThatHasAPositionAndOfNoCallThatIsHoursOld() throws Exception {
+        String cancel =
+                AisSentences.sentences(AisSentences.header(14, 1).append(0, 2).appendText("CANCEL SOS", 10), 'A', 0);
+        String mayday =
+                AisSentences.sentences(AisSentences.header(14, 2).append(0, 2).appendText("MAYDAY", 6), 'A', 0);
+        runToEnd(feed -> {
+            input(ships(1, 1) + cancel).run(feed);
+            input((System.currentTimeMillis() - 7_200_000) + " " + mayday).run(feed);
+        });
+
+        assertThat(String.join("", node.callBodies))
+                .contains("mmsi:000000001", "cancelled")
+                .doesNotContain("mmsi:000000002");
+    }
+
+    @Test
+    void aBeaconThatIsSetOffAgainAfterACancellationStaysListed() throws Exception {
+        runUntil(() -> node.callBodies.size() >= 2, feed -> {
+            input(AisSentences.sentences(AisSentences.header(14, 1).append(0, 2).appendText("CANCEL SOS", 10), 'A', 0))
+                    .run(feed);
+            feed.submit(new UnplacedCall("ais", "mmsi:000000001", Emergency.SART, System.currentTimeMillis()));
+            Thread.sleep(Long.MAX_VALUE);
+        });
+
+        assertThat(node.callBodies.getLast()).contains("sart");
     }
 
     @Test

@@ -45,8 +45,8 @@ public final class CallEndpoint implements Endpoints {
     /** So rough that the tracker takes the signal from it, and not the position. */
     private static final float LEAST_ERROR_M = 200;
 
-    /** An older cancellation may be for an earlier call than the one that a track now has. */
-    private static final long CANCELS_FOR_MS = 30_000;
+    /** A cancellation is saved under its own time, so that it ends no later call. An older one would be refused. */
+    private static final long CANCELS_FOR_MS = 25_000;
 
     private final TrackSource picture;
     private final Function<Observations, CompletableFuture<Outcome>> save;
@@ -139,8 +139,12 @@ public final class CallEndpoint implements Endpoints {
         var signals = new Observations(1);
         for (int row = 0; row < rows.size(); row++) {
             if (rows.identity(row) == identity && (!call.cancels() || ends(call, rows.condition(row), nowMs))) {
-                int signal =
-                        signals.add(call.sensor(), random.nextLong(1L << 53), nowMs, rows.latE7(row), rows.lonE7(row));
+                int signal = signals.add(
+                        call.sensor(),
+                        random.nextLong(1L << 53),
+                        call.cancels() ? call.timeMs() : nowMs,
+                        rows.latE7(row),
+                        rows.lonE7(row));
                 double sailedM =
                         Math.hypot(rows.eastMps(row), rows.northMps(row)) * Math.abs(nowMs - rows.time(row)) / 1000;
                 signals.setIdentity(signal, call.identity());
