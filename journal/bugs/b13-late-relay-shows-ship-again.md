@@ -11,5 +11,5 @@
 - When one direct fix was lost, two known repeats in a row overruled the track. A known repeat no longer has that say.
 - A repeat was excused if the ship could have turned back to that place, or if it lay at rest there. A sensor that has never fed the track now gets no such excuse.
 
-Of six shrunk worlds with a relay's double, that cured one. The others have a ship with no identity, a shared one, or no true velocity, so that its messages are not recognised. No fix has been tried for those.
+Of six shrunk worlds with a relay's double, that cured at least one. The others have a ship with no identity, a shared one, or no true velocity, so that its messages are not recognised. No fix has been tried for those.
 A ship that only the relay hears is shown where the relay says, since nothing tells how old that is. One on a long and uneven delay takes a minute to become live.

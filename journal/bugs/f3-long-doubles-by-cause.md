@@ -29,7 +29,7 @@ On a sea of 4,000 ships with five times the usual share of long hulls, four runs
 | Fusing in crowds | 1 | 2 | 361 | 1.2 |
 | Merging unconfirmed tracks, and only a fix carries on | 0 | 1 | 175 | 1.1 |
 
-Those seeds were tuned on. The third row of merges was later narrowed, which gave back about a third of its gain.
+Those seeds were tuned on. The last step's merging was later narrowed, which gave back about a third of its gain.
 
 ## What failed
 
@@ -42,7 +42,7 @@ Those seeds were tuned on. The third row of merges was later narrowed, which gav
 ## What is left, and what it costs
 
 A hull whose scans are split four or more times in a row, before any has shown its middle, gives the very reports of two boats in line. So does a ship that states no size, whose antenna is at one of its
-ends. Such hulls are half of the small worlds' doubles, where up to half of all scans are split.
+ends. Such hulls are half of the small worlds' doubles, where up to half of all scans are split. Which worlds those are has changed: the test's was whole in 0.7.0.
 
 The way to the echo is not in a track's row. After a takeover the echo is a [hidden part](b9-echo-plots-on-hidden-track.md) for some seconds, as it always was before.
 A boat that keeps station on the keel line of a ship that no radar sees is taken for its echo. If it then turns away, it is shown only after the next fix or two.

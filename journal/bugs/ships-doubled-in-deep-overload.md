@@ -11,7 +11,7 @@ One run of `faults overload-both` refused 71% of its reports and had 11 such shi
 
 It came back offline once radars were thinned to a scan in 5 to 10 s, and areas closed for 10 to 35 s. Ships turn in such a gap. A ship was found again under a new id, and its old track went to
 another ship: by a merge with a newcomer up to 700 m away, or by one stray plot. The old track's last ten reports were still mostly the first ship's, and with so few scans that took over 10 s to change.
-So the fault is an id that passes to another ship. The rules behind it are older than 0.7.0.
+So the fault is an id that passes to another ship. It is not new: under one such thinning, three seeds gave 0.6.0 two long doubles, and the tracker before this fix three.
 
 ## The fix
 
