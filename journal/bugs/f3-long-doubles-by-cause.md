@@ -1,4 +1,4 @@
-# A hull of 200 m or more that scans split several times in a row can still be two live tracks for over 10 s
+# A hull of 200 m or more that turns, or that scans split several times in a row, can still be two live tracks for over 10 s
 
 - State: open
 - Kind: picture
@@ -43,6 +43,9 @@ Those seeds were tuned on. The last step's merging was later narrowed, which gav
 
 A hull whose scans are split four or more times in a row, before any has shown its middle, gives the very reports of two boats in line. So does a ship that states no size, whose antenna is at one of its
 ends. Such hulls are half of the small worlds' doubles, where up to half of all scans are split. Which worlds those are has changed: the test's was whole in 0.7.0.
+
+`quality --scenario real-coast --objects 8000 --seed 9001 --seeds 1` still has two long doubles, as 0.6.0 had. Both were traced, and neither has had a fix. One is a ship of 376 m that states its size, whose
+echo `Hull.covers` refuses, most likely since its course is not its heading. The other is a track that lives on the plots of two slow boats, and that a ship passes.
 
 The way to the echo is not in a track's row. After a takeover the echo is a [hidden part](b9-echo-plots-on-hidden-track.md) for some seconds, as it always was before.
 A boat that keeps station on the keel line of a ship that no radar sees is taken for its echo. If it then turns away, it is shown only after the next fix or two.
