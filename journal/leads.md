@@ -1,0 +1,26 @@
+# Suspicions, and what came of them
+
+A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). These are the others.
+
+## Tried and not shown
+
+- A node that returns after a vouch stops once for each diverged log. In one run with four nodes it stopped once in all.
+- Large packets that are lost on their way to a worker keep rows from it for good. The worker resigned after about 8 s, and the others then saved everything.
+
+## Read, and judged harmless
+
+- A repeated post can issue two tokens. Nobody has received the first one's secret, and `token list` shows it.
+- A mistyped `admin_token_sha256` on the second node retires the right one. That cannot be told from a second replacement, and the same steps with a fresh token recover.
+- A read error in a compaction, and a backup that waits on a frozen node, look fixed by other changes. Neither was run.
+
+## From reading, and not yet tried
+
+- If two feeds hear a MAYDAY and only one hears its cancellation, the other goes on marking the ship for 15 minutes.
+- A checkpoint that fails to install ends the node with 70. It copies again after the restart.
+- `add` copies settings and addresses from the folder's files, which may be older than the nodes' own.
+- While one shard's disks are full, every node's `/readyz` gives 503, so a load balancer may turn away distress that another shard could save.
+- After all nodes boot from old disks with clocks that are behind, a newer disk can still outrank them.
+- A returning node's old list of keys or removals could stop a rightful node.
+- A reader that takes under about 4 KB a second may be cut off as if it took nothing.
+- A track's counts by sensor may be low after a correction.
+- A radar's site and its plots are not joined if they come on two UDP sources.
