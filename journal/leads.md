@@ -13,6 +13,16 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A mistyped `admin_token_sha256` on the second node retires the right one. That cannot be told from a second replacement, and the same steps with a fresh token recover.
 - A read error in a compaction, and a backup that waits on a frozen node, look fixed by other changes. Neither was run.
 
+## Seen, but not yet traced
+
+- With a heap of 1 GB or less, a node near its limit of tracks ran out of memory in 2 runs of 4.
+- In a recorded run with long pauses and a vouch, 8 of 52 tracks that a supervisor had ended did not stay off the screen.
+- In one run, some new streams lacked 8 to 34 updates from just after their start. A second run showed none.
+- Power cuts amid `add` or `drain` left `abandoned/` folders, though nothing was lost.
+- A long casualty whose echo splits for a minute loses its alarm for longer than under 0.7.0.
+- Beside 200 readers of snapshots, a steady sender got 429 for two posts in five, under 0.7.0 too.
+- After a vouch, search lists a track that was never shown as `merged`.
+
 ## From reading, and not yet tried
 
 - If two feeds hear a MAYDAY and only one hears its cancellation, the other goes on marking the ship for 15 minutes.
@@ -20,6 +30,8 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - `add` copies settings and addresses from the folder's files, which may be older than the nodes' own.
 - While one shard's disks are full, every node's `/readyz` gives 503, so a load balancer may turn away distress that another shard could save.
 - After all nodes boot from old disks with clocks that are behind, a newer disk can still outrank them.
+- Cancellations count toward a token's 200 calls without a position, and a 429 refuses their whole batch.
+- An old copy of the cluster's folder writes a `ca.pem` that trusts a node that was removed since.
 - A returning node's old list of keys or removals could stop a rightful node.
 - A reader that takes under about 4 KB a second may be cut off as if it took nothing.
 - A track's counts by sensor may be low after a correction.

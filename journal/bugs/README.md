@@ -6,11 +6,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 
 | bug | what went wrong | state |
 | --- | --- | --- |
-| [a1-applied-twice-after-rewind](a1-applied-twice-after-rewind.md) | After a shard has lost records, a resent report can be applied twice if the shard that took over its cell is silent for 2 s | **open** |
-| [a2-rewind-repeats-transfers](a2-rewind-repeats-transfers.md) | After a shard has lost records, reports and tracks that were on their way to it are applied again, so versions can repeat and ended tracks return | **open** |
-| [a3-reused-seq-passes-for-repeat](a3-reused-seq-passes-for-repeat.md) | A different report with the same sensor, `seq`, cell and millisecond passes for a repeat once in 524,288 | **open** |
-| [a4-one-id-listed-twice](a4-one-id-listed-twice.md) | Two different reports under one `seq` are both saved, and listed under one id, if they are in different cells or 8 s apart | **open** |
-| [a5-lost-sector-taken-for-torn-write](a5-lost-sector-taken-for-torn-write.md) | On a cluster of one node, a sector lost from the very last write before a power cut goes unnoticed | **open** |
+| [a1-applied-twice-after-rewind](a1-applied-twice-after-rewind.md) | After a shard has lost records, a resent report can be applied twice if the shard that took over its cell is silent for 2 s | fixed |
+| [a2-rewind-repeats-transfers](a2-rewind-repeats-transfers.md) | After a shard has lost records, reports and tracks that were on their way to it are applied again, so versions can repeat and ended tracks return | fixed |
+| [a3-reused-seq-passes-for-repeat](a3-reused-seq-passes-for-repeat.md) | A different report with the same sensor, `seq`, cell and millisecond passes for a repeat once in 524,288 | fixed |
+| [a4-one-id-listed-twice](a4-one-id-listed-twice.md) | Two different reports under one `seq` are both saved, and listed under one id, if they are in different cells or 8 s apart | fixed |
+| [a5-lost-sector-taken-for-torn-write](a5-lost-sector-taken-for-torn-write.md) | On a cluster of one node, a sector lost from the very last write before a power cut goes unnoticed | fixed |
 | [abandoned-files-unreadable](abandoned-files-unreadable.md) | The manual's steps cannot read what a replica has kept in abandoned/ | fixed |
 | [backup-shrinks-after-rewind](backup-shrinks-after-rewind.md) | After a cluster had lost records, the next backup deleted them from the backup too | fixed |
 | [backup-with-holes](backup-with-holes.md) | A backup left out what expired while it ran, and the restored cluster claimed to have it | fixed |
@@ -23,17 +23,22 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [mended-log-not-put-back](mended-log-not-put-back.md) | A log file that was mended in damaged/ is never put back | fixed |
 | [missing-segment-taken-for-expiry](missing-segment-taken-for-expiry.md) | A replica that had lost a segment of observations answered without it | fixed |
 | [names-kept-for-fewer-ships](names-kept-for-fewer-ships.md) | The names of only about 65,000 ships were kept, where 100,000 are promised | fixed |
+| [newer-disk-returns-after-rewind](newer-disk-returns-after-rewind.md) | After all of a log's disks go back in time, a newer disk that is put back stops a shard, or throws out what has been saved since | fixed |
+| [restart-ends-wait-after-old-disks](restart-ends-wait-after-old-disks.md) | If nodes that booted from old disks are restarted while a shard waits for the others, ships can stay on two shards and be misplaced | **open** |
 | [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
 | [restore-drops-twin-segments](restore-drops-twin-segments.md) | A restore left out observations on a quiet coast, and exited with 0 | fixed |
 | [returning-disk-is-truncated](returning-disk-is-truncated.md) | A disk that returns after a vouch is cut back if it has no checkpoint in the lost stretch | fixed |
 | [returning-disk-overwritten-by-copy](returning-disk-overwritten-by-copy.md) | A disk that returns after a vouch is overwritten once the others' logs have been cut | fixed |
+| [returning-node-outranks-rewound-cluster](returning-node-outranks-rewound-cluster.md) | After all disks of a log go back in time, a node that had joined it meanwhile throws out what has been saved since | fixed |
 | [returning-replica-not-set-aside](returning-replica-not-set-aside.md) | After a vouch, a disk that comes back loses the observations that only it holds | fixed |
-| [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | **open** |
+| [reused-seq-in-split-cell-after-restart](reused-seq-in-split-cell-after-restart.md) | Just after a worker has restarted, a reused `seq` in a cell that two shards share can be saved twice | **open** |
+| [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | fixed |
 | [saved-name-is-dropped](saved-name-is-dropped.md) | A name was answered as saved, and never written, on a node whose copy was a moment old | fixed |
 | [second-vouch-splices-two-histories](second-vouch-splices-two-histories.md) | Two vouches for different disks splice two histories, and lose saved observations unseen | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
 | [two-nodes-under-one-id](two-nodes-under-one-id.md) | `add` in an old copy of the cluster's folder gave out a live node's id, and plain restarts then lost saved observations | fixed |
 | [unreadable-backup-file-stops-restore](unreadable-backup-file-stops-restore.md) | One unreadable file stopped a whole restore, even with `--skip-damaged` | fixed |
+| [upgrade-counts-outage-as-age](upgrade-counts-outage-as-age.md) | An upgrade from 0.6.0 counts an earlier outage as age, and can delete observations that were to be kept | fixed |
 
 ## Distress
 
@@ -41,11 +46,15 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | --- | --- | --- |
 | [air-emergency-without-fix](air-emergency-without-fix.md) | An aircraft or a drone that loses its fix and then signals an emergency is never marked | fixed |
 | [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
-| [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | **open** |
+| [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | fixed |
 | [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
 | [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
-| [call-without-any-position](call-without-any-position.md) | A distress call that has no position is only logged, if its feed has never heard where the craft is | **open** |
+| [beacon-after-cancel-never-listed](beacon-after-cancel-never-listed.md) | For 15 minutes after a cancellation, a feed cancelled the craft's new calls itself | fixed |
+| [call-without-any-position](call-without-any-position.md) | A distress call that had no position was only logged, if its feed had never heard where the craft was | fixed |
+| [calls-out-of-order-after-outage](calls-out-of-order-after-outage.md) | If the cluster is away or paused, a call without a position can leave an alarm on a ship that has cancelled, until it runs out | **open** |
+| [cancellation-misses-call-with-its-own-track](cancellation-misses-call-with-its-own-track.md) | A ship's cancellation does not end its call, if a wrong position gave that call a track of its own | fixed |
 | [cancelled-alarm-stays](cancelled-alarm-stays.md) | A cancelled alarm stays if the call's position was far off, or the ship's clock is fast | fixed |
+| [cancelled-call-raised-later](cancelled-call-raised-later.md) | A call without a position outlived a cancellation that had one, and was later raised on the ship | fixed |
 | [console-1-merge-cancels-beacon](console-1-merge-cancels-beacon.md) | A merge into a quiet beacon cancels its alarm | fixed |
 | [console-14-search-error-stays](console-14-search-error-stays.md) | A search made in an outage leaves its error over the distress bar for good | fixed |
 | [console-2-call-lost-while-away](console-2-call-lost-while-away.md) | A single distress call is gone after 15 s, so a console that was away never shows it | fixed |
@@ -56,6 +65,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [csv-default-status-read-as-sart](csv-default-status-read-as-sart.md) | A table that spells out the default status in the standard's words puts every ship in distress | fixed |
 | [distress-in-backlog-refused-as-late](distress-in-backlog-refused-as-late.md) | Distress early in a long stall is refused as late, and raises no alarm | fixed |
 | [distress-invented-from-text](distress-invented-from-text.md) | A text about another ship's distress puts its sender in distress | fixed |
+| [distress-lost-in-cluster-outage](distress-lost-in-cluster-outage.md) | A call that a feed heard while the cluster was away for over 30 s never raised an alarm | fixed |
 | [distress-lost-on-second-receiver](distress-lost-on-second-receiver.md) | A squawk that only the slower of two receivers hears is never shown | fixed |
 | [distress-sails-off-with-another-boat](distress-sails-off-with-another-boat.md) | When a ship in distress falls silent, its alarm sails off with another boat | fixed |
 | [distress-saved-but-never-shown](distress-saved-but-never-shown.md) | A distress call with a rough or repeated position is saved and never shown | fixed |
@@ -67,19 +77,29 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [dsc-cancel-read-as-alert](dsc-cancel-read-as-alert.md) | A ship's cancellation in format 12 is read as a new alert | fixed |
 | [dsc-expansion-ignored](dsc-expansion-ignored.md) | A boat without AIS is shown up to 2 km from where its DSC alert puts it | fixed |
 | [dsc-relay-of-unknown-ship](dsc-relay-of-unknown-ship.md) | A relayed DSC alert is dropped if the ship in distress has no known MMSI | fixed |
-| [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a large plain JSON flood on small nodes, a few reports of distress are not confirmed as saved | **open** |
+| [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed | **open** |
+| [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
 | [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
+| [hours-old-call-raised-as-new](hours-old-call-raised-as-new.md) | An old call or cancellation without a position counted as new, whatever its age | fixed |
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
+| [late-distress-not-renewed](late-distress-not-renewed.md) | Of several nameless casualties in a backlog only one was raised, and BaseStation lines over 7.5 minutes old were misdated | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
 | [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
+| [mayday-correction-cancels-alarm](mayday-correction-cancels-alarm.md) | A text that corrected a MAYDAY cancelled it | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
 | [mode-s-manual-distress-ignored](mode-s-manual-distress-ignored.md) | ADS-B version 3's distress that is set off by hand raises no alarm | fixed |
+| [more-safety-texts-misjudged](more-safety-texts-misjudged.md) | "MOB MOB MOB" raised no alarm, and "ROGER MAYDAY" raised one | fixed |
 | [nameless-distress-never-ends](nameless-distress-never-ends.md) | The alarm of an aircraft with no identity never ends | fixed |
+| [namesake-cancels-anothers-alarm](namesake-cancels-anothers-alarm.md) | A cancellation from a second ship with the same MMSI, some kilometres off, ends the casualty's alarm | **open** |
+| [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
 | [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
 | [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
+| [rounded-relay-raises-second-alarm](rounded-relay-raises-second-alarm.md) | A late relay that rounds the position of a casualty under way can raise a second alarm | **open** |
 | [safety-text-misjudged-since-fix](safety-text-misjudged-since-fix.md) | The first new rules for safety texts dropped some calls, and took some cancellations and drills for calls | fixed |
 | [saved-distress-never-shown](saved-distress-never-shown.md) | A saved distress report raises no alarm if it is late, or comes from a second receiver | fixed |
+| [second-casualty-taken-for-relay](second-casualty-taken-for-relay.md) | A second casualty with the same identity, heard by another receiver, gets no track and no alarm | fixed |
+| [silent-casualty-missing-from-playback-after-vouch](silent-casualty-missing-from-playback-after-vouch.md) | After a harmless vouch, a silent casualty or a ship at anchor is missing from playback | fixed |
 | [silent-distress-leaves-playback-api](silent-distress-leaves-playback-api.md) | Playback lacked a ship in distress that had been silent for over 10 minutes | fixed |
 | [six-console-windows-raise-no-alarm](six-console-windows-raise-no-alarm.md) | With the console open in six windows, none raises the distress bar, and all say LIVE | fixed |
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
@@ -89,13 +109,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [colliding-sensor-names](colliding-sensor-names.md) | Sensor names with one hash code stalled the cluster for other senders, also after they had stopped | fixed |
+| [controller-rewound-within-its-era](controller-rewound-within-its-era.md) | After the controller's disks go back in time, a returning node honours a revoked token, or makes the cluster lose new tokens and names | fixed |
 | [cot-readers-exhaust-heap](cot-readers-exhaust-heap.md) | Slow readers of /v1/cot or of OGC pages ended a node with OutOfMemoryError | fixed |
 | [cut-off-node-refuses-good-token](cut-off-node-refuses-good-token.md) | A cut-off node answered 401 to a valid new token, so feeds and backups exited | fixed |
 | [cut-off-node-refuses-new-token](cut-off-node-refuses-new-token.md) | A cut-off node answered 401 to a replacement token, which stopped exports and readers | fixed |
-| [d1-revoked-token-in-a-split](d1-revoked-token-in-a-split.md) | In a split of five or more nodes, a revoked token goes on working on a side that has most nodes but not the controller | **open** |
-| [d2-removed-key-passes-with-clients](d2-removed-key-passes-with-clients.md) | A removed node's key still passes with clients, so whoever has it and the node's address can collect tokens | **open** |
+| [d1-revoked-token-in-a-split](d1-revoked-token-in-a-split.md) | In a split of seven or more nodes, a revoked token went on working on a side that had most nodes but not the controller | fixed |
+| [d2-removed-key-passes-with-clients](d2-removed-key-passes-with-clients.md) | A removed node's key still passed with clients, so whoever had it and the node's address could collect tokens | fixed |
 | [d3-connections-used-up](d3-connections-used-up.md) | Anyone who could reach the port could take all of a node's connections | fixed |
-| [d4-restore-revives-revoked-tokens](d4-restore-revives-revoked-tokens.md) | A restore brings back tokens that were revoked after the backup was made | **open** |
+| [d4-restore-revives-revoked-tokens](d4-restore-revives-revoked-tokens.md) | A restore brought back tokens that were revoked after the backup was made | fixed |
 | [d5-one-token-as-many-senders](d5-one-token-as-many-senders.md) | One token could take many senders' shares by changing its User-Agent | fixed |
 | [d6-later-namer-wins](d6-later-namer-wins.md) | Of two tokens that named one object within a second, the later won | fixed |
 | [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
@@ -105,6 +126,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [revoked-token-finishes-post](revoked-token-finishes-post.md) | A revoked token saved reports for up to 30 s, on posts that it had begun | fixed |
 | [revoked-token-saves-reports](revoked-token-saves-reports.md) | A revoked token could raise an emergency through a connection that it had opened before | fixed |
 | [small-faults-of-input](small-faults-of-input.md) | Names that were not UTF-8 were saved altered, and some odd requests got 500 or an empty error | fixed |
+| [stale-node-brings-removed-one-back](stale-node-brings-removed-one-back.md) | A cut-off node that serves in a minority can put a removed node back on a sender's list | fixed |
 | [stalled-downloads-hang-node](stalled-downloads-hang-node.md) | Clients with no token could hang or end a node by not reading the console's script | fixed |
 | [stalled-uploads-shut-out-others](stalled-uploads-shut-out-others.md) | One sender's stalled uploads made an idle node refuse every other sender | fixed |
 | [tiny-chunks-exhaust-heap](tiny-chunks-exhaust-heap.md) | An upload in tiny chunks took a hundred times the memory that was counted for it | fixed |
@@ -115,21 +137,25 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [b3-timely-report-refused-as-future](b3-timely-report-refused-as-future.md) | With two nodes up and one wrong clock, a timely report could be refused as `future` | fixed |
-| [b4-no-answer-beside-blocked-link](b4-no-answer-beside-blocked-link.md) | Rarely, a report gets no definite answer within 3 s while one node's links are blocked | **open** |
+| [b4-no-answer-beside-blocked-link](b4-no-answer-beside-blocked-link.md) | Rarely, a report gets no definite answer within 3 s while one node's links are blocked | fixed |
 | [c1-log-waits-for-node-it-has-left](c1-log-waits-for-node-it-has-left.md) | After a disk is lost during a move, a log can wait for a node that it has left | fixed |
-| [c2-dead-shard-holds-back-streams](c2-dead-shard-holds-back-streams.md) | A shard that has lost its majority can hold back other shards in the update stream, and new streams, trails and playback get 503 | **open** |
-| [c3-native-memory-may-grow](c3-native-memory-may-grow.md) | A node's native memory rose by 20 to 30 MiB in a soak of 48 minutes, and is not shown to level off | **open** |
+| [c2-dead-shard-holds-back-streams](c2-dead-shard-holds-back-streams.md) | A shard that loses its majority just after a handoff can hold back other shards in a stream that is already open | **open** |
+| [c2-new-stream-refused-beside-dead-shard](c2-new-stream-refused-beside-dead-shard.md) | A new update stream gets 503 while any one shard has no majority | fixed |
+| [c3-native-memory-may-grow](c3-native-memory-may-grow.md) | A node's native memory rose in a soak of 48 minutes, and was not known to level off | fixed |
 | [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | On a busy machine, some cases of `harbor-watch faults` refuse more timely reports than they allow | **open** |
 | [c6-untraced-collapses](c6-untraced-collapses.md) | Two failures of 0.5.0 are not shown to be fixed: a collapse at 2.7 million reports a second, and tracks that circle between shards | **open** |
-| [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service took 14 to 20 s to return | **open** |
-| [catch-up-sends-entries-twice](catch-up-sends-entries-twice.md) | Over a slow link, a replica's catching up can take twice as long as it should | **open** |
+| [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service takes about 15 s to return | **open** |
+| [catch-up-sends-entries-twice](catch-up-sends-entries-twice.md) | Over a slow link, a replica's catching up can take twice as long as it should | fixed |
 | [controller-frozen-after-vouch](controller-frozen-after-vouch.md) | After a vouch for old disks, no token could be issued or revoked once the third node returned | fixed |
 | [corrections-refused-beside-dead-shard](corrections-refused-beside-dead-shard.md) | One shard without a majority stopped the corrections of all other shards | fixed |
-| [default-heap-cannot-take-over](default-heap-cannot-take-over.md) | A worker near its limit of 500,000 tracks takes over 3 s to replace, and its takeover can run the next node out of memory on the default heap | **open** |
+| [default-heap-cannot-take-over](default-heap-cannot-take-over.md) | A takeover of large workers can run the next node out of memory | fixed |
 | [drain-hangs-on-unfit-follower](drain-hangs-on-unfit-follower.md) | A drain never ends if the leader's first follower has a nearly full disk | fixed |
 | [founding-stalls-if-node-1-is-wiped](founding-stalls-if-node-1-is-wiped.md) | A new cluster never started if node 1 lost its data folder in the first second | fixed |
+| [full-disk-alert-says-vouch](full-disk-alert-says-vouch.md) | A nearly full disk raises an alert that calls the disk stale and offers a vouch | fixed |
+| [full-disk-leaves-abandoned-files](full-disk-leaves-abandoned-files.md) | Each time that the disk of a lone node fills completely, it leaves another `abandoned/` folder | fixed |
 | [full-newcomer-blocks-repair](full-newcomer-blocks-repair.md) | One node with a full disk stops the rebuilding of a dead node's copies | fixed |
-| [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | **open** |
+| [full-worker-slow-to-take-over](full-worker-slow-to-take-over.md) | On a busy machine, a worker near its limit of 500,000 tracks can take a little over 3 s to replace | **open** |
+| [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | fixed |
 | [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | unavoidable |
 | [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | unavoidable |
 | [leader-resigns-during-catch-up](leader-resigns-during-catch-up.md) | With one node dead and another catching up over a slow link, the leader resigns again and again | fixed |
@@ -139,7 +165,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [ready-behind-mtu-hole](ready-behind-mtu-hole.md) | A node that could not receive large packets said that it was ready, and answered every post with 503 | fixed |
 | [ready-with-full-disks](ready-with-full-disks.md) | /readyz says ready while full disks let nothing be saved | fixed |
 | [remove-hangs-beside-second-dead-node](remove-hangs-beside-second-dead-node.md) | With two of six nodes dead, removing one of them waits for ever | fixed |
+| [remove-hangs-in-four-with-one-dead](remove-hangs-in-four-with-one-dead.md) | With four nodes and one dead, `remove` or `drain` of another waits and does not say why | fixed |
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
+| [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
+| [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
 
 ## The picture
@@ -148,55 +177,63 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | --- | --- | --- |
 | [a7-tracker-failure-ends-sound-tracks](a7-tracker-failure-ends-sound-tracks.md) | If a bug makes the tracker fail, sound tracks end and saved observations go to throw-away tracks | fixed |
 | [b1-wrong-ship-after-outage](b1-wrong-ship-after-outage.md) | After an outage, a track's id, name and trail carry on with a ship that is well off its course | fixed |
-| [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | A ship's name is now and then shown on a neighbour, most often after an outage | **open** |
-| [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times can show a ship where it was before | **open** |
-| [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | **open** |
+| [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a nameless ship's id now and then goes on with a neighbour, and rarely a name does | **open** |
+| [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times can show a ship twice, if it has no identity or shares one | **open** |
+| [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
+| [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
 | [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
+| [ended-ship-returns-while-its-owner-is-down](ended-ship-returns-while-its-owner-is-down.md) | A ship on a cell's edge that a supervisor has ended comes back as unconfirmed during a slow takeover | fixed |
 | [ended-track-comes-back](ended-track-comes-back.md) | A nameless track that a supervisor ended comes back after a takeover | fixed |
 | [f1-false-aircraft-while-scans-are-skipped](f1-false-aircraft-while-scans-are-skipped.md) | In an overload, false aircraft made of clutter stay live for over 10 s | fixed |
 | [f10-rough-input](f10-rough-input.md) | In heavy rain, or with most packets lost, ships are lost and doubled more often | **open** |
-| [f11-doubles-when-a-hot-spot-jumps](f11-doubles-when-a-hot-spot-jumps.md) | When a hot spot jumps, a few ships are on the screen twice for over 10 s | **open** |
+| [f11-doubles-when-a-hot-spot-jumps](f11-doubles-when-a-hot-spot-jumps.md) | When a hot spot jumps, a few ships are on the screen twice for over 10 s, with one track unconfirmed | **open** |
 | [f2-storm-doubles](f2-storm-doubles.md) | In a storm a few objects are on the screen twice for over 10 s, mostly with one track unconfirmed | **open** |
-| [f3-long-doubles-by-cause](f3-long-doubles-by-cause.md) | A ship of 200 m or more is now and then shown as two live tracks for up to 30 s | **open** |
-| [f4-small-worlds-break](f4-small-worlds-break.md) | About one small random world in fifteen has a craft that is hidden, misplaced or doubled for a while | **open** |
+| [f3-long-doubles-by-cause](f3-long-doubles-by-cause.md) | A hull of 200 m or more that turns, or that scans split several times in a row, can still be two live tracks for over 10 s | **open** |
+| [f4-small-worlds-break](f4-small-worlds-break.md) | About one small random world in seventeen has a craft that is hidden, misplaced or doubled for a while | **open** |
 | [f5-lone-wild-fix-live-after-takeover](f5-lone-wild-fix-live-after-takeover.md) | Just after a takeover, one wild fix is shown as a live ship beside the real one | fixed |
 | [f6-real-radar](f6-real-radar.md) | On recordings of a real radar, boats are off the screen for nearly a tenth of the time | **open** |
-| [f7-nameless-drones-off-screen](f7-nameless-drones-off-screen.md) | A nameless drone over dense traffic is off the screen for some 3 to 5% of the time | **open** |
-| [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd under one radar are not all on the screen, and those under 30 m apart are shown as one | **open** |
+| [f7-nameless-drones-off-screen](f7-nameless-drones-off-screen.md) | In a storm, a nameless drone that turns is shown over 50 m from its place for 1 to 3% of the time | **open** |
+| [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd are not all on the screen, and those under 30 m apart are shown as one | **open** |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
 | [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | A ship that vanishes from a crowded anchorage can stay on the screen for up to 30 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
-| [nameless-aircraft](nameless-aircraft.md) | A nameless aircraft under a slow, coarse radar is often only unconfirmed, and can be lost or doubled in a turn | **open** |
+| [name-passes-in-a-radar-shadow](name-passes-in-a-radar-shadow.md) | A ship that goes into a radar's shadow loses its name to a boat 200 m away, until its next fixes | fixed |
+| [nameless-aircraft](nameless-aircraft.md) | A slow nameless aircraft that turns near another under a coarse radar can be found late, and a slow radar can still lose one | **open** |
+| [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
 | [passing-boat-hidden-as-part-of-anchored-ship](passing-boat-hidden-as-part-of-anchored-ship.md) | A boat that passes an anchored ship is taken off the screen for up to three minutes | fixed |
-| [passing-boats-drop-from-live-after-takeover](passing-boats-drop-from-live-after-takeover.md) | About 20 s after a takeover, boats that pass ships at anchor are unconfirmed for 3 to 10 s | **open** |
+| [passing-boats-drop-from-live-after-takeover](passing-boats-drop-from-live-after-takeover.md) | About 20 s after a takeover, boats that pass ships at anchor are unconfirmed for 3 to 10 s | fixed |
 | [quiet-ais-link-dated-a-minute-early](quiet-ais-link-dated-a-minute-early.md) | The first fix for backlogs could date a quiet AIS link a minute early for good | fixed |
 | [radar-heard-twice](radar-heard-twice.md) | A radar that reaches the cluster by two paths puts every boat on the screen twice | fixed |
+| [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | **open** |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
-| [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster can show some ships of 60,000 as two live tracks for up to 17 s | **open** |
+| [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster can give a lost ship's id to a neighbour, which counts as two live tracks for some seconds | **open** |
+| [silent-raft-live-beside-its-beacon](silent-raft-live-beside-its-beacon.md) | A raft and its beacon became two live tracks once their sensors had fallen silent | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
-| [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | **open** |
+| [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in fifty | **open** |
+| [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
 | [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |
 | [takeover-ends-tracks-of-full-worker](takeover-ends-tracks-of-full-worker.md) | A takeover ends the tracks of anchored ships on a worker that holds over 400,000 | fixed |
 | [takeover-taken-for-an-outage](takeover-taken-for-an-outage.md) | On a quiet shard a takeover is taken for a long outage, and ships at anchor become unconfirmed | fixed |
+| [track-on-two-shards-after-vouch](track-on-two-shards-after-vouch.md) | After a vouch, a track stays on two shards, and its steadily reported ship leaves every screen | fixed |
 
 ## Overload
 
 | bug | what went wrong | state |
 | --- | --- | --- |
-| [b2-java-client-refuses-a-repeat](b2-java-client-refuses-a-repeat.md) | In overload, the Java client can give `overload` for a report that its caller sends again after it was saved | **open** |
-| [b2-repeat-refused-as-overload](b2-repeat-refused-as-overload.md) | A busy node can refuse a repeat of a saved report as `overload` | **open** |
-| [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times a node's capacity swamps its event loops | **open** |
+| [b2-java-client-refuses-a-repeat](b2-java-client-refuses-a-repeat.md) | In overload, the Java client could give `overload` for a report that its caller sent again after it was saved | fixed |
+| [b2-repeat-refused-as-overload](b2-repeat-refused-as-overload.md) | A busy node could refuse a repeat of a saved report as `overload` | fixed |
+| [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | **open** |
 | [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | **open** |
-| [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 20 s after it was first sent | **open** |
+| [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | **open** |
 | [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | **open** |
 | [e2-flood-goes-unanswered](e2-flood-goes-unanswered.md) | In a plain JSON flood on small nodes, some requests get no verdict within 3 s | **open** |
-| [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on small nodes, accepted reports take over 3 s to reach readers | **open** |
+| [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers | **open** |
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
-| [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | A cluster's first seconds under load can delay reports by up to 9 s, or refuse them | **open** |
+| [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | **open** |
 | [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, up to 0.6% of timely reports are refused | **open** |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, up to a fifth of the known ships can leave the screen | **open** |
 
@@ -205,8 +242,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [b5-read-misses-moved-cell](b5-read-misses-moved-cell.md) | With over 16 shards, a read lacked a moved cell's tracks until the node learnt of the move | fixed |
-| [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gives an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | **open** |
-| [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a track goes to another shard, its trail can gain a point under 2 s from another, or its last point can move | **open** |
+| [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gave an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | fixed |
+| [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a silent track went to another shard, its trail could gain a point, or its last point could move | fixed |
+| [backup-records-wrong-gaps](backup-records-wrong-gaps.md) | A backup could record a gap that was too narrow, or one that was none | fixed |
 | [clock-corrected-hides-all-observations](clock-corrected-hides-all-observations.md) | After a fast clock was put right, no saved observation could be read | fixed |
 | [cluster-ignores-set-on-resume](cluster-ignores-set-on-resume.md) | `cluster --set` was ignored in silence on a folder that existed | fixed |
 | [console-10-zoomed-playback-drops-ships](console-10-zoomed-playback-drops-ships.md) | Zoomed in, playback drops some ships and misplaces others | fixed |
@@ -217,26 +255,35 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [console-16-health-in-an-outage](console-16-health-in-an-outage.md) | In an outage, Health keeps the rates of dead shards, and calls sensors silent that are sending | fixed |
 | [console-17-exports-outside-period](console-17-exports-outside-period.md) | Exports hold unmarked positions from outside the period, and draw a line round the world at 180° | fixed |
 | [console-18-empty-period](console-18-empty-period.md) | A period that ends when it begins is answered with "Nothing is kept" | fixed |
-| [console-18-rename-changes-the-past](console-18-rename-changes-the-past.md) | Renaming a ship changes its name in earlier playback and exports | **open** |
+| [console-18-rename-changes-the-past](console-18-rename-changes-the-past.md) | Renaming a ship changed its name in earlier playback and exports | fixed |
 | [console-7-double-click-on-undo](console-7-double-click-on-undo.md) | A double click on Undo dismisses the next correction | fixed |
 | [console-8-end-with-lost-reply](console-8-end-with-lost-reply.md) | An End whose reply is lost offers no Undo, and Cancel does not stop a slow Identify | fixed |
 | [console-says-live-when-far-behind](console-says-live-when-far-behind.md) | On a slow tunnel the console falls half a minute behind, and says LIVE | fixed |
 | [cut-off-node-raises-wrong-alerts](cut-off-node-raises-wrong-alerts.md) | A node that was cut off raised SensorSilent for working sensors, and no alert named it | fixed |
 | [cut-playback-page-shows-other-time](cut-playback-page-shows-other-time.md) | A page of playback that was cut short gave tracks as they were after it | fixed |
+| [ended-track-returns-from-old-transfer](ended-track-returns-from-old-transfer.md) | An ended track could return to views when the shard that it had left came back from an outage | fixed |
 | [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
+| [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
 | [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
 | [playback-ghost-after-handoff](playback-ghost-after-handoff.md) | Playback showed a track in a box that it had left minutes before, if it had changed shard there | fixed |
 | [playback-lists-ship-that-left](playback-lists-ship-that-left.md) | Playback listed a ship that had left the box before the span | fixed |
-| [restored-cluster-claims-time-after-backup](restored-cluster-claims-time-after-backup.md) | A restored cluster answers for the time between its backup and the restore as for an empty sea | **open** |
+| [playback-shows-new-track-early](playback-shows-new-track-early.md) | Playback can show a new ship some seconds before it was on any screen, if late reports came for that time | **open** |
+| [playback-shows-new-track-late](playback-shows-new-track-late.md) | Playback lacked a new ship's first seconds, if a late report came from the minute before | fixed |
+| [restored-cluster-claims-time-after-backup](restored-cluster-claims-time-after-backup.md) | A restored cluster answered for the time between its backup and the restore as for an empty sea | fixed |
 | [restored-oldest-claims-unkept-time](restored-oldest-claims-unkept-time.md) | After an upgrade from 0.4.0 and a restore, `oldest` claimed up to 35 s that lacked observations | fixed |
 | [restored-playback-shows-ghosts](restored-playback-shows-ghosts.md) | Playback of a restored cluster showed the backup's ships as live for ten minutes after it | fixed |
+| [restored-search-misses-parts](restored-search-misses-parts.md) | After a restore, a ship that was live at the backup is not found by a part of its identity or id | **open** |
+| [restored-track-goes-back-after-clock-step](restored-track-goes-back-after-clock-step.md) | After a restore, a step back of the clock made restored tracks go back in version, and cut their trails | fixed |
 | [search-misses-ended-tracks](search-misses-ended-tracks.md) | Search found an ended track only by a whole identity or id, or by one of ten names | fixed |
 | [sensor-counts-double-after-step-back](sensor-counts-double-after-step-back.md) | After the cluster's time had stepped back, a track's counts by sensor were too high for some seconds each minute | fixed |
+| [sensor-counts-low-after-early-handoff](sensor-counts-low-after-early-handoff.md) | A track's counts by sensor lack the reports that it had on another shard before it was first shown | **open** |
+| [trail-point-too-soon-at-handoff](trail-point-too-soon-at-handoff.md) | Where a track changes shard or falls silent, its trail can have two points under 2 s apart | **open** |
 | [trail-points-under-2s-apart](trail-points-under-2s-apart.md) | A trail had points under 2 s apart at the turn of each minute | fixed |
+| [twice-restored-playback-shows-ghosts](twice-restored-playback-shows-ghosts.md) | After a second restore, playback showed the first backup's ships as live again | fixed |
 | [view-keeps-old-name](view-keeps-old-name.md) | Views kept a ship's old name until its next report | fixed |
 | [young-cursor-lost-with-replicas](young-cursor-lost-with-replicas.md) | Replacing nodes or disks in turn loses cursors that are 20 s old | fixed |
 
@@ -249,7 +296,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [asterix-height-mark-read-as-62-km](asterix-height-mark-read-as-62-km.md) | CAT021's mark for a height off the scale is read as 62 km | fixed |
 | [asterix-system-track-course-turned](asterix-system-track-course-turned.md) | A CAT062 track in x and y gets a course that is some degrees off | fixed |
 | [asterix-test-target-becomes-aircraft](asterix-test-target-becomes-aircraft.md) | A system track of a test target or a field monitor is shown as an aircraft | fixed |
-| [bare-log-clock-runs-backwards](bare-log-clock-runs-backwards.md) | In an AIS log without times whose transponders' clocks disagree widely, guessed times can run backwards and double a ship | **open** |
+| [backlog-dated-as-new-after-reconnect](backlog-dated-as-new-after-reconnect.md) | A backlog that took seconds to drain was dated as new: AIS on a new connection, and Remote ID always | fixed |
+| [bare-log-clock-runs-backwards](bare-log-clock-runs-backwards.md) | In a busy AIS log without times whose seconds scatter, guessed times ran backwards and doubled ships | fixed |
+| [batching-drone-silences-whole-port](batching-drone-silences-whole-port.md) | One drone behind a bridge that sends in batches made a feed refuse every drone on its port as late | fixed |
 | [close-interrupts-consumer](close-interrupts-consumer.md) | Closing a reader interrupts its consumer, which closes any channel that it is writing | fixed |
 | [cot-relay-frozen-node](cot-relay-frozen-node.md) | When its node freezes, `cot` leaves TAK without a picture for 31 s, and never removes the tracks that ended meanwhile | fixed |
 | [csv-hemisphere-ignored](csv-hemisphere-ignored.md) | A table's hemisphere columns are ignored, which puts ships on another continent | fixed |
@@ -270,8 +319,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [mode-s-zero-longitude-frames](mode-s-zero-longitude-frames.md) | Frames of zeros from some transponders make a phantom aircraft | fixed |
 | [one-cut-line-stops-the-file](one-cut-line-stops-the-file.md) | One line that has lost its first bytes stops a whole log | fixed |
 | [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
+| [packed-time-read-as-1977](packed-time-read-as-1977.md) | A time such as 240314091510 was read as milliseconds, and so as 1977 | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
 | [saved-row-reported-muted](saved-row-reported-muted.md) | Saved reports are reported as refused, if their sensor is muted while replies are lost | fixed |
+| [sbs-hour-late-after-summer-time](sbs-hour-late-after-summer-time.md) | A BaseStation link that was quiet while the clocks went back had all later reports refused as late | fixed |
 | [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
 | [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
@@ -289,7 +340,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
 | [flaky-console-test](flaky-console-test.md) | The console's browser test can fail on a busy machine | fixed |
 | [g1-modest-sender-test-loosened](g1-modest-sender-test-loosened.md) | The test of a modest sender was halved to 2,000 rows a second when it failed | fixed |
-| [g11-audit-blind-spots](g11-audit-blind-spots.md) | The outside audit does not judge names, search, playback or the binary view, and passes over a reused `seq` that it cannot read back | **open** |
+| [g11-audit-blind-spots](g11-audit-blind-spots.md) | The outside audit did not judge distress, names, search, playback or the binary view, and passed over a store that it could not read back | fixed |
 | [g2-reopening-test-removed](g2-reopening-test-removed.md) | The test that areas reopen beside another sender's flood was removed when it failed | fixed |
 | [g3-overload-bounds-loosened](g3-overload-bounds-loosened.md) | Other bounds of the overload tests were loosened when the design changed | fixed |
 | [g7-small-worlds-bounds](g7-small-worlds-bounds.md) | A few small worlds look different in a cluster, and the tests allow for that and for broken worlds | **open** |

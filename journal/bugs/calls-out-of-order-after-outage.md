@@ -1,11 +1,11 @@
-# If the cluster is away for over 25 s, a cancellation whose feed has no position for the ship leaves its alarm to run out by itself
+# If the cluster is away or paused, a call without a position can leave an alarm on a ship that has cancelled, until it runs out
 
 - State: open
 - Kind: distress
 - Found by: an independent test of the fixes
 - Test: `CallsTest.aCancellationThatWaitedOutAnOutageEndsTheCallBeforeIt`
 
-Under its true time the cancellation would be refused as late. Under a new time it could end a later call that another feed has heard, and the node cannot see when a track last signalled.
-So the alarm stays for its 15 minutes. A fix needs the cancellation to carry its true time to the tracker.
+After 25 s the cancellation would be refused as late under its true time. Under a new time it could end a later call that another feed has heard, and the node cannot see when a track last signalled.
+A call that was in flight to a paused node is placed as of the node's waking, which also puts it after its cancellation.
 
-The other half is fixed: a call that was cancelled while it waited is no longer sent.
+So the alarm stays for its 15 minutes. A fix needs both to carry their true times to the tracker. Keeping only a craft's last word in the feed mended just the call that had not been sent yet.

@@ -40,6 +40,9 @@ public final class SbsDecoder extends LineDecoder {
     private static final byte MODE_A_ONLY = '@';
 
     private static final long ZONE_STEP_MS = 15 * Units.MINUTE;
+    /** Less than the hour by which clocks go back. */
+    private static final long LONGEST_BACKLOG_MS = 45 * Units.MINUTE;
+
     private static final long MAX_ZONE_OFFSET_MS = 15 * Units.HOUR;
 
     /** Those in use somewhere. What may be a backlog is read in the zone that makes it newest. */
@@ -182,7 +185,10 @@ public final class SbsDecoder extends LineDecoder {
     /** The zone holds while the times run on in it, so that a long backlog does not pass for another zone. */
     private long inLinksZone(long ownMs, long arrivalMs) {
         long timeMs = ownMs - zoneOffsetMs;
-        if (lastMs == NO_TIME || timeMs < lastMs - Units.MINUTE || timeMs > arrivalMs + Units.MINUTE) {
+        if (lastMs == NO_TIME
+                || timeMs < lastMs - Units.MINUTE
+                || timeMs > arrivalMs + Units.MINUTE
+                || timeMs < arrivalMs - LONGEST_BACKLOG_MS) {
             timeMs = Units.nearest(arrivalMs, ownMs, ZONE_STEP_MS);
             Long zoneMs = ZONE_OFFSETS_MS.ceiling(ownMs - arrivalMs - Units.MINUTE);
             timeMs = out.isInBurst() && zoneMs != null ? ownMs - zoneMs : timeMs;

@@ -177,6 +177,18 @@ final class BacklogTest {
         assertTrueTimes(1200);
     }
 
+    @Test
+    void aLinkThatIsQuietWhileTheClocksGoBackFindsItsNewZone() throws Exception {
+        for (long at : new long[] {0, 3_700_000, 3_701_000}) {
+            var format = DateTimeFormatter.ofPattern("yyyy/MM/dd,HH:mm:ss.SSS")
+                    .withZone(ZoneOffset.ofHours(at == 0 ? 2 : 1));
+            link.add(at, sbs(1, at, format.format(Instant.ofEpochMilli(Heard.NOON + at))));
+        }
+        run();
+
+        assertTrueTimes(3);
+    }
+
     private static String sbs(int craft, long atMs, String dateAndTime) {
         return String.format(
                 Locale.ROOT,
