@@ -103,6 +103,29 @@ class AlarmLifeTest {
     }
 
     @Test
+    @KnownBug("namesake-cancels-anothers-alarm")
+    void aCancellationFromAnotherShipWithTheSameIdentityEndsNoAlarm() {
+        desk.play(0, 80, second -> {
+            if (second % 6 == 0) {
+                desk.fix("ais", SHIP, 0, 0, 0, 0);
+                desk.stateError(5);
+                if (second > 30 && second < 50) {
+                    desk.signal(Emergency.DISTRESS);
+                }
+            }
+            if (second % 6 == 3) {
+                desk.fix("ais", SHIP, 4000, 0, 0, 0);
+                desk.stateError(5);
+                if (second == 69) {
+                    desk.cancel();
+                }
+            }
+        });
+
+        assertThat(desk.alarms()).hasSize(1);
+    }
+
+    @Test
     void aCancellationOvertakesOlderSignalsOnly() {
         call(SHIP, 0);
         desk.play(0, 20, _ -> {});

@@ -6,6 +6,7 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.stream.gateway.Outcome;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,23 @@ class SplitCellTest {
         assertThat(refusalsOfAReusedSeq(true)).hasSize(1);
     }
 
+    @Test
+    @KnownBug("reused-seq-in-split-cell-after-restart")
+    void aReusedSeqIsRefusedThoughTheSharingWorkersHaveRestarted() {
+        Runnable restart = () -> {
+            cluster.hosts.forEach(Host::kill);
+            cluster.hosts.forEach(Host::start);
+            cluster.scheduler.runFor(10_000);
+        };
+
+        assertThat(refusalsOfAReusedSeq(true, restart)).hasSize(1);
+    }
+
     private List<Outcome.Refusal> refusalsOfAReusedSeq(boolean splits) {
+        return refusalsOfAReusedSeq(splits, () -> {});
+    }
+
+    private List<Outcome.Refusal> refusalsOfAReusedSeq(boolean splits, Runnable afterEach) {
         int level = cluster.foundingCells.baseLevel();
         long leaf = Cells.leafAt(LAT, 0);
         int otherLat = LAT;
@@ -51,6 +68,7 @@ class SplitCellTest {
                 var _ = process.router.submit(1, report).thenAccept(outcome -> refusals.addAll(outcome.refusals()));
             });
             cluster.scheduler.runFor(1_000);
+            afterEach.run();
         }
         return refusals;
     }
