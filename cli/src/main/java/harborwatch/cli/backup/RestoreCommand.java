@@ -105,7 +105,8 @@ public final class RestoreCommand implements Callable<Integer> {
     /** Loads the parts that are intact. True if all are. */
     private static boolean load(BackupItem item, Manifest manifest, BackupFolder folder, HarborClient client)
             throws IOException, InterruptedException {
-        String request = "/v1/restore/%s?complete_from=%d".formatted(item.id(), manifest.completeFrom());
+        String request = "/v1/restore/%s?complete_from=%d&backup_time=%d"
+                .formatted(item.id(), manifest.completeFrom(), manifest.time());
         boolean isWhole = true;
         for (Path file : folder.filesOf(item).toList()) {
             Optional<byte[]> content = folder.read(file);

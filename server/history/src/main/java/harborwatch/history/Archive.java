@@ -94,7 +94,8 @@ final class Archive {
             indexedEra = Keys.eraOfMinute(minute.number);
             indexed = new Long2LongOpenHashMap();
         }
-        return new MinuteWriter(minute.number, minute.rows(), minute::chunks, generation, indexed, store::putAll);
+        return new MinuteWriter(
+                minute.number, minute.rows(), minute::chunks, generation, indexed, _ -> false, store::putAll);
     }
 
     /** A generation of a minute that no other part of a backup has, given a hash of that part. */
@@ -218,7 +219,7 @@ final class Archive {
         return ids;
     }
 
-    /** A track that was off the screens at the end of a minute. */
+    /** A track that was off the screens at the end of a minute, or that a backup may have ended after one of the era. */
     record Departure(long track, long minute, @Nullable String identity) {}
 
     /** Oldest first. Releases before 0.7.0 noted none. */

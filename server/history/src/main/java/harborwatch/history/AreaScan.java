@@ -144,16 +144,18 @@ final class AreaScan {
     }
 
     /** A chunk with no points inside can still say that its track has left, ended or is hidden. False if it says nothing. */
-    private boolean collect(Chunk chunk, long minute, boolean isRestored) {
-        TrackRows last = chunk.last();
-        if (!presences.containsKey(chunk.id())
-                && !isIn(surroundings, last.latE7(0), last.lonE7(0), chunk.identity())
-                && chunk.points().stream().noneMatch(point -> isIn(surroundings, point))) {
+    private boolean collect(Chunk stored, long minute, boolean isRestored) {
+        TrackRows last = stored.last();
+        if (stored.hasOnlyCounts()
+                || (!presences.containsKey(stored.id())
+                        && !isIn(surroundings, last.latE7(0), last.lonE7(0), stored.identity())
+                        && stored.points().stream().noneMatch(point -> isIn(surroundings, point)))) {
             return false;
         }
+        Chunk chunk = stored.spaced();
         Presence presence = presenceOf(chunk.id());
         noted -= presence.size();
-        List<Phase> phases = chunk.phasesIn(minute);
+        List<Phase> phases = stored.phasesIn(minute);
         phases.forEach(presence::add);
         Predicate<Point> isInside = point -> isIn(question.box(), point);
         var inside = new ArrayList<Point>();
@@ -173,7 +175,8 @@ final class AreaScan {
                 && (!inside.isEmpty()
                         || paths.has(chunk.id())
                         || isIn(question.box(), last.latE7(0), last.lonE7(0), chunk.identity()))) {
-            paths.add(new Chunk(chunk.shard(), chunk.epoch(), placedAt(question.to(), chunk), inside, List.of()));
+            paths.add(new Chunk(chunk.shard(), chunk.epoch(), placedAt(question.to(), chunk), inside, List.of())
+                    .firmUntil(chunk.firmUntil()));
         }
         return true;
     }

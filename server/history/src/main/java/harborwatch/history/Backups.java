@@ -116,11 +116,11 @@ public final class Backups {
     }
 
     /** Any shard can hold any part, since reads ask them all. It decodes the part, so do not call it on an event loop. */
-    public CompletableFuture<Void> restore(String id, byte[] content, long completeFrom) {
+    public CompletableFuture<Void> restore(String id, byte[] content, long completeFrom, long asOf) {
         var item = new BackupItem(id, "", 0, 0);
         check(item);
         int shard = Math.floorMod(HashCommon.murmurHash3(id.hashCode()), directory.shardCount());
-        return commit(shard, RestoredPart.prepare(item, content, completeFrom));
+        return commit(shard, RestoredPart.prepare(item, content, completeFrom, asOf));
     }
 
     private CompletableFuture<Void> commit(int shard, byte[] part) {

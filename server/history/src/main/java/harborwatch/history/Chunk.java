@@ -25,14 +25,24 @@ import org.jspecify.annotations.Nullable;
  * @param points oldest first
  * @param sensors those that fed it
  * @param phases as its minute noted them; {@link #phasesIn} completes them
+ * @param firmUntil the points up to this time are an earlier release's, which gave them however close they were
  */
 public record Chunk(
-        int shard, long epoch, TrackRows last, List<Point> points, List<Contribution> sensors, List<Phase> phases) {
-    /** Version 1 has no sensors, and one identity for all of a chunk's points. Version 2 has no phases. */
-    private static final int VERSION = 3;
+        int shard,
+        long epoch,
+        TrackRows last,
+        List<Point> points,
+        List<Contribution> sensors,
+        List<Phase> phases,
+        long firmUntil) {
+    /** No update has it. */
+    static final long NO_VERSION = 0;
+
+    /** Version 1 has no sensors, and one identity for all of a chunk's points. Version 2 has no phases, and 3 only firm points. */
+    private static final int VERSION = 4;
 
     public Chunk(int shard, long epoch, TrackRows last, List<Point> points, List<Contribution> sensors) {
-        this(shard, epoch, last, points, sensors, List.of());
+        this(shard, epoch, last, points, sensors, List.of(), 0);
     }
 
     public long id() {
@@ -41,6 +51,11 @@ public record Chunk(
 
     long version() {
         return last.version(0);
+    }
+
+    /** It has no update, but only the sensors of a track that left the shard before it was shown. */
+    boolean hasOnlyCounts() {
+        return version() == NO_VERSION;
     }
 
     @Nullable
@@ -65,7 +80,40 @@ public record Chunk(
     }
 
     Chunk with(List<Point> otherPoints, List<Contribution> otherSensors) {
-        return new Chunk(shard, epoch, last, otherPoints, otherSensors);
+        return new Chunk(shard, epoch, last, otherPoints, otherSensors, List.of(), firmUntil);
+    }
+
+    Chunk firmUntil(long time) {
+        return new Chunk(shard, epoch, last, points, sensors, phases, time);
+    }
+
+    /**
+     * Without the points that follow another too soon. A minute cannot leave them out itself: it does not know whether a
+     * position is a track's last, nor what another minute or shard has. Reads do this to each stored chunk, and again once
+     * those are joined.
+     *
+     * @param until later points are left alone
+     */
+    Chunk spaced(long until) {
+        var kept = new ArrayList<Point>(points.size());
+        for (Point point : points) {
+            if (kept.isEmpty()
+                    || point.time() - kept.getLast().time() >= Minute.SHORTEST_GAP_MS
+                    || point.time() <= firmUntil
+                    || point.time() > until) {
+                kept.add(point);
+            }
+        }
+        return new Chunk(shard, epoch, last, kept, sensors, phases, firmUntil);
+    }
+
+    Chunk spaced() {
+        return spaced(Long.MAX_VALUE);
+    }
+
+    /** Or 0. */
+    static long lastTimeOf(List<Point> points) {
+        return points.isEmpty() ? 0 : points.getLast().time();
     }
 
     /** For a backup of a restored chunk, which would else seem to go on until that backup's time. */
@@ -80,7 +128,28 @@ public record Chunk(
     }
 
     private Chunk with(List<Phase> otherPhases) {
-        return new Chunk(shard, epoch, last, points, sensors, otherPhases);
+        return new Chunk(shard, epoch, last, points, sensors, otherPhases, firmUntil);
+    }
+
+    /**
+     * Whether a track that is on the screens in this chunk may have had no later one by the time of a backup. It then ended with that.
+     *
+     * @param asOf the backup's time, or 0 if that is unknown
+     */
+    boolean mayBeLastBefore(long asOf) {
+        long end = hasEndAfterBackup() ? phases.getLast().since() : asOf;
+        int silentMinutes = hasEmergency() ? Presence.SILENT_MINUTES_IN_DISTRESS : Presence.SILENT_MINUTES;
+        return Minute.of(end) - Minute.of(last.time(0)) <= silentMinutes;
+    }
+
+    /** Its update is not final, and lacks the flag that all stored ones have since that release. */
+    boolean isOpenFromBefore050() {
+        return !last.status(0).isFinal() && (last.flags(0) & TrackRows.FLAG_WAS_SHOWN) == 0;
+    }
+
+    /** False for a plot that was merged before anyone saw it. */
+    boolean wasShown() {
+        return last.wasEverShown(0) || (last.status(0) != Status.MERGED && !hasOnlyCounts());
     }
 
     /** In order, and at least one. Releases before 0.7.0 noted none, so theirs follow from the last update. */
@@ -143,6 +212,7 @@ public record Chunk(
                 body.putSignedVarint(each.last() - chunk.last.time(0));
             }
             Phase.write(body, chunk.phases);
+            body.putVarint(chunk.firmUntil);
             out.putLong(chunk.id()).putVarint(body.size()).putBytes(body.view().array(), body.size());
         }
     }
@@ -191,6 +261,8 @@ public record Chunk(
                         head.last.time(0) + in.getSignedVarint()));
             }
         }
-        return new Chunk(head.shard, head.epoch, head.last, points, sensors, version > 2 ? Phase.read(in) : List.of());
+        List<Phase> phases = version > 2 ? Phase.read(in) : List.of();
+        long firmUntil = version > 3 ? in.getVarint() : lastTimeOf(points);
+        return new Chunk(head.shard, head.epoch, head.last, points, sensors, phases, firmUntil);
     }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 final class Contributors {
     private static final int SENSORS_PER_SLOT = 16;
     private static final int MAX_FURTHER_SENSORS = 250;
+    static final int MAX_SENSORS = SENSORS_PER_SLOT + MAX_FURTHER_SENSORS;
     // An entry is a sensor's number plus one, a count, and the milliseconds from the start time to the last report.
     private static final int FIELD_BITS = 21;
     private static final int SENSOR_SHIFT = 2 * FIELD_BITS;

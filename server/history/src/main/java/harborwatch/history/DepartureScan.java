@@ -32,10 +32,11 @@ final class DepartureScan {
     /** Returns the time from which it has looked at all, or 0. */
     long run() {
         for (Minute minute : view.minutes().reversed()) {
-            history.forEachChunk(
-                    minute,
-                    slot -> !minute.rows().isOnScreen(slot),
-                    chunk -> consider(new Departure(chunk.id(), minute.number, chunk.identity())));
+            history.forEachChunk(minute, slot -> !minute.rows().isOnScreen(slot), chunk -> {
+                if (chunk.wasShown()) {
+                    consider(new Departure(chunk.id(), minute.number, chunk.identity()));
+                }
+            });
         }
         for (int era : history.archive.erasNewestFirst(0, view.lastArchivedMinute())) {
             if (seen >= MAX_DEPARTURES) {

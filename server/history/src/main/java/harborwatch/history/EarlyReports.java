@@ -7,7 +7,6 @@ import java.util.Arrays;
 
 /** The sensors of a shard's tracks that have not been shown. Most are clutter, so they have no place in a minute yet. */
 final class EarlyReports {
-    private static final int MAX_SENSORS = 16;
     private static final Contribution[] NONE = {};
 
     private final Long2ObjectOpenHashMap<Contribution[]> byTrack = new Long2ObjectOpenHashMap<>(16, 0.5f);
@@ -25,7 +24,7 @@ final class EarlyReports {
                 return;
             }
         }
-        if (known.length < MAX_SENSORS) {
+        if (known.length < Contributors.MAX_SENSORS) {
             Contribution[] more = Arrays.copyOf(known, known.length + 1);
             more[known.length] = report;
             byTrack.put(track, more);

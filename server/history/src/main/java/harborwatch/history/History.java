@@ -27,6 +27,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,6 +147,28 @@ public final class History implements AutoCloseable {
     /** Empty if the track was never live, or is past retention. The span is its last hour unless given. */
     public CompletableFuture<Optional<Trail>> trail(long id, OptionalLong from, OptionalLong to) {
         return search(shards -> new TrailSearch(shards, id).find(from, to));
+    }
+
+    /**
+     * As {@link #trail}, but empty too if clients may have seen a later version. Releases before 0.5.0 stored nothing more of a
+     * track that was hidden as it reached another shard, and only the picture can tell it from one that is still live.
+     *
+     * @param inPicture gives the track's version there, if it has one
+     */
+    public CompletableFuture<Optional<Trail>> currentTrail(
+            long id, OptionalLong from, OptionalLong to, Supplier<CompletableFuture<OptionalLong>> inPicture) {
+        return trail(id, from, to).thenCompose(first -> {
+            if (first.isEmpty() || !first.get().track().isOpenFromBefore050()) {
+                return CompletableFuture.completedFuture(first);
+            }
+            // The track may have had an update, or ended, in the meantime.
+            return inPicture
+                    .get()
+                    .thenCompose(version -> trail(id, from, to)
+                            .thenApply(second ->
+                                    second.filter(trail -> !trail.track().isOpenFromBefore050()
+                                            || trail.track().version() >= version.orElse(Long.MAX_VALUE))));
+        });
     }
 
     /** The newest updates of the last tracks that had one of some identities, the latest first, and of a track by its id. */

@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
  * version, era, IDENTITY, identity key, track  (empty) the track had that identity
  * version, era, LEFT,   minute, track            the identity, if any, of a track that was off the screens at the minute's end
  * </pre>
+ *
+ * <p>An era's last minute also lists, as having left, the restored tracks that may have been on the screens at their backup.
  */
 final class Keys {
     static final int VERSION = 1;

@@ -3,6 +3,7 @@ package harborwatch.history;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
+import harborwatch.model.Kind;
 import harborwatch.model.PackedRows;
 import harborwatch.model.RowBlock;
 import harborwatch.model.Status;
@@ -25,9 +26,11 @@ final class Minute {
     static final long LENGTH_MS = 60_000;
 
     // A point is kept once the track has moved about 25 m, but not more or less often than this.
-    private static final int SHORTEST_GAP_MS = 2_000;
+    static final int SHORTEST_GAP_MS = 2_000;
     static final int LONGEST_GAP_MS = 20_000;
     private static final int MOVED_E6 = 225;
+    /** A latitude from which every track has moved. */
+    private static final int NOWHERE_E6 = 200_000_000;
 
     static final int NONE = -1;
     // For each slot: its newest point, and a copy of that point's time and place, which saves a cache miss.
@@ -71,6 +74,8 @@ final class Minute {
     private final BitSet joined = new BitSet();
 
     private volatile boolean isClosed;
+    /** If so, clients may have read it there, and it must stay as they got it. */
+    private boolean isFromEarlierRelease;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the early reads.
     private long prefetched;
@@ -104,6 +109,10 @@ final class Minute {
 
     boolean isClosed() {
         return isClosed;
+    }
+
+    void noteWriterOf(Commit commit) {
+        isFromEarlierRelease |= !commit.isCurrent();
     }
 
     /** The newest updates, by slot. */
@@ -197,7 +206,7 @@ final class Minute {
             // did not do so, and a replay of their records must give the minute that they may have stored.
             // One that comes back keeps the position at which it left, which no other shard has.
             if ((!isMeasured || isKeptElsewhere) && isNewestUnkept(slot) && !commit.isOld()) {
-                keep(slot * EMPTY_SLOT.length, Point.of(rows(), slot));
+                keepLastPosition(slot, commit);
             }
             if (rows().identity(slot) != updates.identity(row)) {
                 formerIdentities.add(rows(), slot);
@@ -207,11 +216,40 @@ final class Minute {
         int at = slot * EMPTY_SLOT.length;
         noteRecorded(slot, commit.epoch(), updates, row);
         if (isKeptElsewhere) {
-            noteKept(slot, offset(updates.time(row)), updates.latE7(row) / 10, updates.lonE7(row) / 10);
+            // Reads may leave that point out, so the next must not wait 20 s from it.
+            int latE6 = commit.isCurrent() ? NOWHERE_E6 : updates.latE7(row) / 10;
+            noteKept(slot, offset(updates.time(row)), latE6, updates.lonE7(row) / 10);
         } else if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
             keep(at, Point.of(updates, row));
         }
         return slot;
+    }
+
+    /** If it is so soon after the point before that reads leave it out, the next is due as soon as may be. */
+    private void keepLastPosition(int slot, Commit commit) {
+        int at = slot * EMPTY_SLOT.length;
+        boolean isTooSoon = offset(rows().time(slot)) - slots.getInt(at + KEPT_OFFSET) < SHORTEST_GAP_MS;
+        keep(at, Point.of(rows(), slot));
+        if (isTooSoon && commit.isCurrent()) {
+            slots.set(at + KEPT_LAT, NOWHERE_E6);
+            joined.set(slot);
+        }
+    }
+
+    /** For a track that leaves the shard without having been shown. It gets a chunk that {@link Chunk#hasOnlyCounts}. */
+    void keepCounts(long id, Contribution[] counts) {
+        int slot = slotOf(id);
+        if (slot == TrackTable.ABSENT) {
+            var blank = new TrackRows(1);
+            blank.setHead(blank.add(id), Chunk.NO_VERSION, Status.TENTATIVE, Kind.UNKNOWN, 0);
+            blank.setPosition(0, number * LENGTH_MS - 1, 0, 0, 0, Float.NaN);
+            slot = addSlot(blank, 0);
+            phases.begin(slot, new Phase(Phase.lookOf(blank, 0), MinutePhases.EVER, Chunk.NO_VERSION));
+        }
+        for (Contribution each : counts) {
+            contributors.add(slot, each);
+        }
+        changed.set(slot);
     }
 
     /**
@@ -340,7 +378,7 @@ final class Minute {
             phases.read(in, row -> slotOf(changes.id(row)));
             for (int left = in.getCount(); left > 0; left--) {
                 int row = in.getVarintAsInt();
-                noteKept(
+                setKept(
                         slotOf(changes.id(row)),
                         (int) in.getSignedVarint(),
                         (int) in.getSignedVarint() + changes.latE7(row) / 10,
@@ -398,7 +436,14 @@ final class Minute {
         formerIdentities.label(whole, slot);
         var last = new TrackRows(1);
         addWithoutMemo(last, slot);
-        return new Chunk(shard, epochAt(at), last, whole, contributors.of(slot), phases.of(slot));
+        List<Phase> shown = phases.of(slot);
+        if (!isFromEarlierRelease
+                && !trail.isEmpty()
+                && whole.getFirst().time() < trail.getFirst().time()) {
+            shown = phases.datedFrom(trail.getFirst().time(), rows(), slot);
+        }
+        long firmUntil = isFromEarlierRelease ? Chunk.lastTimeOf(whole) : 0;
+        return new Chunk(shard, epochAt(at), last, whole, contributors.of(slot), shown, firmUntil);
     }
 
     void write(ByteWriter out) {
@@ -409,6 +454,7 @@ final class Minute {
         contributors.write(out, rows().size());
         formerIdentities.write(out);
         phases.write(out);
+        out.putByte(isFromEarlierRelease ? 1 : 0);
     }
 
     static Minute read(int shard, ByteReader in, int version) {
@@ -438,6 +484,7 @@ final class Minute {
         if (version >= 5) {
             minute.phases.read(in, slot -> slot);
         }
+        minute.isFromEarlierRelease = version < 6 || in.getByte() != 0;
         return minute;
     }
 
@@ -506,14 +553,18 @@ final class Minute {
 
     /** The next point is due as if one had been kept then, unless a later one has been. */
     private void noteKept(int slot, int offset, int latE6, int lonE6) {
-        int at = slot * EMPTY_SLOT.length;
-        if (offset > slots.getInt(at + KEPT_OFFSET)) {
-            slots.set(at + KEPT_OFFSET, offset);
-            slots.set(at + KEPT_LAT, latE6);
-            slots.set(at + KEPT_LON, lonE6);
+        if (offset > slots.getInt(slot * EMPTY_SLOT.length + KEPT_OFFSET)) {
+            setKept(slot, offset, latE6, lonE6);
         }
         changed.set(slot);
         joined.set(slot);
+    }
+
+    private void setKept(int slot, int offset, int latE6, int lonE6) {
+        int at = slot * EMPTY_SLOT.length;
+        slots.set(at + KEPT_OFFSET, offset);
+        slots.set(at + KEPT_LAT, latE6);
+        slots.set(at + KEPT_LON, lonE6);
     }
 
     private void append(int at, int offset, Point point) {

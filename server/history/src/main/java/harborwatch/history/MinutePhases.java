@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 final class MinutePhases {
     /** In place of a time: since the track's first point in the minute. */
     static final long FIRST_POINT = 0;
+    /** The earliest time that is one. */
+    static final long EVER = 1;
 
     private final Int2ObjectLinkedOpenHashMap<List<Phase>> bySlot = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -31,6 +33,15 @@ final class MinutePhases {
 
     List<Phase> of(int slot) {
         return List.copyOf(bySlot.getOrDefault(slot, List.of()));
+    }
+
+    /** For a track whose first point is a late report's. Screens had it only from the first of the others. */
+    List<Phase> datedFrom(long time, TrackRows rows, int slot) {
+        return bySlot
+                .getOrDefault(slot, List.of(new Phase(Phase.lookOf(rows, slot), FIRST_POINT, rows.version(slot))))
+                .stream()
+                .map(phase -> phase.since() == FIRST_POINT ? phase.since(time) : phase)
+                .toList();
     }
 
     void write(ByteWriter out) {

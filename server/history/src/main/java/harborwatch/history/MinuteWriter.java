@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +34,7 @@ final class MinuteWriter {
     private final Function<int[], List<Chunk>> chunksOfSlots;
     private final Consumer<List<Map.Entry<byte[], byte[]>>> store;
     private final Long2LongMap indexed;
+    private final Predicate<Chunk> mayEndUnseen;
     private final List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
     private final ByteWriter scratch = new ByteWriter();
     private final int era;
@@ -44,6 +46,7 @@ final class MinuteWriter {
     /**
      * @param generation each of a minute has block numbers of its own
      * @param indexed by track, an identity that the era's index has for it already; this adds to it
+     * @param mayEndUnseen for the tracks that may leave the screens after this chunk with no update that says so
      */
     MinuteWriter(
             long minute,
@@ -51,9 +54,11 @@ final class MinuteWriter {
             Function<int[], List<Chunk>> chunksOfSlots,
             long generation,
             Long2LongMap indexed,
+            Predicate<Chunk> mayEndUnseen,
             Consumer<List<Map.Entry<byte[], byte[]>>> store) {
         this.chunksOfSlots = chunksOfSlots;
         this.indexed = indexed;
+        this.mayEndUnseen = mayEndUnseen;
         this.minute = minute;
         this.store = store;
         firstBlock = generation * MAX_BLOCKS;
@@ -104,10 +109,13 @@ final class MinuteWriter {
             for (long identity : chunk.identities()) {
                 index(identity, chunk.id());
             }
-            if (!chunk.last().isOnScreen(0)) {
-                put(
-                        Keys.of(era, Table.LEFT, minute, chunk.id()),
-                        Strings.nullToEmpty(chunk.identity()).getBytes(UTF_8));
+            if (chunk.last().isOnScreen(0)) {
+                if (mayEndUnseen.test(chunk)) {
+                    // One key serves all the era's minutes, since no one of them knows that it is the track's last.
+                    noteDeparture((era + 1L) * Keys.MINUTES_PER_ERA - 1, chunk);
+                }
+            } else if (chunk.wasShown()) {
+                noteDeparture(minute, chunk);
             }
             if (chunk.last().status(0) == Status.MERGED) {
                 put(Keys.of(era, Table.MERGE, chunk.last().mergedInto(0), minute, chunk.id()), EMPTY);
@@ -115,6 +123,12 @@ final class MinuteWriter {
         }
         store.accept(entries);
         entries.clear();
+    }
+
+    private void noteDeparture(long byMinute, Chunk chunk) {
+        put(
+                Keys.of(era, Table.LEFT, byMinute, chunk.id()),
+                Strings.nullToEmpty(chunk.identity()).getBytes(UTF_8));
     }
 
     /** A key that is there already counts again, so that a minute has one size on every replica. */

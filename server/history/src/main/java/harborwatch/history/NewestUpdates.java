@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
 import java.util.ArrayList;
@@ -23,9 +24,9 @@ final class NewestUpdates {
     Optional<Chunk> of(long id) {
         long[] ids = {id};
         // Most tracks that are asked for are in an open minute, which spares a search of every era.
-        List<Chunk> recent = join(ask(ids, Long.MAX_VALUE));
-        return (recent.isEmpty() ? ifKept(ask(ids, 0)) : following(recent))
-                .stream().filter(chunk -> !mayHaveUnstoredUpdates(chunk)).findFirst();
+        List<Chunk> recent = join(ask(ids, Long.MAX_VALUE, Long.MAX_VALUE));
+        return (recent.isEmpty() ? ifKept(ask(ids, 0, Long.MAX_VALUE)) : following(recent, 0))
+                .stream().findFirst();
     }
 
     /**
@@ -40,11 +41,12 @@ final class NewestUpdates {
     List<Chunk> ofIdentities(List<String> identities, int limit) {
         Comparator<Chunk> latestFirst =
                 Comparator.<Chunk>comparingLong(chunk -> chunk.last().time(0)).reversed();
-        List<Chunk> found = join(shards.ask(new Question.Identified(identities, limit))).stream()
+        List<Answer> answers = shards.ask(new Question.Identified(identities, limit));
+        List<Chunk> found =
+                join(answers).stream().sorted(latestFirst).limit(limit).toList();
+        return following(found, restoredAt(answers)).stream()
                 .sorted(latestFirst)
-                .limit(limit)
                 .toList();
-        return following(found).stream().sorted(latestFirst).toList();
     }
 
     /** The best first, and of those the latest. Some may be on the screens again. */
@@ -59,7 +61,7 @@ final class NewestUpdates {
                 .limit(question.tracks())
                 .toList();
         return new History.Matches(
-                following(found).stream().sorted(bestFirst).toList(),
+                following(found, restoredAt(answers)).stream().sorted(bestFirst).toList(),
                 answers.stream().mapToLong(Answer::coveredTo).max().orElseThrow());
     }
 
@@ -69,21 +71,38 @@ final class NewestUpdates {
         return paths.joined();
     }
 
-    /** Given some update of each track. */
-    private List<Chunk> following(List<Chunk> known) {
-        var newest =
-                new ArrayList<>(known.stream().filter(NewestUpdates::isFinal).toList());
-        List<Chunk> open = known.stream().filter(chunk -> !isFinal(chunk)).toList();
-        if (!open.isEmpty()) {
-            long since =
-                    open.stream().mapToLong(chunk -> chunk.last().time(0)).min().orElseThrow() - OPEN_SPAN_MS;
-            newest.addAll(ifKept(ask(open.stream().mapToLong(Chunk::id).toArray(), since)));
+    /** Or 0, if the cluster did not come from a backup. */
+    private static long restoredAt(List<Answer> answers) {
+        return answers.stream()
+                .mapToLong(answer -> Period.after(answer.holes().outages()))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Given some update of each track. Any restored one seems final, though another shard may have a later one. */
+    private List<Chunk> following(List<Chunk> known, long restoredAt) {
+        var newest = new ArrayList<Chunk>();
+        var open = new ArrayList<Chunk>();
+        var restored = new ArrayList<Chunk>();
+        for (Chunk chunk : known) {
+            (!isFinal(chunk) ? open : chunk.last().time(0) < restoredAt ? restored : newest).add(chunk);
         }
+        newest.addAll(newestUntil(Long.MAX_VALUE, open));
+        newest.addAll(newestUntil(restoredAt + OPEN_SPAN_MS, restored));
         return newest;
     }
 
-    private List<Answer> ask(long[] ids, long archivedSince) {
-        return shards.ask(new Question.Tracks(ids, archivedSince, Long.MAX_VALUE, CHUNKS_FOR_NEWEST));
+    private List<Chunk> newestUntil(long time, List<Chunk> known) {
+        if (known.isEmpty()) {
+            return known;
+        }
+        long since =
+                known.stream().mapToLong(chunk -> chunk.last().time(0)).min().orElseThrow() - OPEN_SPAN_MS;
+        return ifKept(ask(known.stream().mapToLong(Chunk::id).toArray(), since, time));
+    }
+
+    private List<Answer> ask(long[] ids, long archivedSince, long until) {
+        return shards.ask(new Question.Tracks(ids, archivedSince, until, CHUNKS_FOR_NEWEST));
     }
 
     /** Shards drop their past at different moments. What one still has may be older than what another has dropped. */
@@ -92,6 +111,7 @@ final class NewestUpdates {
                 answers.stream().mapToLong(Answer::droppedBefore).max().orElseThrow();
         return join(answers).stream()
                 .filter(chunk -> isFinal(chunk) || chunk.last().time(0) >= droppedBefore)
+                .filter(chunk -> !chunk.hasOnlyCounts() && !mayHaveUnstoredUpdates(chunk))
                 .toList();
     }
 

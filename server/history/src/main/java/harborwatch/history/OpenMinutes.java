@@ -121,6 +121,7 @@ final class OpenMinutes implements Backlog.Table {
             var ofMinute = new ByteReader(changes.take(changes.getInt()));
             if (number > lastFinalAt(logTime)) {
                 minute(number).readChanges(ofMinute);
+                minute(number).noteWriterOf(last);
             }
         }
         unshown.read(changes);

@@ -37,8 +37,9 @@ final class Paths {
         if (known == null) {
             known = chunk.with(new ArrayList<>(), new ArrayList<>());
             byTrack.put(chunk.id(), known);
-        } else if (supersedes(chunk, known)) {
-            byTrack.put(chunk.id(), chunk.with(known.points(), known.sensors()));
+        } else if (supersedes(chunk, known) || chunk.firmUntil() > known.firmUntil()) {
+            Chunk newest = supersedes(chunk, known) ? chunk.with(known.points(), known.sensors()) : known;
+            byTrack.put(chunk.id(), newest.firmUntil(Math.max(chunk.firmUntil(), known.firmUntil())));
         }
         known.sensors().addAll(chunk.sensors());
         points -= known.points().size();

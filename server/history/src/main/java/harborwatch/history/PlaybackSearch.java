@@ -55,11 +55,11 @@ final class PlaybackSearch {
         long newest = answers.stream().mapToLong(Answer::logTime).max().orElseThrow();
         var playback =
                 new Playback(gapsOf(answers), newest, from, to, new ArrayList<>(), new HashMap<>(), new HashMap<>());
-        for (Chunk track : paths.joined()) {
+        for (Chunk path : paths.joined()) {
+            Chunk track = path.spaced(to);
             Presence presence = presences.getOrDefault(track.id(), new Presence());
             // A report can be dated a little ahead.
-            long lastMs =
-                    track.points().isEmpty() ? 0 : track.points().getLast().time();
+            long lastMs = Chunk.lastTimeOf(track.points());
             var span = new Period(from, Math.min(to, Math.max(newest, lastMs)));
             List<Period> shown = presence.shownIn(span);
             if (!shown.isEmpty()

@@ -41,7 +41,7 @@ final class Recorder {
 
         /** Earlier releases began each minute with a point, and a replay must give the minutes that they stored. */
         boolean joinsMinutes() {
-            return older.number + 1 == newer.number && commit.isCurrent();
+            return older.number + 1 == newer.number && !commit.isBefore070();
         }
     }
 
@@ -62,8 +62,16 @@ final class Recorder {
                 record(filings[i]);
             }
             for (long id : commits.get(i).released()) {
-                unshown.forget(id);
+                release(id, commits.get(i));
             }
+        }
+    }
+
+    /** The next shard may show the track, and knows nothing of the reports that it had here. */
+    private void release(long id, Commit commit) {
+        Contribution[] early = unshown.forget(id);
+        if (early.length > 0 && commit.isCurrent()) {
+            minutes.apply(OpenMinutes.lastFinalAt(commit.logTime()) + 1).keepCounts(id, early);
         }
     }
 
@@ -74,6 +82,8 @@ final class Recorder {
                 minutes.apply(OpenMinutes.lastFinalAt(commit.logTime()) + 1),
                 minutes.apply(OpenMinutes.newestAt(commit.logTime())),
                 commit.revisions());
+        filing.older.noteWriterOf(commit);
+        filing.newer.noteWriterOf(commit);
         slots = IntArrays.grow(slots, picker.end());
         picker.skim(commit.rows(), block -> skim(filing, block));
         return filing;

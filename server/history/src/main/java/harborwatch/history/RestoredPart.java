@@ -37,9 +37,10 @@ final class RestoredPart {
 
     /**
      * @param completeFrom the time from which the backup has all observations
+     * @param asOf the backup's time, or 0 if that is unknown
      * @throws FormatException if it is not such a part
      */
-    static byte[] prepare(BackupItem item, byte[] content, long completeFrom) {
+    static byte[] prepare(BackupItem item, byte[] content, long completeFrom, long asOf) {
         var in = ItemVersions.open(content);
         var out = new ByteWriter(content.length);
         try {
@@ -54,7 +55,12 @@ final class RestoredPart {
             } else {
                 // A backup can hold several versions of a minute.
                 long hash = Hashing.farmHashFingerprint64().hashBytes(content).asLong();
-                writeTrails(out, Minute.of(item.start()), Archive.restoredGeneration(hash), Chunk.read(in, _ -> true));
+                writeTrails(
+                        out,
+                        Minute.of(item.start()),
+                        Archive.restoredGeneration(hash),
+                        Chunk.read(in, _ -> true),
+                        asOf);
             }
         } catch (IndexOutOfBoundsException | IllegalArgumentException | IllegalStateException e) {
             throw new FormatException(item.id() + " is damaged: " + e.getMessage());
@@ -80,7 +86,7 @@ final class RestoredPart {
         }
     }
 
-    private static void writeTrails(ByteWriter out, long minute, long generation, List<Chunk> chunks) {
+    private static void writeTrails(ByteWriter out, long minute, long generation, List<Chunk> chunks, long asOf) {
         var rows = new TrackRows();
         chunks.forEach(chunk -> rows.add(chunk.last(), 0));
         var entries = new ByteWriter();
@@ -90,6 +96,7 @@ final class RestoredPart {
                 slots -> Arrays.stream(slots).mapToObj(chunks::get).toList(),
                 generation,
                 new Long2LongOpenHashMap(),
+                chunk -> chunk.mayBeLastBefore(asOf),
                 block -> block.forEach(entry -> entries.putBlob(entry.getKey()).putBlob(entry.getValue())));
         writer.writeUpTo(1);
         out.putByte(TRAILS).putVarint(minute).putVarint(generation).putVarint(writer.bytesWritten());

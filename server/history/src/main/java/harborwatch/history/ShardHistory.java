@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * as the watermark passes them. Readers on other threads hold {@link #lock} for one track at a time.
  */
 public final class ShardHistory implements CommitListener {
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
     /** Writing a minute is spread over this much log time. */
     private static final long WRITING_MS = 10_000;
 

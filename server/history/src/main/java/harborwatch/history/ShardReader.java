@@ -44,7 +44,7 @@ final class ShardReader {
 
     private Answer tracks(Question.Tracks question) {
         var paths = new Paths();
-        long first = Minute.of(question.from());
+        long first = Minute.of(question.from() - TrailSearch.LEAD_MS);
         long last = Math.min(Minute.of(question.to()), view.lastArchivedMinute());
         boolean seeksNewest = question.chunksEach() != Integer.MAX_VALUE && question.from() != Long.MAX_VALUE;
         // Time may also have stepped back in the cluster that a backup came from. Only a read by id looks at all of
@@ -64,7 +64,7 @@ final class ShardReader {
             chunks.forEach(chunk -> paths.add(within(question.from(), question.to(), chunk)));
         }
         if (question.chunksEach() == Integer.MAX_VALUE) {
-            findMerged(LongOpenHashSet.toSet(Arrays.stream(question.ids())), first);
+            findMerged(LongOpenHashSet.toSet(Arrays.stream(question.ids())), Minute.of(question.from()));
         }
         return answer(question.to(), paths);
     }
@@ -72,8 +72,8 @@ final class ShardReader {
     /** Sensors are counted by the minute. */
     private static Chunk within(long from, long to, Chunk chunk) {
         return chunk.with(
-                chunk.points().stream()
-                        .filter(point -> point.time() >= from && point.time() <= to)
+                chunk.spaced().points().stream()
+                        .filter(point -> point.time() >= from - TrailSearch.LEAD_MS && point.time() <= to)
                         .toList(),
                 chunk.sensors().stream()
                         .filter(each ->
@@ -115,7 +115,7 @@ final class ShardReader {
         LongSet wanted = LongOpenHashSet.toSet(Arrays.stream(keys));
         var paths = new Paths();
         Consumer<Chunk> take = chunk -> {
-            if (paths.has(chunk.id()) || paths.tracks() < question.tracks()) {
+            if (chunk.wasShown() && (paths.has(chunk.id()) || paths.tracks() < question.tracks())) {
                 paths.add(chunk.with(List.of(), List.of()));
             }
         };
@@ -151,8 +151,9 @@ final class ShardReader {
         var paths = new Paths();
         for (Archive.Departure each : scan.best()) {
             List<Chunk> recent = recentChunks(each.track());
-            (recent.isEmpty() ? history.archive.chunksOf(each.track(), each.minute(), each.minute(), 1) : recent)
-                    .forEach(chunk -> paths.add(chunk.with(List.of(), List.of())));
+            long eraBegins = (long) Keys.eraOfMinute(each.minute()) * Keys.MINUTES_PER_ERA;
+            (recent.isEmpty() ? history.archive.chunksOf(each.track(), eraBegins, each.minute(), 1) : recent)
+                    .stream().filter(Chunk::wasShown).forEach(chunk -> paths.add(chunk.with(List.of(), List.of())));
         }
         return answer(searchedFrom, paths);
     }

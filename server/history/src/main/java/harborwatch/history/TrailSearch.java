@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
 
 /** Puts one track's trail together from all the shards that it, or any track merged into it, has been on. */
 final class TrailSearch {
+    /** Shards give the points from so long before a span, so that which are too close does not depend on its start. */
+    static final long LEAD_MS = 10_000;
+
     private static final long USUAL_SPAN_MS = Duration.ofHours(1).toMillis();
     private static final long LONGEST_SPAN_MS = Duration.ofHours(24).toMillis();
 
@@ -32,20 +35,29 @@ final class TrailSearch {
         return new NewestUpdates(shards).of(id).map(newest -> {
             long end = Math.min(to.orElse(Long.MAX_VALUE), newest.last().time(0));
             long start = Math.max(from.orElse(end - USUAL_SPAN_MS), end - LONGEST_SPAN_MS);
-            return trail(newest, start, end);
+            // A silent track can be given reports, or another track, that are later than its own time.
+            long countedTo =
+                    Math.min(to.orElse(Long.MAX_VALUE), end + Presence.SILENT_MINUTES_IN_DISTRESS * Minute.LENGTH_MS);
+            return trail(newest, start, end, countedTo);
         });
     }
 
-    private Trail trail(Chunk newest, long from, long to) {
+    private Trail trail(Chunk newest, long from, long to, long countedTo) {
         var points = new TreeMap<Long, Point>();
         var sensors = new ArrayList<Contribution>();
         LongSet asked = new LongLinkedOpenHashSet();
         long[] ids = {id};
+        long firmUntil = 0;
         while (ids.length > 0) {
             asked.addAll(LongSet.of(ids));
-            List<Answer> answers = shards.ask(new Question.Tracks(ids, from, to, Integer.MAX_VALUE));
+            List<Answer> answers = shards.ask(new Question.Tracks(ids, from, countedTo, Integer.MAX_VALUE));
             for (Chunk chunk : NewestUpdates.join(answers)) {
-                fillGaps(points, chunk.points());
+                fillGaps(
+                        points,
+                        chunk.points().stream()
+                                .filter(point -> point.time() <= to)
+                                .toList());
+                firmUntil = Math.max(firmUntil, chunk.firmUntil());
                 sensors.addAll(chunk.sensors());
             }
             ids = answers.stream()
@@ -56,8 +68,11 @@ final class TrailSearch {
                     .toArray();
         }
         asked.remove(id);
-        return new Trail(
-                newest.with(List.copyOf(points.values()), Contribution.total(sensors.stream())), List.copyOf(asked));
+        List<Point> spaced =
+                newest.with(List.copyOf(points.values()), List.of()).firmUntil(firmUntil).spaced().points().stream()
+                        .filter(point -> point.time() >= from)
+                        .toList();
+        return new Trail(newest.with(spaced, Contribution.total(sensors.stream())), List.copyOf(asked));
     }
 
     private static void fillGaps(NavigableMap<Long, Point> trail, List<Point> more) {

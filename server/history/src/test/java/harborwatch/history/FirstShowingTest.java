@@ -9,7 +9,6 @@ import harborwatch.model.Degrees;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,6 @@ final class FirstShowingTest {
     }
 
     @Test
-    @KnownBug("playback-shows-new-track-early")
     void aLateReportFromTheSameMinuteDoesNotAdvanceIt() {
         assertThat(shown(12, 3)).containsExactly(new Period(at(12), at(LAST_SECOND)));
     }

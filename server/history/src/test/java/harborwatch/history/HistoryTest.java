@@ -16,8 +16,8 @@ import harborwatch.model.Kind;
 import harborwatch.model.SearchText.Match;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,12 +29,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryTest {
     /** The start of an era. */
@@ -44,6 +49,7 @@ class HistoryTest {
     private final Set<Long> shown = new HashSet<>();
     private OneNode node = new OneNode(Retention.DEFAULT);
     private int second;
+    private boolean marksShown = true;
 
     @AfterEach
     void stop() {
@@ -59,8 +65,17 @@ class HistoryTest {
         Chunk track = trail(7).orElseThrow().track();
         assertThat(track.version()).isEqualTo(600);
         assertThat(track.shard()).isEqualTo(1);
-        assertThat(seconds(track)).startsWith(0, 3, 6).endsWith(599).isSorted().doesNotHaveDuplicates();
-        assertThat(longestGap(track)).isEqualTo(3);
+        assertThat(seconds(track))
+                .startsWith(0, 3, 6)
+                .endsWith(595, 598)
+                .isSorted()
+                .doesNotHaveDuplicates();
+        // The new shard's first position, at 250 s, is too soon after the old one's last point.
+        int[] times = seconds(track);
+        assertThat(IntStream.range(1, times.length)
+                        .filter(i -> times[i] - times[i - 1] != 3)
+                        .map(i -> times[i]))
+                .containsExactly(253);
         assertThat(track.points()).allSatisfy(point -> {
             assertThat(point.lonE6()).isEqualTo(23_000_000 + (point.time() - START) / 10);
             assertThat(point.speedMps()).isEqualTo(8.6);
@@ -119,40 +134,173 @@ class HistoryTest {
     }
 
     @Test
-    void aTrackThatGoesToAndFroKeepsItsLastPointAndGetsItsNextWhenThatIsDue() {
-        run(11, now -> sail(0, 7, now));
+    void aTrackThatGoesToAndFroKeepsItsLastPointAndGetsItsNextTwoSecondsLater() {
+        run(12, now -> sail(0, 7, now));
         for (int shard : new int[] {1, 0, 1}) {
-            run(1, now -> handOver(shard, 7, 10));
-            assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 3, 6, 9, 10);
+            run(1, now -> handOver(shard, 7, 11));
+            assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 3, 6, 9, 11);
         }
-        run(6, now -> sail(1, 7, now - 3));
+        run(5, now -> sail(1, 7, now - 3));
 
-        assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 3, 6, 9, 10, 13, 16);
+        assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 3, 6, 9, 11, 13, 16);
         assertThat(playback(Bbox.WORLD, 0, 16, 1).shown().get(7L)).containsExactly(new Period(START, START + 16_000));
     }
 
     @Test
-    @KnownBug("trail-point-too-soon-at-handoff")
     void aMovingTracksPointsAreTwoSecondsApartAlsoWhereItChangesShard() {
         run(11, now -> sail(0, 7, now));
         run(1, now -> handOver(1, 7, 10));
         run(6, now -> sail(1, 7, now - 1));
 
         int[] times = seconds(trail(7).orElseThrow().track());
-        assertThat(IntStream.range(1, times.length - 1).map(i -> times[i] - times[i - 1]))
+        assertThat(IntStream.range(1, times.length).map(i -> times[i] - times[i - 1]))
                 .allMatch(gap -> gap >= 2);
     }
 
     @Test
-    @KnownBug("sensor-counts-low-after-early-handoff")
+    void everyReadHasTheSameSpacedPointsThroughHandoffsSilencesLateReportsAndARestore() {
+        var random = new Random(1);
+        int[] shard = {0};
+        run(400, now -> {
+            switch (random.nextInt(8)) {
+                case 0 -> sail(shard[0] ^= 1, 7, now);
+                case 1 -> update(shard[0], 7, Status.LIVE, now, 23 + now * 1e-4, TrackRows.FLAG_COASTING);
+                case 2 ->
+                    node.shards
+                            .get(shard[0])
+                            .revisions
+                            .add(
+                                    sail(shard[0], 7, now),
+                                    START + Math.max(0, now - random.nextInt(9)) * 1000L,
+                                    Degrees.toE7(39),
+                                    Degrees.toE7(23),
+                                    8,
+                                    0,
+                                    Float.NaN);
+                default -> sail(shard[0], 7, now);
+            }
+        });
+        List<Point> whole = trail(7).orElseThrow().track().points();
+
+        assertThat(IntStream.range(1, whole.size())
+                        .mapToLong(i -> whole.get(i).time() - whole.get(i - 1).time()))
+                .allMatch(gap -> gap >= 2_000 && gap <= 8_000);
+        assertThat(playback(Bbox.WORLD, 0, 400, 1).tracks().getFirst().points()).isEqualTo(whole);
+        for (long from = START; from < START + 370_000; from += 1_000) {
+            var span = Range.closed(from, from + 25_000);
+            assertThat(node.history
+                            .trail(7, OptionalLong.of(from), OptionalLong.of(span.upperEndpoint()))
+                            .join()
+                            .orElseThrow()
+                            .track()
+                            .points())
+                    .isEqualTo(whole.stream()
+                            .filter(point -> span.contains(point.time()))
+                            .toList());
+        }
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(START + 3_600_000);
+            old.copyTo(node);
+        }
+        assertThat(trail(7).orElseThrow().track().points()).isEqualTo(whole);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {TrackRows.FLAG_HANDED_OVER, TrackRows.FLAG_COASTING})
+    void aPointThatIsLeftOutDoesNotPutOffTheNextOfAShipAtRest(int flag) {
+        int next = flag == TrackRows.FLAG_HANDED_OVER ? 1 : 0;
+        run(2, now -> update(0, 7, Status.LIVE, now, 23, 0));
+        run(1, now -> update(next, 7, Status.LIVE, 1, 23, flag));
+        run(60, now -> {
+            if (now % 10 == 0) {
+                update(next, 7, Status.LIVE, now, 23, 0);
+            }
+        });
+
+        assertThat(longestGap(trail(7).orElseThrow().track())).isLessThanOrEqualTo(20);
+    }
+
+    @Test
+    void aTrailThatAnEarlierReleaseGaveStaysAsItWas() {
+        OneNode.Shard shard = node.shards.get(0);
+        shard.entry = ByteBuffer.wrap(new byte[] {4});
+        run(11, now -> sail(0, 7, now));
+        shard.entry = ByteBuffer.allocate(0);
+        shard.restartFrom(shard.machine.checkpoint());
+        run(170, now -> {});
+        run(2, now -> sail(0, 7, now));
+
+        assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 3, 6, 9, 10, 181);
+    }
+
+    @Test
     void reportsCountAlsoIfTheirTrackChangesShardBeforeItIsFirstShown() {
-        run(1, now -> node.shards.get(0).lineage.add(update(0, 7, Status.TENTATIVE, now, 23, 0), "radar", now));
-        run(1, now -> node.shards.get(0).released = new long[] {7});
+        for (int shard : new int[] {0, 1, 0}) {
+            run(
+                    1,
+                    now -> node.shards
+                            .get(shard)
+                            .lineage
+                            .add(update(shard, 7, Status.TENTATIVE, now, 23, 0), "radar", now));
+            run(1, now -> node.shards.get(shard).released = new long[] {7});
+        }
         run(1, now -> node.shards.get(1).lineage.add(sail(1, 7, now), "radar", now));
+
+        for (int wait : new int[] {0, 120}) {
+            run(wait, now -> {});
+            assertThat(trail(7).orElseThrow().track().sensors())
+                    .extracting(Contribution::reports)
+                    .containsExactly(4);
+            assertThat(playback(Bbox.WORLD, 0, 6, 1).shown().get(7L))
+                    .containsExactly(new Period(START + 6_000, START + 6_000));
+        }
+    }
+
+    @Test
+    void aPlotThatWasNeverShownIsNotFoundThoughItChangedShardOrWasMerged() {
+        OneNode.Shard shard = node.shards.get(0);
+        run(1, now -> shard.lineage.add(update(0, 0xabcdef1, Status.TENTATIVE, now, 23, 0), "radar", now));
+        run(1, now -> {
+            shard.released = new long[] {0xabcdef1};
+            int row = update(0, 0xabcdef2, Status.MERGED, now, 23, 0);
+            shard.updates.setMergedInto(row, 9);
+            shard.updates.setIdentity(row, Identity.mmsi(240_000_500), null);
+        });
+        Runnable check = () -> {
+            assertThat(trail(0xabcdef1)).isEmpty();
+            assertThat(departed("bcdef", Map.of(), 10)).isEmpty();
+            assertThat(node.history
+                            .tracksOf(List.of("mmsi:240000500"), OptionalLong.empty(), 10)
+                            .join())
+                    .isEmpty();
+            assertThat(playback(Bbox.WORLD, 0, 200, 1).tracks()).isEmpty();
+        };
+
+        check.run();
+        run(120, now -> {});
+        check.run();
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(START + 3_600_000);
+            old.copyTo(node);
+        }
+        check.run();
+    }
+
+    @Test
+    void aSilentTrackCountsAllTheReportsOfOneThatIsMergedIntoIt() {
+        OneNode.Shard shard = node.shards.get(0);
+        run(1, now -> shard.lineage.add(sail(0, 7, now), "ais", now));
+        run(200, now -> shard.lineage.add(sail(0, 8, now), "radar", now));
+        run(1, now -> {
+            shard.updates.setMergedInto(update(0, 8, Status.MERGED, 200, 23, 0), 7);
+            sail(0, 7, 0);
+        });
 
         assertThat(trail(7).orElseThrow().track().sensors())
                 .extracting(Contribution::reports)
-                .containsExactly(2);
+                .containsExactly(200, 1);
     }
 
     @Test
@@ -173,17 +321,28 @@ class HistoryTest {
         }
     }
 
-    @Test
-    void aTrackWhoseLastUpdatesAnOldReleaseDidNotStoreDoesNotGoBackInVersion() {
-        run(3, now -> sail(0, 7, now));
-        // Before 0.5.0 rows had no flag for having been shown, and a shard stored only the tracks that it had shown
-        // itself.
-        shown.clear();
-        run(1, now -> node.shards.get(0).updates.setMemo(update(0, 7, Status.TENTATIVE, 2, 23, 0), 3, 1L << 39 | 1));
+    /** Before 0.5.0 rows had no flag for having been shown, and a shard stored only the tracks that it had shown itself. */
+    @ParameterizedTest
+    @EnumSource(names = {"TENTATIVE", "LIVE"})
+    void aTrackWhoseLastUpdatesAnOldReleaseDidNotStoreDoesNotGoBackInVersion(Status whenItLeft) {
+        marksShown = false;
+        run(3, now -> List.of(7, 8).forEach(id -> sail(0, id, now)));
+        run(1, now -> node.shards.get(0).updates.setMemo(update(0, 7, whenItLeft, 2, 23, 0), 3, 1L << 39 | 1));
+        run(1, now -> update(1, 7, Status.TENTATIVE, 2, 23, 0));
+        assertThat(versionById(7, OptionalLong.of(5))).isEmpty();
         run(1, now -> update(1, 7, Status.ENDED, 2, 23, 0));
 
-        assertThat(trail(7).stream()).allMatch(trail -> trail.track().version() >= 5);
-        assertThat(playback(Bbox.WORLD, 0, 5, 1).tracks()).hasSize(1);
+        for (int wait : new int[] {0, 120}) {
+            run(wait, now -> {});
+            assertThat(versionById(7, OptionalLong.empty())).isEmpty();
+            assertThat(versionById(8, OptionalLong.of(3)))
+                    .as("a track that is still live")
+                    .contains(3L);
+            assertThat(playback(Bbox.WORLD, 0, 5, 1).tracks()).hasSize(2);
+        }
+        marksShown = true;
+        run(1, now -> sail(0, 8, now));
+        assertThat(versionById(8, OptionalLong.empty())).contains(4L);
     }
 
     @Test
@@ -215,7 +374,7 @@ class HistoryTest {
         for (int wait : new int[] {0, 120}) {
             run(wait, now -> {});
             Chunk track = trail(7).orElseThrow().track();
-            assertThat(seconds(track)).endsWith(42, 47, 50, 55, 59, 63, 70, 71);
+            assertThat(seconds(track)).endsWith(42, 47, 50, 55, 59, 63, 70);
             assertThat(track.points())
                     .filteredOn(point -> point.latE6() == 71_000_000)
                     .hasSize(4);
@@ -312,7 +471,12 @@ class HistoryTest {
         Trail trail = trail(3).orElseThrow();
         assertThat(trail.mergedFrom()).containsExactly(2L, 1L);
         assertThat(seconds(trail.track())).startsWith(0).endsWith(899).doesNotContain(499);
-        assertThat(longestGap(trail.track())).isLessThanOrEqualTo(3);
+        // Only where two trails meet is a point left out for coming a second after another.
+        int[] times = seconds(trail.track());
+        assertThat(IntStream.range(1, times.length).map(i -> times[i] - times[i - 1]))
+                .allMatch(gap -> gap >= 2 && gap <= 4)
+                .filteredOn(gap -> gap == 4)
+                .hasSizeLessThanOrEqualTo(2);
         TrackRows first = trail(1).orElseThrow().track().last();
         assertThat(first.status(0)).isEqualTo(Status.MERGED);
         assertThat(first.mergedInto(0)).isEqualTo(2);
@@ -641,7 +805,7 @@ class HistoryTest {
         if (status == Status.LIVE) {
             shown.add(id);
         }
-        flags |= shown.contains(id) ? TrackRows.FLAG_WAS_SHOWN : 0;
+        flags |= marksShown && shown.contains(id) ? TrackRows.FLAG_WAS_SHOWN : 0;
         rows.setHead(row, versions.merge(id, 1L, Long::sum), status, Kind.VESSEL, flags);
         rows.setPosition(row, START + at * 1000L, Degrees.toE7(39), Degrees.toE7(lon), 5, Float.NaN);
         rows.setVelocity(row, 8.6f, 0);
@@ -652,6 +816,17 @@ class HistoryTest {
         return node.history
                 .trail(id, OptionalLong.empty(), OptionalLong.empty())
                 .join();
+    }
+
+    private Optional<Long> versionById(long id, OptionalLong inPicture) {
+        return node.history
+                .currentTrail(
+                        id,
+                        OptionalLong.empty(),
+                        OptionalLong.empty(),
+                        () -> CompletableFuture.completedFuture(inPicture))
+                .join()
+                .map(trail -> trail.track().version());
     }
 
     private Playback playback(Bbox box, int fromSecond, int toSecond, long stepMs) {

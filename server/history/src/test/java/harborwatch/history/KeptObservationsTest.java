@@ -156,7 +156,7 @@ final class KeptObservationsTest {
         node.commit(now);
         // Under one id, both go to one shard.
         contents.forEach(content ->
-                node.backups.restore(twins.getFirst().id(), content, 0).join());
+                node.backups.restore(twins.getFirst().id(), content, 0, 0).join());
 
         assertThat(seqs(readAll())).containsOnly(0L, 1L);
     }

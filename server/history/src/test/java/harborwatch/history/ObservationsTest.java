@@ -189,7 +189,7 @@ class ObservationsTest {
             for (int round = 0; round < 2; round++) {
                 for (BackupItem item : listing.items()) {
                     node.backups
-                            .restore(item.id(), old.backups.read(item, 0).join(), 0)
+                            .restore(item.id(), old.backups.read(item, 0).join(), 0, 0)
                             .join();
                 }
                 sizes.add(node.history.bytes());
@@ -224,7 +224,7 @@ class ObservationsTest {
             node.commit(now);
             for (BackupItem item : listing.items()) {
                 node.backups
-                        .restore(item.id(), old.backups.read(item, 0).join(), 0)
+                        .restore(item.id(), old.backups.read(item, 0).join(), 0, 0)
                         .join();
             }
             assertThat(read(query(0, now, 50_000)))
@@ -255,7 +255,7 @@ class ObservationsTest {
         traffic(5);
         for (BackupItem item : node.backups.list().join().items()) {
             byte[] part = node.backups.read(item, 0).join();
-            assertThatThrownBy(() -> node.backups.restore(item.id(), Arrays.copyOf(part, part.length / 2), 0))
+            assertThatThrownBy(() -> node.backups.restore(item.id(), Arrays.copyOf(part, part.length / 2), 0, 0))
                     .isInstanceOf(FormatException.class);
         }
         assertThat(node.shards.getFirst().log).hasSize(5);

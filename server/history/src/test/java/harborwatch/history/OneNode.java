@@ -37,6 +37,9 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
         Revisions revisions = new Revisions();
         byte[] restored = {};
         long[] released = {};
+        /** Only its first byte is read, which tells the release. */
+        ByteBuffer entry = ByteBuffer.allocate(0);
+
         long sequence;
         long epoch = 1;
         ShardHistory recorder;
@@ -86,7 +89,7 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
                     revised.view(),
                     none,
                     none,
-                    none));
+                    entry));
             revisions = new Revisions();
             replay();
             updates.clear();
@@ -151,7 +154,9 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
     void copyTo(OneNode other) {
         Backups.Listing listing = backups.list().join();
         for (BackupItem item : listing.items()) {
-            other.backups.restore(item.id(), backups.read(item, 0).join(), 0).join();
+            other.backups
+                    .restore(item.id(), backups.read(item, 0).join(), 0, logTime)
+                    .join();
         }
         other.backups.restoreGaps(listing.gaps(), logTime).join();
     }

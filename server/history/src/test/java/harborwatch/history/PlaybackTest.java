@@ -255,7 +255,7 @@ final class PlaybackTest {
             node.commit(at(20));
             for (BackupItem item : old.backups.list().join().items()) {
                 node.backups
-                        .restore(item.id(), old.backups.read(item, 0).join(), 0)
+                        .restore(item.id(), old.backups.read(item, 0).join(), 0, 0)
                         .join();
             }
             node.backups.restoreGaps(Gaps.NONE, at(3)).join();

@@ -98,7 +98,7 @@ final class HttpFront implements AutoCloseable {
                         cluster.self(), config.data(), data.history(), cluster.controller(), clock, metrics),
                 new BackupEndpoints(config.clusterId(), data.backups(), cluster.controller(), tokens, clock),
                 new ObservationEndpoints(data.history()),
-                new HistoryEndpoints(data.history(), data.names()),
+                new HistoryEndpoints(data.history(), data.picture(), data.names()),
                 sensors,
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
                 new EmergencyEndpoint(data.picture()::emergencies, calls, data.names()::find),

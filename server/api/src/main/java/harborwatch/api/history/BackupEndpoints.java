@@ -188,23 +188,24 @@ public final class BackupEndpoints implements Endpoints {
             throw new ApiException(503, "no restore has been begun");
         }
         long completeFrom = Params.time(request, "complete_from").orElse(0);
+        long asOf = Params.time(request, "backup_time").orElse(0);
         byte[] content = Params.body(request);
         answerWhen(
                 request,
                 request.vertx()
-                        .executeBlocking(() -> load(id, content, completeFrom), false)
+                        .executeBlocking(() -> load(id, content, completeFrom, asOf), false)
                         .compose(Future::fromCompletionStage)
                         .toCompletionStage());
     }
 
-    private CompletableFuture<Void> load(String id, byte[] content, long completeFrom) {
+    private CompletableFuture<Void> load(String id, byte[] content, long completeFrom, long asOf) {
         if (id.equals(GAPS)) {
             Origin origin = Origin.read(new ByteReader(content));
             return backups.restoreGaps(origin.gaps(), origin.asOf());
         }
         return id.startsWith(TABLE_PREFIX)
                 ? loadTable(tableOf(id), Change.readTable(new ByteReader(content)))
-                : backups.restore(id, content, completeFrom);
+                : backups.restore(id, content, completeFrom, asOf);
     }
 
     private void finish(RoutingContext request) {

@@ -13,12 +13,14 @@ import harborwatch.model.Bbox;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
 import harborwatch.model.TrackRows;
+import harborwatch.picture.Picture;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 
 /** One track's trail, and playback of an area. */
 public final class HistoryEndpoints implements Endpoints {
@@ -30,12 +32,14 @@ public final class HistoryEndpoints implements Endpoints {
     private static final int MAX_IDENTITIES = 100;
 
     private final History history;
+    private final Picture picture;
     private final NameDirectory names;
     private final HistoryJson json;
     private final Permits trails = new Permits(TRAILS_AT_ONCE);
     private final Permits playbacks = new Permits(PLAYBACKS_AT_ONCE);
 
-    public HistoryEndpoints(History history, NameDirectory names) {
+    public HistoryEndpoints(History history, Picture picture, NameDirectory names) {
+        this.picture = picture;
         this.names = names;
         this.history = history;
         json = new HistoryJson(names);
@@ -57,6 +61,7 @@ public final class HistoryEndpoints implements Endpoints {
         if (!id.matches("\\p{XDigit}{1,16}")) {
             throw unknown;
         }
+        long track = TrackRows.parseId(id);
         OptionalLong from = Params.time(request, "from");
         OptionalLong to = Params.time(request, "to");
         checkOrder(from.orElse(0), to.orElse(Long.MAX_VALUE));
@@ -64,8 +69,15 @@ public final class HistoryEndpoints implements Endpoints {
                 request,
                 trails,
                 "application/json",
-                () -> history.trail(TrackRows.parseId(id), from, to)
+                () -> history.currentTrail(track, from, to, () -> versionInPicture(track))
                         .thenApply(trail -> json.trail(trail.orElseThrow(() -> unknown))));
+    }
+
+    private CompletableFuture<OptionalLong> versionInPicture(long track) {
+        return picture.fate(track)
+                .thenApply(fate -> fate.own().size() == 0
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(fate.own().rows().version(0)));
     }
 
     private void playback(RoutingContext request) {

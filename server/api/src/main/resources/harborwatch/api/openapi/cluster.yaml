@@ -106,6 +106,7 @@ paths:
       parameters:
         - {name: item, in: path, required: true, description: 'Or `gaps`, for the periods that the backup lacks.', schema: {type: string}}
         - {name: complete_from, in: query, schema: {type: integer, format: int64}}
+        - {name: backup_time, in: query, schema: {type: integer, format: int64}}
       requestBody:
         required: true
         content:

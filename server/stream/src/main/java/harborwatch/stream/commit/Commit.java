@@ -37,8 +37,8 @@ public record Commit(
         ByteBuffer summaryPiece,
         ByteBuffer encodedLedger,
         ByteBuffer entry) {
-    /** Version 3 has the same layout. */
-    private static final int VERSION = 4;
+    /** Versions 3 and 4 have the same layout. History tells them apart. */
+    private static final int VERSION = 5;
 
     private static final int BEFORE_SUMMARIES = 2;
     private static final int FIRST_VERSION = 1;
@@ -144,9 +144,10 @@ public record Commit(
         ByteBuffer lineage = table == Summary.Kind.TRAILS ? encodedLineage : none;
         ByteBuffer revisions = table == Summary.Kind.TRAILS ? encodedRevisions : none;
         int start = block.size();
-        rows.write(block);
+        rows.write(block.putByte(version()));
         var in = new ByteReader(
                 block.putBytes(lineage).putBytes(revisions).view().position(start));
+        ByteBuffer onlyVersion = in.take(1);
         return new Commit(
                 shard,
                 previous,
@@ -161,17 +162,26 @@ public record Commit(
                 in.take(revisions.remaining()),
                 none,
                 none,
-                none);
+                onlyVersion);
     }
 
     /** True if a release before 0.5.0 wrote the record. */
     public boolean isOld() {
-        return entry.hasRemaining() && entry.get(entry.position()) == FIRST_VERSION;
+        return version() == FIRST_VERSION;
     }
 
-    /** False if a release before 0.7.0 wrote the record. */
+    /** True if a release before 0.7.0 wrote the record. */
+    public boolean isBefore070() {
+        return version() < 4;
+    }
+
+    /** False if 0.8.0 or an earlier release wrote the record. */
     public boolean isCurrent() {
-        return !entry.hasRemaining() || entry.get(entry.position()) >= VERSION;
+        return version() == VERSION;
+    }
+
+    private int version() {
+        return entry.hasRemaining() ? entry.get(entry.position()) : VERSION;
     }
 
     public Revisions revisions() {
