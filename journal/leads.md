@@ -21,7 +21,6 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - Power cuts amid `add` or `drain` left `abandoned/` folders, though nothing was lost.
 - A long casualty whose echo splits for a minute loses its alarm for longer than under 0.7.0.
 - Beside 200 readers of snapshots, a steady sender got 429 for two posts in five, under 0.7.0 too.
-- After a vouch, search lists a track that was never shown as `merged`.
 
 ## From reading, and not yet tried
 
@@ -34,5 +33,4 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - An old copy of the cluster's folder writes a `ca.pem` that trusts a node that was removed since.
 - A returning node's old list of keys or removals could stop a rightful node.
 - A reader that takes under about 4 KB a second may be cut off as if it took nothing.
-- A track's counts by sensor may be low after a correction.
 - A radar's site and its plots are not joined if they come on two UDP sources.

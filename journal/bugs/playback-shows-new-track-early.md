@@ -1,6 +1,6 @@
 # Playback can show a new ship some seconds before it was on any screen, if late reports came for that time
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: the outside audit
 - Test: `FirstShowingTest.aLateReportFromTheSameMinuteDoesNotAdvanceIt`
@@ -11,5 +11,5 @@ In a run with faults on a busy machine, 43 of 1,269 tracks were played back 3 to
 A minute notes no phase for a track that looks the same throughout, which then counts as shown since its first point. A revision can add a point before the
 first update that was shown.
 
-No fix has been tried. When a revised trail begins before the plain one, `Minute` could date the first phase by the plain one. A replay of an earlier
-release's records must still give the minute that it stored.
+When a revised trail begins before the plain one, `Minute` now dates the first phase by the plain one. The earlier points stay in the trail.
+It costs such a track about 12 bytes in that minute. Minutes that 0.8.0 or an earlier release recorded stay as they were, since they do not say which points were revised.

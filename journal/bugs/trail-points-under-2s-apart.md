@@ -12,4 +12,4 @@ A track that goes on into the next minute now takes its last kept point along, a
 Thinning on each read was the first plan. It would have changed trails that earlier releases stored, and playback of a box would not have agreed with the
 trail at its edges. Records have version 4, with the same layout, so that a replay of earlier ones gives the minutes that they gave before.
 
-A point can still follow another within 2 s where a track [changes shard](trail-point-too-soon-at-handoff.md), or where it fell silent.
+Points where a track [changes shard or falls silent](trail-point-too-soon-at-handoff.md) were spaced later, and that is done on each read.
