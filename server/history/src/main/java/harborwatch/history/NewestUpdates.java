@@ -25,7 +25,7 @@ final class NewestUpdates {
         long[] ids = {id};
         // Most tracks that are asked for are in an open minute, which spares a search of every era.
         List<Chunk> recent = join(ask(ids, Long.MAX_VALUE, Long.MAX_VALUE));
-        return (recent.isEmpty() ? ifKept(ask(ids, 0, Long.MAX_VALUE)) : following(recent, 0))
+        return (recent.isEmpty() ? ifKept(ask(ids, 0, Long.MAX_VALUE)) : following(recent))
                 .stream().findFirst();
     }
 
@@ -79,7 +79,12 @@ final class NewestUpdates {
                 .orElseThrow();
     }
 
-    /** Given some update of each track. Any restored one seems final, though another shard may have a later one. */
+    /** Given some update of each track. */
+    private List<Chunk> following(List<Chunk> known) {
+        return following(known, 0);
+    }
+
+    /** Any restored update seems final, though another shard may have a later one. */
     private List<Chunk> following(List<Chunk> known, long restoredAt) {
         var newest = new ArrayList<Chunk>();
         var open = new ArrayList<Chunk>();
