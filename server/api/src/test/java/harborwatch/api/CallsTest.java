@@ -17,15 +17,18 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.UnplacedCall;
 import harborwatch.picture.view.TrackList;
 import harborwatch.stream.gateway.Outcome;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -88,7 +91,6 @@ final class CallsTest {
     }
 
     @Test
-    @KnownBug("calls-out-of-order-after-outage")
     void aCancellationThatWaitedOutAnOutageEndsTheCallBeforeIt() {
         int row = addTrack();
         call("dsc", "distress", 0);
@@ -97,6 +99,78 @@ final class CallsTest {
         call("dsc", "cancelled", 40_000);
 
         assertThat(Condition.navStatus(saved.getLast().condition[0])).isEqualTo(NavStatus.DISTRESS_CANCELLED);
+        assertThat(saved.getLast().time[0]).isEqualTo(nowMs.get());
+        assertThat(saved.getLast().signalTime(0)).isEqualTo(nowMs.get() - 40_000);
+    }
+
+    @Test
+    void aCallThatWaitedAtAPausedNodeKeepsItsTimeButOneFromAWrongClockDoesNotLapse() {
+        addTrack();
+        long madeMs = nowMs.getAndAdd(50_000);
+
+        assertThat(outcomes(entry(SHIP, "distress", madeMs, 100))).containsExactly("placed");
+        assertThat(saved.getLast().signalTime(0)).isEqualTo(madeMs);
+        assertThat(outcomes(entry(SHIP, "distress", madeMs - 3_600_000, 100))).containsExactly("placed");
+        assertThat(saved.getLast().signalTime(0)).isEqualTo(nowMs.get() - 100);
+    }
+
+    @Test
+    void aCancellationThatIsOfferedAgainReachesEachTrackOnceAndAgainIfAnAlarmRises() {
+        String cancellation = entry(SHIP, "cancelled", nowMs.get(), 0);
+        outcomes(cancellation);
+        int row = addTrack();
+        outcomes(cancellation);
+        outcomes(cancellation);
+        assertThat(saved).hasSize(1);
+
+        picture.setCondition(row, Condition.with(Condition.NONE, Emergency.DISTRESS));
+        outcomes(cancellation);
+        outcomes(cancellation);
+        assertThat(saved).hasSize(2);
+    }
+
+    @Test
+    void theListIsTheSameInWhateverOrderTheWordsCome() {
+        var random = new Random(1);
+        var inDistress = new ArrayList<String>();
+        for (int craft = 0; craft < 40; craft++) {
+            String identity = "uas:" + craft;
+            var words = new ArrayList<String>();
+            boolean cancels = false;
+            for (int ageMs = 300_000; ageMs > 0; ageMs -= random.nextBoolean() ? 1 : random.nextInt(1, 200_000)) {
+                cancels = random.nextBoolean();
+                words.add(entry(identity, cancels ? "cancelled" : "distress", nowMs.get() - ageMs, ageMs));
+            }
+            Collections.shuffle(words, random);
+            int split = random.nextInt(words.size());
+            outcomes(words.subList(0, split).toArray(String[]::new));
+            words.subList(split, words.size()).forEach(this::outcomes);
+            if (!cancels) {
+                inDistress.add(identity);
+            }
+        }
+
+        assertThat(unplaced()).containsExactlyInAnyOrderElementsOf(inDistress);
+    }
+
+    @Test
+    void cancellationsTakeNoRoomFromCallsAndAFullTokenStillCancels() {
+        for (String emergency : List.of("cancelled", "distress")) {
+            for (int batch = 0; batch < 4; batch++) {
+                assertThat(outcomes(IntStream.range(50 * batch, 50 * batch + 50)
+                                .mapToObj(craft -> entry("uas:" + emergency + craft, emergency, nowMs.get(), 0))
+                                .toArray(String[]::new)))
+                        .containsOnly(emergency.equals("distress") ? "listed" : "over");
+            }
+        }
+        nowMs.addAndGet(1_000);
+
+        assertThat(post("dsc", "distress", 0).statusCode()).isEqualTo(429);
+        assertThat(outcomes(
+                        entry(SHIP, "distress", nowMs.get(), 0), entry("uas:distress7", "cancelled", nowMs.get(), 0)))
+                .containsExactly("full", "over");
+        assertThat(call("dsc", "distress", 0)).isEqualTo("listed");
+        assertThat(unplaced()).hasSize(200).doesNotContain("uas:distress7");
     }
 
     @Test
@@ -132,6 +206,20 @@ final class CallsTest {
         String body = "{\"calls\":[{\"sensor\":\"%s\",\"identity\":\"%s\",\"emergency\":\"%s\",\"age_ms\":%d}]}"
                 .formatted(sensor, SHIP, emergency, ageMs);
         return server.send(server.post("/v1/calls", TestServer.ADMIN, body));
+    }
+
+    private static String entry(String identity, String emergency, long timeMs, int ageMs) {
+        return "{\"sensor\":\"dsc\",\"identity\":\"%s\",\"emergency\":\"%s\",\"time\":%d,\"age_ms\":%d}"
+                .formatted(identity, emergency, timeMs, ageMs);
+    }
+
+    private List<String> outcomes(String... entries) {
+        String body = "{\"calls\":[" + String.join(",", entries) + "]}";
+        return json(server.send(server.post("/v1/calls", TestServer.ADMIN, body)))
+                .required("outcomes")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
     }
 
     private String call(String sensor, String emergency, int ageMs) {

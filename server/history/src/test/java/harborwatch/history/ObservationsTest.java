@@ -295,6 +295,7 @@ class ObservationsTest {
             rows.identityText[row] = null;
             rows.condition[row] = 0;
             rows.outline[row] = 0;
+            rows.signalAgeMs[row] = Observations.NO_SIGNAL_AGE;
             List<float[]> floats = floatsOf(rows);
             for (int field = 0; field < styles.length; field++) {
                 float[] choice = {
@@ -338,6 +339,7 @@ class ObservationsTest {
         rows.kind[row] = (byte) random.nextInt(Kind.values().length);
         rows.condition[row] = (char) (random.nextInt(3) * 0x2211);
         rows.outline[row] = row % 3 == 0 ? 0 : (int) (rows.seq[row] * 0x1234567) >>> 2;
+        rows.signalAgeMs[row] = row % 5 < 3 ? Observations.NO_SIGNAL_AGE : row % 4 * 1_200_000;
         if (random.nextBoolean()) {
             rows.setIdentity(row, random.nextBoolean() ? "uas:Δ-" + random.nextInt(5) : "mmsi:24000012" + track % 10);
         }

@@ -10,15 +10,17 @@ public final class ObservationCodec {
     private static final int PLAIN = 1;
     private static final int WITH_CONDITIONS = 2;
     private static final int WITH_OUTLINES = 3;
+    private static final int WITH_SIGNAL_AGES = 4;
     private static final int REQUIRED_BYTES_PER_ROW = 24;
 
     private ObservationCodec() {}
 
     public static void write(ByteWriter out, Observations batch) {
         int rows = batch.size();
-        boolean outlines = hasOutline(batch.outline, rows);
+        boolean ages = hasOtherThan(Observations.NO_SIGNAL_AGE, batch.signalAgeMs, rows);
+        boolean outlines = ages || hasOtherThan(Outline.NONE, batch.outline, rows);
         boolean conditions = outlines || hasCondition(batch.condition, rows);
-        out.putByte(outlines ? WITH_OUTLINES : conditions ? WITH_CONDITIONS : PLAIN)
+        out.putByte(ages ? WITH_SIGNAL_AGES : outlines ? WITH_OUTLINES : conditions ? WITH_CONDITIONS : PLAIN)
                 .putVarint(rows);
         TextColumn.writeRuns(out, batch.sensor, rows);
         out.putLongs(batch.seq, rows).putLongs(batch.time, rows);
@@ -32,10 +34,11 @@ public final class ObservationCodec {
         writeOptional(out, batch.identity, rows, Identity.NONE);
         TextColumn.writeSparse(out, row -> batch.identityText[row], rows);
         out.putChars(batch.condition, conditions ? rows : 0).putInts(batch.outline, outlines ? rows : 0);
+        out.putInts(batch.signalAgeMs, ages ? rows : 0);
     }
 
     public static Observations read(ByteReader in) {
-        int version = in.getVersion("the batch of observations", WITH_OUTLINES);
+        int version = in.getVersion("the batch of observations", WITH_SIGNAL_AGES);
         int rows = in.getCount();
         if (rows > in.remaining() / REQUIRED_BYTES_PER_ROW) {
             throw new FormatException("the data is too short for " + rows + " observations");
@@ -59,7 +62,12 @@ public final class ObservationCodec {
         readOptional(in, batch.identity, Identity.NONE);
         TextColumn.readSparse(in, rows, (text, row) -> batch.identityText[row] = text);
         in.getChars(batch.condition, version == PLAIN ? 0 : rows);
-        in.getInts(batch.outline, version == WITH_OUTLINES ? rows : 0);
+        in.getInts(batch.outline, version >= WITH_OUTLINES ? rows : 0);
+        if (version >= WITH_SIGNAL_AGES) {
+            in.getInts(batch.signalAgeMs, rows);
+        } else {
+            Arrays.fill(batch.signalAgeMs, Observations.NO_SIGNAL_AGE);
+        }
         return batch;
     }
 
@@ -86,12 +94,12 @@ public final class ObservationCodec {
         return any != Condition.NONE;
     }
 
-    private static boolean hasOutline(int[] column, int rows) {
-        int any = Outline.NONE;
+    private static boolean hasOtherThan(int absent, int[] column, int rows) {
+        int any = 0;
         for (int row = 0; row < rows; row++) {
-            any |= column[row];
+            any |= column[row] ^ absent;
         }
-        return any != Outline.NONE;
+        return any != 0;
     }
 
     private static void writeOptional(ByteWriter out, long[] column, int rows, long absent) {

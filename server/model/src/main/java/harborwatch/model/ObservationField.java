@@ -27,7 +27,8 @@ enum ObservationField {
     TO_BOW_M,
     TO_STERN_M,
     TO_PORT_M,
-    TO_STARBOARD_M;
+    TO_STARBOARD_M,
+    SIGNAL_AGE_MS;
 
     static final ObservationField[] ALL = values();
 

@@ -76,6 +76,9 @@ public final class ObservationJson {
             out.writeName(ObservationField.IDENTITY.key).writeString(identity);
         }
         writeCondition(out, batch.condition[row]);
+        if (batch.hasSignalAge(row)) {
+            out.writeName(ObservationField.SIGNAL_AGE_MS.key).writeNumber(batch.signalAgeMs[row]);
+        }
         int outline = batch.outline[row];
         if (outline != Outline.NONE) {
             out.writeName(ObservationField.TO_BOW_M.key).writeNumber(Outline.toBowM(outline));

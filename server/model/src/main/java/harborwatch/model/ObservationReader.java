@@ -100,6 +100,7 @@ public final class ObservationReader {
                 case EMERGENCY -> into.condition[row] = Condition.with(into.condition[row], choice(in, EMERGENCIES));
                 case TO_BOW_M, TO_STERN_M, TO_PORT_M, TO_STARBOARD_M ->
                     into.outline[row] = withDistance(into.outline[row], field, in.number());
+                case SIGNAL_AGE_MS -> into.signalAgeMs[row] = signalAgeMs(in);
             }
             present |= 1 << field.ordinal();
         }
@@ -113,6 +114,12 @@ public final class ObservationReader {
     /** A run of one sensor shares one string, which later stages hash and compare once. */
     private static String sensor(String name, Observations batch, int row) {
         return row > 0 && batch.sensor[row - 1].equals(name) ? batch.sensor[row - 1] : name;
+    }
+
+    private static int signalAgeMs(JsonLine in) {
+        long ageMs = in.wholeNumber();
+        ObservationRules.SIGNAL_AGE.check(ageMs);
+        return (int) ageMs;
     }
 
     private static int withDistance(int outline, ObservationField side, double metres) {

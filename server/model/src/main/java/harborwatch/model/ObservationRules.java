@@ -12,6 +12,7 @@ public final class ObservationRules {
     static final Range LON = new Range("lon", -180, 180);
     static final Range HEADING = new Range("heading_deg", -360, 360);
     static final Range SCAN = new Range("scan", 0, 1L << 53);
+    static final Range SIGNAL_AGE = new Range("signal_age_ms", 0, Observations.MOST_SIGNAL_AGE_MS);
 
     private static final Range SEQ = new Range("seq", 0, 1L << 53);
     // Up to the end of the year 9999.
@@ -99,6 +100,9 @@ public final class ObservationRules {
         COURSE.check(batch.courseDeg[row]);
         if (batch.scan[row] != Observations.NO_SCAN) {
             SCAN.check(batch.scan[row]);
+        }
+        if (batch.hasSignalAge(row)) {
+            SIGNAL_AGE.check((long) batch.signalAgeMs[row]);
         }
         if (batch.kind[row] < 0 || batch.kind[row] >= KINDS) {
             throw new FormatException("kind code " + batch.kind[row] + " is not known");

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Observations {
     public static final long NO_SCAN = -1;
+    public static final int NO_SIGNAL_AGE = -1;
+    public static final int MOST_SIGNAL_AGE_MS = 3_600_000;
 
     /** Fewer rows than this are copied sooner one by one. */
     private static final int FEWEST_FOR_COLUMNS = 8;
@@ -36,6 +38,8 @@ public final class Observations {
     public char[] condition;
     /** Packed as {@link Outline} says. */
     public int[] outline;
+    /** How long before the row's time its distress call, or its cancellation, was made. */
+    public int[] signalAgeMs;
     /** {@link Identity} keys. */
     public long[] identity;
     /** Set only where {@link Identity#needsText} holds. */
@@ -64,6 +68,7 @@ public final class Observations {
         kind = new byte[capacity];
         condition = new char[capacity];
         outline = new int[capacity];
+        signalAgeMs = new int[capacity];
         identity = new long[capacity];
         identityText = new String[capacity];
     }
@@ -91,6 +96,7 @@ public final class Observations {
         kind[row] = Kind.UNKNOWN.code();
         condition[row] = Condition.NONE;
         outline[row] = Outline.NONE;
+        signalAgeMs[row] = NO_SIGNAL_AGE;
         identity[row] = Identity.NONE;
         identityText[row] = null;
         return row;
@@ -115,6 +121,7 @@ public final class Observations {
         kind[row] = source.kind[sourceRow];
         condition[row] = source.condition[sourceRow];
         outline[row] = source.outline[sourceRow];
+        signalAgeMs[row] = source.signalAgeMs[sourceRow];
         identity[row] = source.identity[sourceRow];
         identityText[row] = source.identityText[sourceRow];
         return row;
@@ -150,6 +157,7 @@ public final class Observations {
         System.arraycopy(source.kind, from, kind, size, count);
         System.arraycopy(source.condition, from, condition, size, count);
         System.arraycopy(source.outline, from, outline, size, count);
+        System.arraycopy(source.signalAgeMs, from, signalAgeMs, size, count);
         System.arraycopy(source.identity, from, identity, size, count);
         System.arraycopy(source.identityText, from, identityText, size, count);
         size += count;
@@ -158,6 +166,19 @@ public final class Observations {
     public void setIdentity(int row, String text) {
         identity[row] = Identity.keyOf(text);
         identityText[row] = Identity.needsText(identity[row]) ? text : null;
+    }
+
+    public boolean hasSignalAge(int row) {
+        return signalAgeMs[row] != NO_SIGNAL_AGE;
+    }
+
+    /** When the row's distress call, or its cancellation, was made. */
+    public long signalTime(int row) {
+        return time[row] - Math.max(0, signalAgeMs[row]);
+    }
+
+    public void setSignalTime(int row, long timeMs) {
+        signalAgeMs[row] = Math.clamp(time[row] - timeMs, 0, MOST_SIGNAL_AGE_MS);
     }
 
     /** Sets the number of rows. The caller fills every column of any rows that this adds. */
@@ -198,6 +219,7 @@ public final class Observations {
         kind = Arrays.copyOf(kind, capacity);
         condition = Arrays.copyOf(condition, capacity);
         outline = Arrays.copyOf(outline, capacity);
+        signalAgeMs = Arrays.copyOf(signalAgeMs, capacity);
         identity = Arrays.copyOf(identity, capacity);
         identityText = Arrays.copyOf(identityText, capacity);
     }

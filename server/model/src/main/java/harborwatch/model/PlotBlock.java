@@ -49,7 +49,7 @@ public final class PlotBlock {
         }
         int described = 0;
         for (int row = from; row < to; row++) {
-            described |= rows.condition[row] | rows.outline[row];
+            described |= rows.condition[row] | rows.outline[row] | (rows.signalAgeMs[row] + 1);
         }
         floatsPresent = 0;
         for (int field = 0; field < FLOATS; field++) {

@@ -13,7 +13,7 @@ class ObservationReaderTest {
                     + "\"err_m\":38.5,\"err_minor_m\":9,\"err_axis_deg\":-0.0,\"scan\":0}",
             "{\"sensor\": \"ais\", \"seq\": 12, \"time\": \"2027-01-04T22:15:03.120Z\", \"lat\": 0.30000000000000004,"
                     + " \"lon\": 23.123456789012345, \"kind\": \"vessel\", \"identity\": \"mmsi:237000001\","
-                    + " \"alt_m\": null, \"heading_deg\": 7, \"nav_status\": \"moored\"} \r",
+                    + " \"alt_m\": null, \"heading_deg\": 7, \"signal_age_ms\": 900, \"nav_status\": \"moored\"} \r",
             "{\"identity\":\"uas:{x}\",\"lon\":-1,\"lat\":12345678e-7,\"time\":12345678,\"seq\":0,\"sensor\":\"d\"}");
     private static final String STRAYS = "0123456789.-+eE\"\\,:{}[] \tnul/\0\177\200\377";
 

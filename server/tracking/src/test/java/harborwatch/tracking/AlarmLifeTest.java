@@ -102,19 +102,24 @@ class AlarmLifeTest {
         });
     }
 
-    @Test
-    @KnownBug("namesake-cancels-anothers-alarm")
-    void aCancellationFromAnotherShipWithTheSameIdentityEndsNoAlarm() {
+    /** The casualty goes on reporting or sinks, and the other ship is heard from the start or only later. */
+    @ParameterizedTest
+    @CsvSource({"4000,200,0,-1", "4000,200,0,60", "400,200,0,-1", "4000,50,55,-1", "4000,50,55,52", "30000,200,69,-1"})
+    void aCancellationFromAnotherShipWithTheSameIdentityEndsNoAlarm(
+            double eastM, int sinksS, int heardFromS, int takeoverS) {
         desk.play(0, 80, second -> {
-            if (second % 6 == 0) {
+            if (second == takeoverS) {
+                desk.failOver(0);
+            }
+            if (second % 6 == 0 && second < sinksS) {
                 desk.fix("ais", SHIP, 0, 0, 0, 0);
                 desk.stateError(5);
                 if (second > 30 && second < 50) {
                     desk.signal(Emergency.DISTRESS);
                 }
             }
-            if (second % 6 == 3) {
-                desk.fix("ais", SHIP, 4000, 0, 0, 0);
+            if (second % 6 == 3 && second >= heardFromS) {
+                desk.fix("ais", SHIP, eastM, 0, 0, 0);
                 desk.stateError(5);
                 if (second == 69) {
                     desk.cancel();
@@ -122,7 +127,30 @@ class AlarmLifeTest {
             }
         });
 
-        assertThat(desk.alarms()).hasSize(1);
+        assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 0, 0) < 20);
+    }
+
+    @Test
+    void aShipCancelsACallThatWasRepeatedWithAWrongPlace() {
+        desk.play(0, 600, second -> {
+            if (second % 240 == 33) {
+                call(SHIP, 9_000);
+                desk.stateError(20);
+            }
+            if (second == 540) {
+                assertThat(desk.alarms()).hasSize(1);
+                desk.failOver(0);
+            }
+            if (second % 10 == 0) {
+                desk.fix("ais", SHIP, 0, 0, 0, 0);
+                desk.stateError(5);
+            }
+            if (second == 570) {
+                desk.cancel();
+            }
+        });
+
+        assertThat(desk.alarms()).isEmpty();
     }
 
     @Test

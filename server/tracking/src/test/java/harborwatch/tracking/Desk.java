@@ -113,6 +113,11 @@ final class Desk {
         pending.time[pending.size() - 1] -= ageMs;
     }
 
+    /** Has the last report state when its call or cancellation was made. */
+    void said(long timeMs) {
+        pending.setSignalTime(pending.size() - 1, timeMs);
+    }
+
     /** Queues a correction where its track was last published. */
     void correct(Correction.Action action, long id, long into, @Nullable String identity) {
         int row = picture.rowOf(id);

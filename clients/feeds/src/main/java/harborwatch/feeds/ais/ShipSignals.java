@@ -53,8 +53,9 @@ final class ShipSignals {
             return;
         }
         boolean isSecond = call.isExact() && !out.withdraw(sensor, lastCallSeq);
+        long saidMs = signals.saidMs(identity, timeMs);
         // Under the same time, it would pass for a second reception of the rough one.
-        lastCallMs = isSecond ? Math.max(timeMs, lastCallMs + 1) : timeMs;
+        lastCallMs = isSecond ? Math.max(saidMs, lastCallMs + 1) : saidMs;
         int row = out.begin(sensor, lastCallMs, call.lat(), call.lon(), Kind.VESSEL, place);
         if (row < 0) {
             // A radio without a fix may send zeros.
@@ -67,6 +68,7 @@ final class ShipSignals {
         batch.errM[row] = call.errorM(timeMs);
         Emergency named = Transponders.either(Emergency.ofBeacon(batch.identity[row]), call.emergency());
         batch.condition[row] = cancels ? Signals.CANCELLED : Condition.with(Condition.NONE, named);
+        batch.setSignalTime(row, saidMs);
         out.commit(place);
     }
 

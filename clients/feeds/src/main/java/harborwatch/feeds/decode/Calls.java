@@ -1,6 +1,7 @@
 package harborwatch.feeds.decode;
 
 import harborwatch.model.Condition;
+import harborwatch.model.DistressLane;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.NavStatus;
@@ -16,8 +17,18 @@ import org.jspecify.annotations.Nullable;
 public final class Calls {
     public static final long LIFE_MS = UnplacedCall.LIFE_MS;
 
-    /** {@link Emergency#NONE} once it is cancelled. */
-    private record Call(Emergency emergency, long saidMs, long fromMs, long untilMs) {}
+    /** The cluster refuses a report that is 5 s ahead. */
+    static final long MOST_LEAD_MS = 3_000;
+
+    /**
+     * @param emergency {@link Emergency#NONE} once it is cancelled
+     * @param saidMs when it was heard, or just after the word that it follows, since the cluster orders them by this alone
+     */
+    private record Call(Emergency emergency, long heardMs, long saidMs, long untilMs) {
+        boolean cancels() {
+            return emergency == Emergency.NONE;
+        }
+    }
 
     private final Map<Long, Call> calls = new Recent<>(10_000);
     private final Map<Long, Sighting> sightings = new Recent<>(200_000);
@@ -25,30 +36,47 @@ public final class Calls {
     /** Where each craft's last call put it. A position that is old or typed in gets a track of its own, on any shard. */
     private final Map<Long, Sighting> placesOfCalls = new Recent<>(10_000);
 
+    /** The time of each craft's last report that signalled distress by itself. */
+    private final Map<Long, Long> ownSignalsMs = new Recent<>(10_000);
+
     /** Marks the craft's positions for a while, so that the alarm is raised even if the cluster misses the call itself. */
     synchronized void open(long identity, Emergency emergency, long timeMs, long untilMs) {
-        note(identity, new Call(emergency, timeMs, timeMs - LIFE_MS, untilMs));
+        note(identity, emergency, timeMs, timeMs, untilMs);
     }
 
+    /** It follows the craft's own signals, even if a fast clock has dated those. */
     synchronized void cancel(long identity, long timeMs) {
-        note(identity, new Call(Emergency.NONE, timeMs, timeMs, timeMs + LIFE_MS));
+        long saidMs = Math.clamp(ownSignalsMs.getOrDefault(identity, 0L) + 1, timeMs, timeMs + MOST_LEAD_MS);
+        note(identity, Emergency.NONE, timeMs, saidMs, timeMs + LIFE_MS);
     }
 
     /** Whether the craft has said something since, as when this came over a link that had stalled. */
     synchronized boolean isOutdated(long identity, long timeMs) {
         Call last = calls.get(identity);
-        return last != null && last.saidMs > timeMs && last.saidMs - timeMs < LIFE_MS;
+        return last != null && last.heardMs > timeMs && last.heardMs - timeMs < LIFE_MS;
     }
 
-    private void note(long identity, Call call) {
-        if (!isOutdated(identity, call.saidMs)) {
-            calls.put(identity, call);
+    /** The time by which the cluster is to order the craft's word that was heard then. */
+    synchronized long saidMs(long identity, long heardMs) {
+        Call last = calls.get(identity);
+        return last != null && last.heardMs == heardMs ? last.saidMs : heardMs;
+    }
+
+    private void note(long identity, Emergency emergency, long heardMs, long soonestMs, long untilMs) {
+        if (isOutdated(identity, heardMs)) {
+            return;
         }
+        Call last = calls.get(identity);
+        long saidMs = soonestMs;
+        if (last != null && last.heardMs <= heardMs) {
+            saidMs = Math.max(saidMs, last.saidMs + (last.cancels() == (emergency == Emergency.NONE) ? 0 : 1));
+        }
+        calls.put(identity, new Call(emergency, heardMs, saidMs, untilMs));
     }
 
     synchronized boolean isCancelled(String identity, long timeMs) {
         Call call = at(Identity.keyOf(identity), timeMs);
-        return call != null && call.emergency == Emergency.NONE;
+        return call != null && call.cancels();
     }
 
     synchronized @Nullable Sighting lastSighting(long identity) {
@@ -75,15 +103,21 @@ public final class Calls {
         if (call != null && Condition.emergency(condition) != Emergency.NONE && Float.isNaN(rows.speedMps[row])) {
             placesOfCalls.put(identity, Sighting.of(rows, row));
         }
-        if (call != null && call.emergency != Emergency.NONE && Condition.emergency(condition) == Emergency.NONE) {
+        if (DistressLane.isDistress(rows, row) && !rows.hasSignalAge(row)) {
+            ownSignalsMs.put(identity, rows.time[row]);
+        }
+        if (call != null && !call.cancels() && Condition.emergency(condition) == Emergency.NONE) {
             boolean test = Condition.navStatus(condition) == NavStatus.BEACON_TEST;
             rows.condition[row] =
                     Condition.with(test ? Condition.with(condition, NavStatus.UNKNOWN) : condition, call.emergency);
+            rows.setSignalTime(row, call.saidMs);
         }
     }
 
     private @Nullable Call at(long identity, long timeMs) {
         Call call = calls.get(identity);
-        return call != null && timeMs >= call.fromMs && timeMs <= call.untilMs ? call : null;
+        return call != null && timeMs >= call.heardMs - (call.cancels() ? 0 : LIFE_MS) && timeMs <= call.untilMs
+                ? call
+                : null;
     }
 }

@@ -21,9 +21,6 @@ public final class Signals {
     private static final Skip UNPLACED =
             Skip.noPosition("a distress call or its end, from a craft whose position is not known yet");
 
-    /** The cluster refuses a report that is 5 s ahead. */
-    private static final long MOST_LEAD_MS = 3_000;
-
     private final Decoding out;
     private final Calls calls;
 
@@ -41,10 +38,15 @@ public final class Signals {
 
     /** The cluster is told too, since it may list a call of this craft that had no position. */
     public void close(Sensor sensor, String identity, long timeMs) {
-        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)) {
-            out.call(new UnplacedCall(sensor.name(), identity, Emergency.NONE, timeMs));
-        }
         calls.cancel(Identity.keyOf(identity), timeMs);
+        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)) {
+            out.call(new UnplacedCall(sensor.name(), identity, Emergency.NONE, saidMs(identity, timeMs)));
+        }
+    }
+
+    /** The time to give a call that was heard then. It is a little later if it would else not follow the craft's last word. */
+    public long saidMs(String identity, long heardMs) {
+        return calls.saidMs(Identity.keyOf(identity), heardMs);
     }
 
     public boolean isCancelled(String identity, long timeMs) {
@@ -68,23 +70,28 @@ public final class Signals {
         }
         Emergency ofBeacon = Emergency.ofBeacon(Identity.keyOf(identity));
         if (emergency != Emergency.NONE && !calls.isOutdated(Identity.keyOf(identity), timeMs)) {
-            out.call(new UnplacedCall(sensor.name(), identity, Transponders.either(ofBeacon, emergency), timeMs));
+            out.call(new UnplacedCall(
+                    sensor.name(), identity, Transponders.either(ofBeacon, emergency), saidMs(identity, timeMs)));
         }
         out.skip(UNPLACED, place);
     }
 
-    /** A cancellation must follow the last marked position, even by a fast clock, and reach each track that has the alarm. */
+    /** A cancellation must reach each track that has the alarm. */
     private void cancel(Sensor sensor, Sighting last, long timeMs, Supplier<String> place) {
-        long laterMs = Math.clamp(last.timeMs() + 1, timeMs, timeMs + MOST_LEAD_MS);
-        report(sensor, last, Emergency.NONE, laterMs, place);
+        report(sensor, last, Emergency.NONE, timeMs, place);
         Sighting called = calls.takePlaceOfCall(last.identity());
         if (called != null && (called.latE7() != last.latE7() || called.lonE7() != last.lonE7())) {
-            report(sensor, called, Emergency.NONE, laterMs, place);
+            report(sensor, called, Emergency.NONE, timeMs, place);
         }
     }
 
     /** {@link Emergency#NONE} cancels. */
-    public void report(Sensor sensor, Sighting last, Emergency emergency, long timeMs, Supplier<String> place) {
+    public void report(Sensor sensor, Sighting last, Emergency emergency, long heardMs, Supplier<String> place) {
+        long saidMs = calls.saidMs(last.identity(), heardMs);
+        // A cancellation comes after the last marked position, even by a fast clock.
+        long timeMs = emergency == Emergency.NONE
+                ? Math.max(saidMs, Math.min(last.timeMs() + 1, heardMs + Calls.MOST_LEAD_MS))
+                : saidMs;
         double lat = Degrees.fromE7(last.latE7());
         int row = out.begin(sensor, timeMs, lat, Degrees.fromE7(last.lonE7()), last.kind(), place);
         if (row >= 0) {
@@ -94,6 +101,7 @@ public final class Signals {
             batch.identityText[row] = last.identityText();
             batch.errM[row] = last.errorAt(timeMs);
             batch.condition[row] = emergency == Emergency.NONE ? CANCELLED : Condition.with(Condition.NONE, named);
+            batch.setSignalTime(row, saidMs);
             out.commitSignal(place);
         }
     }

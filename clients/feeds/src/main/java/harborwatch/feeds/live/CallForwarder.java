@@ -14,15 +14,19 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Passes on the calls that the feed has no position for, and offers each again until its craft has a track. Thread-safe. */
+/**
+ * Passes on the calls that the feed has no position for, and offers each again until its craft has a track. A cancellation
+ * is offered for as long as another feed may still bring the call that it ended. Thread-safe.
+ */
 final class CallForwarder {
     private static final Logger log = LoggerFactory.getLogger(CallForwarder.class);
     private static final int CALLS_PER_REQUEST = 50;
     private static final long OFFER_EVERY_MS = 2_000;
+    private static final long CANCEL_EVERY_MS = 4_000;
 
     private enum Stage {
         UNSENT,
-        LISTED,
+        OPEN,
         DONE
     }
 
@@ -74,7 +78,13 @@ final class CallForwarder {
             due.forEach(offer -> settle(offer, "refused: " + e.getMessage()));
         } catch (IOException e) {
             log.warn("calls wait count={} detail=\"{}\"", due.size(), e.getMessage());
+            due.forEach(this::putLast);
         }
+    }
+
+    /** Calls that the cluster has no room for must not hold up the others. */
+    private synchronized void putLast(Offer sent) {
+        offers.replace(sent.call.identity(), sent, new Offer(sent.call, sent.stage, clock.millis()));
     }
 
     private synchronized List<Offer> due() {
@@ -94,8 +104,9 @@ final class CallForwarder {
                 && (sent.dueMs == 0 || !List.of("placed", "listed").contains(outcome))) {
             log.warn("call-without-position identity=\"{}\" outcome=\"{}\"", call.identity(), outcome);
         }
-        Stage stage = outcome.equals("listed") ? Stage.LISTED : Stage.DONE;
-        offers.replace(call.identity(), sent, new Offer(call, stage, clock.millis() + OFFER_EVERY_MS));
+        boolean isOpen = (call.cancels() ? List.of("over") : List.of("listed", "full")).contains(outcome);
+        long dueMs = clock.millis() + (call.cancels() ? CANCEL_EVERY_MS : OFFER_EVERY_MS);
+        offers.replace(call.identity(), sent, new Offer(call, isOpen ? Stage.OPEN : Stage.DONE, dueMs));
     }
 
     private JsonNode toJson(UnplacedCall call) {
@@ -106,6 +117,7 @@ final class CallForwarder {
                 .put(
                         "emergency",
                         call.cancels() ? "cancelled" : call.emergency().label())
+                .put("time", call.timeMs())
                 .put("age_ms", Math.clamp(clock.millis() - call.timeMs(), 0, Integer.MAX_VALUE));
     }
 }

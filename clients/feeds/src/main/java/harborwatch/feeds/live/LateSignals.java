@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * The cluster refuses an old report, but a call for help that was held up is still news, and so is its cancellation. Only
- * a craft's last word is, on whichever link it came. Thread-safe.
+ * a craft's last word is, on whichever link it came. It is sent as of now, and says when it was made. Thread-safe.
  */
 final class LateSignals {
     /** {@code sentAsOfMs} is the time of the newest row that carries it. */
@@ -63,6 +63,7 @@ final class LateSignals {
                 renewed.identityText[copy] = refused.identityText[row];
                 renewed.condition[copy] = refused.condition[row];
                 renewed.errM[copy] = Sighting.of(refused, row).errorAt(nowMs);
+                renewed.setSignalTime(copy, Math.min(refused.signalTime(row), word.saidMs));
             }
         }
         for (int row = 0; row < renewed.size(); row++) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -362,6 +363,19 @@ final class AisSignalsTest {
 
         assertThat(cancelled.emergencies()).last().isEqualTo(Emergency.NONE);
         assertThat(calling.emergencies()).last().isEqualTo(Emergency.DISTRESS);
+    }
+
+    @Test
+    void markedPositionsSayWhenTheCallWasMadeAndWordsOfOneMomentKeepTheirOrder() {
+        Heard heard = Heard.in(fix(0)
+                + text(10, 14, "MAYDAY")
+                + fix(70)
+                + text(80, 14, "CANCEL MAYDAY")
+                + text(80, 14, "MAYDAY")
+                + text(80, 14, "CANCEL MAYDAY"));
+
+        assertThat(IntStream.range(1, heard.rows.size()).mapToObj(row -> heard.rows.signalTime(row) - NOON))
+                .containsExactly(10_000L, 10_000L, 80_000L, 80_001L, 80_002L);
     }
 
     private static String text(int second, int type, String text) {

@@ -45,8 +45,12 @@ final class FakeNode implements AutoCloseable {
             reply(exchange, 200, "{}");
         });
         server.createContext("/v1/calls", exchange -> {
-            callBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-            reply(exchange, status, "{\"outcomes\":[\"listed\"]}");
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            callBodies.add(body);
+            reply(
+                    exchange,
+                    status,
+                    "{\"outcomes\":[\"%s\"]}".formatted(body.contains("cancelled") ? "over" : "listed"));
         });
         server.createContext("/v1/whoami", exchange -> reply(exchange, whoamiStatus, "{}"));
         server.start();

@@ -246,6 +246,20 @@ final class FeedTest {
     }
 
     @Test
+    void aCancellationIsOfferedAgainUnderItsOwnTime() throws Exception {
+        long saidMs = System.currentTimeMillis() - 60_000;
+        runUntil(() -> node.callBodies.size() >= 2, feed -> {
+            feed.submit(new UnplacedCall("ais", "mmsi:000000001", Emergency.NONE, saidMs));
+            while (true) {
+                Thread.sleep(100);
+                aheadMs.addAndGet(1_000);
+            }
+        });
+
+        assertThat(node.callBodies).allMatch(body -> body.contains("\"time\":" + saidMs));
+    }
+
+    @Test
     void aBadTokenStopsAFeedThatHasHeardNothing() {
         node.whoamiStatus = 401;
 

@@ -35,6 +35,7 @@ final class LateSignalsTest {
             Observations renewed = signals.renew(sent, START_MS + afterMs);
             assertThat(renewed.size()).isOne();
             assertThat(renewed.time[0]).isEqualTo(START_MS + afterMs);
+            assertThat(renewed.signalTime(0)).isEqualTo(START_MS);
             assertThat(renewed.condition[0]).isEqualTo(sent.condition[0]);
             assertThat(signals.renew(sent, START_MS + afterMs).size()).isZero();
             sent = renewed;

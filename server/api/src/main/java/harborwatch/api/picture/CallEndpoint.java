@@ -1,5 +1,7 @@
 package harborwatch.api.picture;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.http.ApiException;
@@ -27,15 +29,18 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Takes distress calls that have no position. One whose identity has a track becomes an observation there. Any other goes
- * on the {@link CallList}, and its sender offers it again until the craft has a track.
+ * on the {@link CallList}, and its sender offers it again until the craft has a track. Each observation says when its
+ * call or cancellation was made, so the tracker alone decides which came last.
  */
 public final class CallEndpoint implements Endpoints {
     private static final int MOST_CALLS = 50;
@@ -45,8 +50,23 @@ public final class CallEndpoint implements Endpoints {
     /** So rough that the tracker takes the signal from it, and not the position. */
     private static final float LEAST_ERROR_M = 200;
 
-    /** A cancellation is saved under its own time, so that it ends no later call. An older one would be refused. */
-    private static final long CANCELS_FOR_MS = 25_000;
+    /** A sender whose clock is this far behind the age that it states has a wrong clock. A call must not lapse for that. */
+    private static final long LONGEST_TRANSIT_MS = 300_000;
+
+    /** A cancellation that has not ended an alarm is most likely older than that, but it may have missed the track. */
+    private static final long CANCELS_AGAIN_MS = 30_000;
+
+    private static final long CLOCKS_DIFFER_MS = 1_000;
+    private static final int MOST_DELIVERIES = 10_000;
+
+    /** A cancellation at one track. */
+    private record Delivery(long track, boolean isInDistress, long saidMs) {}
+
+    private record Placing(Observations signals, List<Delivery> deliveries) {}
+
+    /** When each was saved. A sender offers a cancellation again and again, and a track needs it once. */
+    private final Cache<Delivery, Long> delivered =
+            CacheBuilder.newBuilder().maximumSize(MOST_DELIVERIES).build();
 
     private final TrackSource picture;
     private final Function<Observations, CompletableFuture<Outcome>> save;
@@ -79,7 +99,10 @@ public final class CallEndpoint implements Endpoints {
         if (!entries.isArray() || entries.size() > MOST_CALLS) {
             throw new ApiException(400, "calls must be a list of up to " + MOST_CALLS + " objects");
         }
-        List<UnplacedCall> calls = entries.valueStream().map(this::callOf).toList();
+        long nowMs = clock.millis();
+        List<UnplacedCall> calls = IntStream.range(0, entries.size())
+                .mapToObj(i -> callOf(entries.get(i), isCancelledBelow(entries, i) ? nowMs - 1 : nowMs))
+                .toList();
         Runnable release = posts.acquire(request);
         request.addEndHandler(_ -> release.run());
         TrackReplies.workOn(
@@ -90,16 +113,17 @@ public final class CallEndpoint implements Endpoints {
                 placings -> take(request, calls, placings));
     }
 
-    private void take(RoutingContext request, List<UnplacedCall> calls, List<Observations> placings) {
+    private void take(RoutingContext request, List<UnplacedCall> calls, List<Placing> placings) {
         Routes.checkAgain(request);
         Grant caller = Routes.caller(request);
         var outcomes = new ArrayList<String>();
         var signals = new Observations();
+        var deliveries = new ArrayList<Delivery>();
         var listed = new ArrayList<UnplacedCall>();
         var placed = new HashSet<String>();
         for (int i = 0; i < calls.size(); i++) {
             UnplacedCall call = calls.get(i);
-            Observations placing = placings.get(i);
+            Placing placing = placings.get(i);
             if (!caller.mayWriteAs(call.sensor())) {
                 outcomes.add("forbidden");
             } else if (isMuted.test(call.sensor())) {
@@ -107,18 +131,31 @@ public final class CallEndpoint implements Endpoints {
             } else if (list.isOver(call)) {
                 outcomes.add("over");
             } else {
-                for (int row = 0; row < placing.size(); row++) {
-                    signals.add(placing, row);
-                }
-                boolean isPlaced = placing.size() > 0 && !call.cancels();
+                signals.addAll(placing.signals);
+                deliveries.addAll(placing.deliveries);
+                boolean isPlaced = placing.signals.size() > 0 && !call.cancels();
                 var _ = isPlaced ? placed.add(call.identity()) : listed.add(call);
                 outcomes.add(call.cancels() ? "over" : isPlaced ? "placed" : "listed");
             }
         }
+        CompletableFuture<Set<UnplacedCall>> unlisted = saveAll(signals).thenCompose(_ -> {
+            deliveries.forEach(delivery -> delivered.put(delivery, clock.millis()));
+            return list.update(caller.id(), listed, placed);
+        });
         Replies.when(
                 request,
-                saveAll(signals).thenCompose(_ -> list.update(caller.id(), listed, placed)),
-                _ -> Replies.json(request, Map.of("outcomes", outcomes)));
+                unlisted.thenApply(refused -> withFull(outcomes, calls, refused)),
+                answers -> Replies.json(request, Map.of("outcomes", answers)));
+    }
+
+    private static List<String> withFull(List<String> outcomes, List<UnplacedCall> calls, Set<UnplacedCall> unlisted) {
+        if (!calls.isEmpty() && unlisted.containsAll(calls)) {
+            throw new ApiException(
+                    429, "a token may have " + CallList.MOST_OF_A_TOKEN + " calls without a position at once");
+        }
+        return IntStream.range(0, calls.size())
+                .mapToObj(i -> unlisted.contains(calls.get(i)) ? "full" : outcomes.get(i))
+                .toList();
     }
 
     private CompletableFuture<Void> saveAll(Observations signals) {
@@ -131,39 +168,55 @@ public final class CallEndpoint implements Endpoints {
                 });
     }
 
-    /** At each, since an identity may be shared. */
-    private Observations atItsTracks(UnplacedCall call, TrackList tracks) {
+    /** At each, since an identity may be shared. A track with no alarm gets a cancellation too, as the call may yet come. */
+    private Placing atItsTracks(UnplacedCall call, TrackList tracks) {
         TrackRows rows = tracks.rows();
         long identity = Identity.keyOf(call.identity());
         long nowMs = clock.millis();
-        var signals = new Observations(1);
+        var placing = new Placing(new Observations(1), new ArrayList<>());
         for (int row = 0; row < rows.size(); row++) {
-            if (rows.identity(row) == identity && (!call.cancels() || ends(call, rows.condition(row), nowMs))) {
-                int signal = signals.add(
-                        call.sensor(),
-                        random.nextLong(1L << 53),
-                        call.cancels() ? call.timeMs() : nowMs,
-                        rows.latE7(row),
-                        rows.lonE7(row));
-                double sailedM =
-                        Math.hypot(rows.eastMps(row), rows.northMps(row)) * Math.abs(nowMs - rows.time(row)) / 1000;
-                signals.setIdentity(signal, call.identity());
-                signals.kind[signal] = rows.kind(row).code();
-                signals.errM[signal] = Math.round(LEAST_ERROR_M + (Double.isNaN(sailedM) ? 0 : sailedM));
-                signals.condition[signal] = call.cancels()
-                        ? Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED)
-                        : Condition.with(Condition.NONE, call.emergency());
-                ObservationRules.enforce(signals, signal);
+            if (rows.identity(row) == identity) {
+                var delivery = new Delivery(
+                        rows.id(row), Condition.emergency(rows.condition(row)) != Emergency.NONE, call.timeMs());
+                if (!call.cancels()) {
+                    addSignal(call, rows, row, nowMs, placing.signals);
+                } else if (isDue(delivery, nowMs)) {
+                    addSignal(call, rows, row, nowMs, placing.signals);
+                    placing.deliveries.add(delivery);
+                }
             }
         }
-        return signals;
+        return placing;
     }
 
-    private static boolean ends(UnplacedCall cancellation, char condition, long nowMs) {
-        return Condition.emergency(condition) != Emergency.NONE && nowMs - cancellation.timeMs() <= CANCELS_FOR_MS;
+    private boolean isDue(Delivery delivery, long nowMs) {
+        Long savedMs = delivered.getIfPresent(delivery);
+        return savedMs == null || (delivery.isInDistress && nowMs - savedMs >= CANCELS_AGAIN_MS);
     }
 
-    private UnplacedCall callOf(JsonNode entry) {
+    private void addSignal(UnplacedCall call, TrackRows rows, int row, long nowMs, Observations signals) {
+        int signal = signals.add(call.sensor(), random.nextLong(1L << 53), nowMs, rows.latE7(row), rows.lonE7(row));
+        double sailedM = Math.hypot(rows.eastMps(row), rows.northMps(row)) * Math.abs(nowMs - rows.time(row)) / 1000;
+        signals.setIdentity(signal, call.identity());
+        signals.kind[signal] = rows.kind(row).code();
+        signals.errM[signal] = Math.round(LEAST_ERROR_M + (Double.isNaN(sailedM) ? 0 : sailedM));
+        signals.condition[signal] = call.cancels()
+                ? Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED)
+                : Condition.with(Condition.NONE, call.emergency());
+        signals.setSignalTime(signal, call.timeMs());
+        ObservationRules.enforce(signals, signal);
+    }
+
+    /** Entries that state no time count in the order of the list. */
+    private static boolean isCancelledBelow(JsonNode entries, int index) {
+        return entries.valueStream()
+                .skip(index + 1L)
+                .anyMatch(later ->
+                        later.path("identity").equals(entries.get(index).path("identity"))
+                                && CANCELLED.equals(later.path("emergency").stringValue(null)));
+    }
+
+    private UnplacedCall callOf(JsonNode entry, long arrivalMs) {
         String label = text(entry, "emergency");
         Emergency emergency = Stream.of(Emergency.values())
                 .filter(one -> label.equals(one == Emergency.NONE ? CANCELLED : one.label()))
@@ -173,8 +226,18 @@ public final class CallEndpoint implements Endpoints {
         if (!age.isMissingNode() && (!age.isInt() || age.asInt() < 0)) {
             throw new ApiException(400, "age_ms must be a whole number of milliseconds, from 0");
         }
+        JsonNode time = entry.path("time");
+        if (!time.isMissingNode() && (!time.isIntegralNumber() || !time.canConvertToLong() || time.asLong() < 0)) {
+            throw new ApiException(400, "time must be a whole number of milliseconds since 1970");
+        }
+        long byAgeMs = arrivalMs - age.asInt(0);
+        long statedMs = time.isMissingNode() ? byAgeMs : time.asLong();
+        // A fast clock would date a cancellation after calls that follow it.
+        statedMs = statedMs > byAgeMs + CLOCKS_DIFFER_MS ? byAgeMs : Math.min(statedMs, clock.millis());
+        boolean hasWrongClock =
+                !age.isMissingNode() && emergency != Emergency.NONE && byAgeMs - statedMs > LONGEST_TRANSIT_MS;
         return new UnplacedCall(
-                text(entry, "sensor"), text(entry, "identity"), emergency, clock.millis() - age.asInt(0));
+                text(entry, "sensor"), text(entry, "identity"), emergency, hasWrongClock ? byAgeMs : statedMs);
     }
 
     private static String text(JsonNode entry, String field) {

@@ -272,17 +272,19 @@ paths:
                       identity: {type: string, maxLength: 128}
                       emergency: {type: string, description: 'As in an observation, or `cancelled`.'}
                       age_ms: {type: integer, minimum: 0, description: How long ago it was heard.}
+                      time: {type: integer, format: int64, minimum: 0, description: 'When it was heard. Unlike `age_ms`, this stays true if the request is held up. With both, a wrong clock is noticed.'}
       responses:
         '200':
           description: >-
             One outcome for each call. `placed` raised the alarm on its identity's track. `listed` is among the `unplaced`
-            emergencies, and should be sent again every few seconds. `over` has been cancelled, or is 15 minutes old.
+            emergencies, and should be sent again every few seconds. `over` has been cancelled, or is 15 minutes old, or is
+            a cancellation that has been taken. `full` found no room among the token's 200 calls. If no call did, the status is 429.
           content:
             application/json:
               schema:
                 type: object
                 required: [outcomes]
-                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, forbidden, muted]}}}
+                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, full, forbidden, muted]}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/whoami:
     get:
@@ -412,6 +414,7 @@ components:
           type: string
           enum: [under_way, at_anchor, not_under_command, restricted_manoeuvrability, constrained_by_draught, moored, aground, fishing, sailing, towing, pushing, beacon_test, distress_cancelled]
         emergency: {type: string, enum: [sart, man_overboard, epirb, squawk_7500, squawk_7600, squawk_7700, distress]}
+        signal_age_ms: {type: integer, minimum: 0, maximum: 3600000, description: 'How long before `time` the call in `emergency`, or its cancellation, was made.'}
         to_bow_m: {type: number, minimum: 0, maximum: 1022, description: 'From the reported position to the bow, as in AIS. Kept in whole metres, up to 511. Zero means that the place of the antenna is unknown.'}
         to_stern_m: {type: number, minimum: 0, maximum: 1022, description: 'Kept up to 511.'}
         to_port_m: {type: number, minimum: 0, maximum: 1022, description: 'Kept up to 63.'}

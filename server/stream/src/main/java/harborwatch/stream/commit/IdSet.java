@@ -92,7 +92,7 @@ public final class IdSet {
      */
     public static long fingerprint(Observations rows, int row) {
         long place = (long) rows.latE7[row] << 32 | Integer.toUnsignedLong(rows.lonE7[row]);
-        long labels = (long) rows.condition[row] << 40 ^ (long) rows.kind[row] << 56;
+        long labels = (long) rows.condition[row] << 40 ^ (long) rows.kind[row] << 56 ^ (rows.signalAgeMs[row] + 1);
         long velocity = bits(rows.speedMps[row], rows.courseDeg[row]);
         long height = bits(rows.altM[row], rows.errAltM[row]);
         long errors = bits(rows.errM[row], rows.errMinorM[row]);

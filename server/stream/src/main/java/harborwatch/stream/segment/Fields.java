@@ -4,6 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.Outline;
 
 /**
  * How a data lane holds an observation, without loss. A value is written as its difference from the last one in the
@@ -18,6 +19,7 @@ import harborwatch.model.Observations;
  * fields     the sensor's and then the track's, in the order of their bits. The shape has a bit for each optional field
  *            that is present, and the kind above those.
  * text       of an identity that has changed, if its key needs one
+ * age        of its signal, if its condition says that it has one
  * </pre>
  *
  * <p>Since 0.6.0, the number after the next free one may stand in the sensor's place. A sensor and a {@link
@@ -37,8 +39,10 @@ final class Fields {
     static final int SHAPE = 6;
     static final int ALT = 7;
     static final int ERR_ALT = 8;
-    /** With the outline above it. */
+    /** With the outline above it, and above that {@link #HAS_SIGNAL_AGE}. */
     static final int CONDITION = 9;
+
+    static final long HAS_SIGNAL_AGE = 1L << (Character.SIZE + Outline.BITS);
 
     static final int IDENTITY = 10;
     static final int KIND_SHIFT = 11;
@@ -84,14 +88,16 @@ final class Fields {
     }
 
     static long condition(Observations batch, int row) {
-        return (long) batch.outline[row] << Character.SIZE | batch.condition[row];
+        return (batch.hasSignalAge(row) ? HAS_SIGNAL_AGE : 0)
+                | (long) batch.outline[row] << Character.SIZE
+                | batch.condition[row];
     }
 
     /** Gives each row a bit for each optional field that it has, and its kind. By columns, which compile to vectors. */
     static void findShapes(Observations batch, int from, int to, int[] shapes) {
         for (int row = from; row < to; row++) {
             shapes[row] = (batch.kind[row] & 0xff) << KIND_SHIFT
-                    | (-(batch.condition[row] | batch.outline[row]) >>> 31) << CONDITION;
+                    | (-(batch.condition[row] | batch.outline[row] | (batch.signalAgeMs[row] + 1)) >>> 31) << CONDITION;
         }
         markPresent(ERR, batch.errM, from, to, shapes);
         markPresent(ERR_AXIS, batch.errAxisDeg, from, to, shapes);
@@ -126,7 +132,7 @@ final class Fields {
             case SCAN -> batch.scan[row] = value;
             case CONDITION -> {
                 batch.condition[row] = (char) value;
-                batch.outline[row] = (int) (value >>> Character.SIZE);
+                batch.outline[row] = (int) ((value & ~HAS_SIGNAL_AGE) >>> Character.SIZE);
             }
             case IDENTITY -> batch.identity[row] = value;
             default -> throw new IllegalStateException("an observation has no field " + field);

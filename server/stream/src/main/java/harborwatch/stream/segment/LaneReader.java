@@ -34,6 +34,7 @@ public final class LaneReader {
     private int sensor;
     private int track;
     private long position;
+    private int signalAgeMs;
 
     /** Everything in a lane. */
     public static TrackedObservations readAll(ByteBuffer lane) {
@@ -80,6 +81,9 @@ public final class LaneReader {
         if (((changed >> Fields.IDENTITY) & 1) != 0 && Identity.needsText(value(Fields.IDENTITY))) {
             identityTexts.set(trackNumber, in.getString());
         }
+        boolean hasSignalAge = ((value(Fields.SHAPE) >> Fields.CONDITION) & 1) != 0
+                && (value(Fields.CONDITION) & Fields.HAS_SIGNAL_AGE) != 0;
+        signalAgeMs = hasSignalAge ? in.getVarintAsInt() : Observations.NO_SIGNAL_AGE;
     }
 
     public String sensor() {
@@ -121,6 +125,7 @@ public final class LaneReader {
         if (Identity.needsText(identity())) {
             rows.identityText[row] = identityTexts.get(trackNumber);
         }
+        rows.signalAgeMs[row] = signalAgeMs;
         batch.tracks().add(track());
     }
 

@@ -211,6 +211,9 @@ public final class SegmentEncoder {
                 added[lane].putString(Objects.requireNonNull(rows.identityText[row]));
             }
         }
+        if (rows.hasSignalAge(row)) {
+            added[lane].putVarint(rows.signalAgeMs[row]);
+        }
     }
 
     private int changedOfSensor(Observations rows, int row, int shape, long[] last, int at) {

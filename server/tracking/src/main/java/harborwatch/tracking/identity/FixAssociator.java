@@ -60,16 +60,23 @@ public final class FixAssociator {
 
     public void associate(Report fix, double newTrackCost) {
         isRelayed = isSurelyOld = false;
-        Track track = bestTrack(fix, newTrackCost);
+        Track fitted = bestTrack(fix, newTrackCost);
+        Track track = fitted;
         if (track == null && (fix.signals() || fix.cancels())) {
             track = callerOf(fix);
             isRelayed = true;
         }
-        Track casualty = fix.cancels() && track != null && !track.hasCalledLately(fix.timeMs) ? casualtyOf(fix) : null;
-        if (casualty != null) {
+        Track casualty =
+                fix.cancels() && track != null && !track.hasCalledLately(fix.timeMs) ? casualtyOf(fix, fitted) : null;
+        if (track != null && casualty != null) {
+            if (!track.isGhost()) {
+                changes.cancelDistress(track, fix);
+            }
             track = casualty;
             isRelayed = true;
         }
+        // A cancellation that is passed on only repeats a position, and is no sign of life.
+        isRelayed |= fix.cancels() && fix.statesSignalAge && !fix.hasVelocity();
         Course fixBefore = track == null ? null : track.fixCourse;
         if (track == null) {
             track = births.start(fix, contest.unopposed(0));
@@ -85,7 +92,7 @@ public final class FixAssociator {
             births.startAndEnd(fix);
         }
         if (fix.cancels()) {
-            cancelForNamesakes(track, fix);
+            cancelForNamesakes(track, fix, fitted);
         } else if (!track.isGhost() && !isSurelyOld) {
             lastWord.review(fix, track, fixBefore);
         }
@@ -96,7 +103,7 @@ public final class FixAssociator {
         Track caller = null;
         for (Track holder = tracks.holders.first(call.identity); holder != null; holder = holder.nextWithIdentity) {
             if (edges.mayTake(holder, call)
-                    && (call.cancels() || tracks.relays.mayBeCallOf(holder, call))
+                    && (call.cancels() ? !isAnotherShips(call, null, holder) : tracks.relays.mayBeCallOf(holder, call))
                     && (caller == null || missM(holder, call) < missM(caller, call))) {
                 caller = holder;
             }
@@ -105,13 +112,14 @@ public final class FixAssociator {
     }
 
     /** A ship that has no alarm to cancel means that of its call, which a wrong position has given a track of its own. */
-    private @Nullable Track casualtyOf(Report cancellation) {
+    private @Nullable Track casualtyOf(Report cancellation, @Nullable Track fitted) {
         Track casualty = null;
         for (Track holder = tracks.holders.first(cancellation.identity);
                 holder != null;
                 holder = holder.nextWithIdentity) {
             if (holder.isInDistress()
                     && edges.mayTake(holder, cancellation)
+                    && !isAnotherShips(cancellation, fitted, holder)
                     && (casualty == null || missM(holder, cancellation) < missM(casualty, cancellation))) {
                 casualty = holder;
             }
@@ -119,20 +127,30 @@ public final class FixAssociator {
         return casualty;
     }
 
+    /** True if a transponder has placed both the casualty and the sender of a cancellation, and it cannot be the same one. */
+    private static boolean isAnotherShips(Report cancellation, @Nullable Track fitted, Track casualty) {
+        boolean isPlaced = fitted == null ? cancellation.hasVelocity() : !fitted.isOnlyCalled;
+        return isPlaced
+                && !casualty.isOnlyCalled
+                && (!Casualties.mayHaveSent(casualty, cancellation)
+                        || (fitted != null && Identities.areTwoTransponders(casualty, fitted)));
+    }
+
     private double missM(Track track, Report fix) {
         return gate.compare(track, fix).length();
     }
 
     /** A call may have got a track of its own, beside its ship's. */
-    private void cancelForNamesakes(Track taker, Report cancellation) {
+    private void cancelForNamesakes(Track taker, Report cancellation, @Nullable Track fitted) {
         for (Track holder = tracks.holders.first(cancellation.identity);
                 holder != null;
                 holder = holder.nextWithIdentity) {
             if (holder != taker
                     && holder.isInDistress()
                     && !holder.isGhost()
-                    && !Identities.areTwoTransponders(holder, taker)) {
-                changes.cancelDistress(holder, cancellation.timeMs);
+                    && !Identities.areTwoTransponders(holder, taker)
+                    && !isAnotherShips(cancellation, fitted, holder)) {
+                changes.cancelDistress(holder, cancellation);
             }
         }
     }

@@ -130,14 +130,14 @@ public final class Changes {
     }
 
     /** For a track that a cancellation names, though it is listed on another. */
-    public void cancelDistress(Track track, long timeMs) {
-        Distress.cancel(track, timeMs);
+    public void cancelDistress(Track track, Report cancellation) {
+        Distress.cancel(track, cancellation);
         noteAlarm(track);
     }
 
     public void passAlarm(Track from, Track to) {
+        Distress.pass(from, to);
         if (from.isInDistress()) {
-            Distress.pass(from, to);
             noteAlarm(to);
         }
     }
@@ -270,7 +270,7 @@ public final class Changes {
         holder.vouchedUntilAwakeMs = 0;
         holder.identityIntervalS = 0;
         holder.condition = Condition.NONE;
-        holder.distressMs = 0;
+        holder.distressMs = holder.saidMs = 0;
         holder.hasCompany = false;
         // A ship left with an aircraft's kind or height could never be merged with its double.
         holder.kind = Kind.UNKNOWN;
@@ -282,6 +282,7 @@ public final class Changes {
 
     /** Gives a track the identity of another on its object, and what that one's fixes said. */
     private void copyFixes(Track from, Track to) {
+        to.isOnlyCalled = from.isOnlyCalled && (to.isOnlyCalled || !to.hasIdentity());
         if (!to.hasIdentity()) {
             tracks.holders.bind(to, from.identity, from.identityText);
             to.namedMs = from.namedMs;
@@ -376,6 +377,7 @@ public final class Changes {
             survivor.missesInARow = merged.missesInARow;
         }
         Hull.merge(merged, survivor, takesOver);
+        survivor.isOnlyCalled &= merged.isOnlyCalled || !merged.hasIdentity();
         if (merged.hasIdentity() && (!survivor.hasIdentity() || merged.identityTimeMs > survivor.identityTimeMs)) {
             copyFixes(merged, survivor);
         }

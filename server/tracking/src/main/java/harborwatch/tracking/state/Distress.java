@@ -8,6 +8,9 @@ import java.util.List;
 /**
  * Keeps a track's alarm. Most calls are sent once, and not every sensor passes them on, so a report without one ends
  * nothing. An alarm ends by a cancellation, or a stated time after its last signal.
+ *
+ * <p>Calls and cancellations count in the order in which they were made, however late or often they are reported. Of two
+ * that were made at one moment, the call counts.
  */
 final class Distress {
     /** An unanswered call is repeated about every four minutes. */
@@ -15,7 +18,7 @@ final class Distress {
     /** A plot cannot say that a transponder has stopped signalling. */
     private static final long HOLD_ON_PLOTS_MS = 1_800_000;
 
-    /** A signal and its cancellation are often dated by different clocks. */
+    /** A signal and its cancellation are often dated by different clocks. One that states its age is taken at its word. */
     private static final long CLOCKS_DIFFER_MS = 5_000;
 
     private static final long TURN_MS = 60_000;
@@ -32,13 +35,17 @@ final class Distress {
 
     /** Call it for every report that is listed on the track. Returns true if that concerns its alarm. */
     static boolean hear(Track track, Report report) {
+        if (report.hasIdentity() && !report.cancels()) {
+            track.isOnlyCalled =
+                    report.signals() && (!track.hasIdentity() || (track.isOnlyCalled && !report.hasVelocity()));
+        }
         if (report.signals()) {
-            raise(track, report.emergency(), report.timeMs);
+            raise(track, report.emergency(), report.saidMs, report.sensorTimeMs);
             return true;
         }
         boolean speaksForIt = report.hasIdentity() || !track.hasIdentity();
         if (report.cancels() && speaksForIt) {
-            cancel(track, report.timeMs);
+            cancel(track, report);
             return true;
         }
         if (track.isInDistress()
@@ -50,31 +57,45 @@ final class Distress {
         return false;
     }
 
-    /** Gives one track the alarm of another on its object, if that has one. */
+    /** Gives one track the alarm of another on its object, or else what that one knows of a cancellation. */
     static void pass(Track from, Track to) {
         if (from.isInDistress()) {
-            raise(to, Condition.emergency(from.condition), from.distressMs);
+            raise(to, Condition.emergency(from.condition), from.saidMs, from.distressMs);
+        } else if (!to.isInDistress() && from.identity == to.identity) {
+            note(to, from.saidMs, from.distressMs);
         }
     }
 
-    static void cancel(Track track, long timeMs) {
-        if (timeMs >= track.distressMs - CLOCKS_DIFFER_MS) {
+    static void cancel(Track track, Report cancellation) {
+        boolean isLater = cancellation.statesSignalAge
+                ? cancellation.saidMs > track.saidMs
+                : cancellation.saidMs >= track.saidMs - CLOCKS_DIFFER_MS;
+        if (isLater) {
+            // Further reports of the call that it ends must stay behind it.
+            long saidMs = Math.max(cancellation.saidMs, track.saidMs + (track.isInDistress() ? 1 : 0));
+            note(track, saidMs, cancellation.sensorTimeMs);
             set(track, Emergency.NONE);
-            track.distressMs = Math.max(timeMs, track.distressMs);
         }
     }
 
-    private static void raise(Track track, Emergency emergency, long timeMs) {
-        if (timeMs < track.distressMs) {
-            return;
+    private static void raise(Track track, Emergency emergency, long saidMs, long timeMs) {
+        boolean isNewest = saidMs >= track.saidMs;
+        if (isNewest || track.isInDistress()) {
+            note(track, saidMs, timeMs);
         }
-        track.distressMs = timeMs;
         Emergency shown = Condition.emergency(track.condition);
-        if (!takesTurns(track, emergency, timeMs) || GRAVEST_FIRST.indexOf(emergency) < GRAVEST_FIRST.indexOf(shown)) {
+        if (isNewest
+                && (!takesTurns(track, emergency, timeMs)
+                        || GRAVEST_FIRST.indexOf(emergency) < GRAVEST_FIRST.indexOf(shown))) {
             track.formerEmergency = emergency == shown ? track.formerEmergency : shown;
             track.emergencyMs = timeMs;
             set(track, emergency);
         }
+    }
+
+    private static void note(Track track, long saidMs, long timeMs) {
+        track.saidMs = Math.max(track.saidMs, saidMs);
+        track.distressMs = Math.max(track.distressMs, Math.max(track.saidMs, timeMs));
     }
 
     /** A new kind is shown at once. If the one before then comes again, both are being sent, and the graver stays. */

@@ -3,6 +3,7 @@ package harborwatch.tracking.state;
 import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
+import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.existence.Foresight;
@@ -31,8 +32,9 @@ import it.unimi.dsi.fastutil.HashCommon;
  *
  * <pre>
  * memo 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
- *      1  the id that it was merged into if it is suppressed, and else the time of its last signal or cancellation
- *      2  bytes: position error, velocity error; the survivor's shard, or 1 for a casualty in company (16); birth time (32)
+ *      1  the id that it was merged into if it is suppressed, and else the time of its last signal or cancellation (42),
+ *         and how long before that the newest was made (22)
+ *      2  bytes: position error, velocity error; the survivor's shard, or a casualty's flags (16); birth time (32)
  *      3  as above, with format 2, or 4 for a relic
  * </pre>
  *
@@ -56,7 +58,13 @@ public final class RowCodec {
     private static final double LEAST_ERROR = 0.025;
     private static final long MEMO_EVERY_MS = 4_096;
     /** No signal that a cancellation has overtaken comes later than this. */
-    private static final long CANCELLED_FOR_MS = 60_000;
+    private static final long CANCELLED_FOR_MS = Observations.MOST_SIGNAL_AGE_MS + 60_000;
+
+    private static final int TIME_BITS = 42;
+    private static final long TIME_MASK = (1L << TIME_BITS) - 1;
+    private static final int IN_COMPANY = 1;
+    private static final int ONLY_CALLED = 2;
+    private static final int NEVER_CALLED = 4;
 
     private static final double LEAST_VARIANCE = 1e-4;
     private static final double LARGEST_HALF_FLOAT = 65_000;
@@ -97,12 +105,13 @@ public final class RowCodec {
         // The id spreads the tracks' turns over the period.
         long period = (track.timeMs + (HashCommon.mix(track.id) >>> 48)) / MEMO_EVERY_MS;
         long standing = (long) rows.labels(row) << 8
+                | (track.isOnlyCalled ? 128 : 0)
                 | Math.min(track.hits, 15) << 3
                 | (track.isLive() ? 4 : 0)
                 | (track.hasCompany ? 2 : 0)
                 | (track.wasEverLive ? 1 : 0);
         long stamp = HashCommon.murmurHash3(
-                HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs) + (period << 32 | standing));
+                HashCommon.murmurHash3(track.id + track.identity * 31 + alarmTimes(track)) + (period << 32 | standing));
         // A version that was published by another tracker meanwhile breaks the count. A row that is written again
         // in one step needs a memo if it did the first time.
         long versionsSince = stamp + track.version - track.memoStamp;
@@ -170,8 +179,11 @@ public final class RowCodec {
                 || track.timeMs - track.distressMs < CANCELLED_FOR_MS;
         if (keepsMore) {
             rows.setMemo(row, 0, removal == null ? track.identity : removal.removedId);
-            rows.setMemo(row, 1, removal == null ? track.distressMs : removal.survivorId);
-            long peer = inField(removal != null ? removal.survivorShard : track.hasCompany ? 1 : 0, 0);
+            rows.setMemo(row, 1, removal == null ? alarmTimes(track) : removal.survivorId);
+            int alarmFlags = (track.hasCompany ? IN_COMPANY : 0)
+                    | (track.isOnlyCalled ? ONLY_CALLED : 0)
+                    | (track.emergencyMs == 0 ? NEVER_CALLED : 0);
+            long peer = inField(removal != null ? removal.survivorShard : alarmFlags, 0);
             rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | peer);
         } else {
             writeCovariance(track, rows, row);
@@ -209,6 +221,23 @@ public final class RowCodec {
                         | identityAge << 48);
     }
 
+    private static long alarmTimes(Track track) {
+        return Math.min(track.distressMs - track.saidMs, -1L >>> TIME_BITS) << TIME_BITS | track.distressMs;
+    }
+
+    private static void readAlarm(Track track, long times, int flags) {
+        track.distressMs = times & TIME_MASK;
+        if (track.isInDistress() && track.distressMs == 0) {
+            // Releases before 0.7.0 did not keep it.
+            track.distressMs = track.timeMs;
+        }
+        track.saidMs = track.distressMs - (times >>> TIME_BITS);
+        track.isOnlyCalled = (flags & ONLY_CALLED) != 0;
+        track.hasCompany = track.isInDistress() && (flags & IN_COMPANY) != 0;
+        track.companyMs = track.timeMs;
+        track.emergencyMs = (flags & NEVER_CALLED) == 0 ? track.distressMs : 0;
+    }
+
     private static boolean isNameless(Track track) {
         return !track.hasIdentity() && track.label == null;
     }
@@ -244,14 +273,8 @@ public final class RowCodec {
         track.heardAwakeMs = clock.awakeMs();
         track.leap = null;
         readCorrections(track, rows, row, format);
-        track.distressMs = format == CORRECTED_FORMAT && !track.isSuppressed() ? rows.memo(row, 1) : 0;
-        if (track.isInDistress() && track.distressMs == 0) {
-            // Releases before 0.7.0 did not keep it.
-            track.distressMs = track.timeMs;
-        }
-        track.hasCompany = track.isInDistress() && format == CORRECTED_FORMAT && field(rows.memo(row, 2), 0) == 1;
-        track.companyMs = track.timeMs;
-        track.emergencyMs = track.distressMs;
+        boolean keepsAlarm = format == CORRECTED_FORMAT && !track.isSuppressed();
+        readAlarm(track, keepsAlarm ? rows.memo(row, 1) : 0, keepsAlarm ? field(rows.memo(row, 2), 0) : 0);
 
         long counts = rows.memo(row, 3);
         track.namedMs = track.birthMs = readBirth(rows.memo(row, 2), format, track.timeMs);

@@ -125,8 +125,14 @@ public final class Track extends Vitals {
     public boolean mayHaveNamesake;
 
     long conditionTimeMs;
-    /** The time of its last signal of distress, or of a cancellation since; see {@link Distress}. */
+    /** The time of its last report that signalled distress, or that cancelled it; see {@link Distress}. */
     public long distressMs;
+
+    /** When the newest of its calls and cancellations was made, which is never after {@link #distressMs}. */
+    long saidMs;
+
+    /** It has its identity from calls alone, whose positions may be wrong, and no transponder is known to be there. */
+    public boolean isOnlyCalled;
 
     /** When the kind of emergency that it shows was last signalled, and the kind that it showed before. */
     long emergencyMs;

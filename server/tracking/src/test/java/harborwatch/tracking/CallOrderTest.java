@@ -1,0 +1,90 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Emergency;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** However late and often calls and cancellations come, the one that was made last decides. */
+class CallOrderTest {
+    private static final String SHIP = "mmsi:240000001";
+
+    /** A feed that has heard a call also marks the ship's fixes with it, until it hears something newer. */
+    private record Word(boolean cancels, long saidMs, int feed, int arrivalS) {}
+
+    @Test
+    void theAlarmFollowsTheNewestWordThatHasComeByAnyFeed() {
+        for (int seed = 0; seed < 150; seed++) {
+            play(seed);
+        }
+    }
+
+    /** A border lies across the way of every other ship. */
+    private static void play(int seed) {
+        var random = new SplittableRandom(seed);
+        var desk = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 232_100_000 ? 1 : 0);
+        List<Word> words = words(random);
+        float speedMps = seed % 2 * 5;
+        desk.play(0, 600, second -> {
+            boolean isCalm = words.stream().noneMatch(word -> word.arrivalS == second - 1);
+            if (second > 20 && isCalm && second % 5 > 1) {
+                boolean isInDistress = isCall(
+                        words.stream().filter(word -> word.arrivalS < second).toList());
+                assertThat(desk.alarms()).as("seed %d, second %d", seed, second).hasSize(isInDistress ? 1 : 0);
+            }
+            if (second % 97 == seed % 97) {
+                desk.failOver(0);
+            }
+            if (second % 5 == 0) {
+                int feed = second / 5 % 2;
+                desk.fix("ais-" + feed, SHIP, speedMps * second, 0, speedMps, 90);
+                desk.stateError(10);
+                List<Word> heard = words.stream()
+                        .filter(word -> word.feed == feed && word.arrivalS < second)
+                        .toList();
+                if (isCall(heard)) {
+                    desk.signal(Emergency.DISTRESS);
+                    desk.said(heard.stream().mapToLong(Word::saidMs).max().orElseThrow());
+                }
+            }
+            words.stream().filter(word -> word.arrivalS == second).forEach(word -> {
+                desk.report("dsc-" + word.feed, speedMps * (second - second % 5), 0);
+                desk.name(SHIP);
+                desk.stateError(200);
+                if (word.cancels) {
+                    desk.cancel();
+                } else {
+                    desk.signal(Emergency.DISTRESS);
+                }
+                desk.said(word.saidMs);
+            });
+        });
+    }
+
+    private static boolean isCall(List<Word> words) {
+        return words.stream()
+                .max(Comparator.comparingLong(Word::saidMs).thenComparing(word -> !word.cancels))
+                .filter(word -> !word.cancels)
+                .isPresent();
+    }
+
+    private static List<Word> words(SplittableRandom random) {
+        var words = new ArrayList<Word>();
+        long afterMs = 30_000;
+        for (int left = random.nextInt(2, 7); left > 0; left--) {
+            afterMs += random.nextBoolean() ? random.nextInt(3) * 1_000L : random.nextInt(40_000);
+            boolean cancels = random.nextBoolean();
+            for (int feed = 0; feed < 2; feed++) {
+                int delayS = random.nextBoolean() ? 1 : random.nextInt(1, 300);
+                if (random.nextInt(4) > 0) {
+                    words.add(new Word(cancels, Desk.START_MS + afterMs, feed, (int) (afterMs / 1_000) + delayS));
+                }
+            }
+        }
+        return words;
+    }
+}
