@@ -8,7 +8,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -339,18 +338,26 @@ class AlarmLifeTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 60})
     void aRelayThatRoundsACasualtysFixesRaisesNoSecondAlarm(int delayS) {
-        assertOneAlarmUnderARoundingRelay(0, delayS);
+        assertOneAlarmUnderARoundingRelay(0, delayS, -1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8,120", "3,120", "15,45", "8,200"})
+    void norDoesALateOneAfterTheCasualtyHasTurned(float speedMps, int delayS) {
+        assertOneAlarmUnderARoundingRelay(speedMps, delayS, -1);
     }
 
     @Test
-    @KnownBug("rounded-relay-raises-second-alarm")
-    void norDoesALateOneAfterTheCasualtyHasTurned() {
-        assertOneAlarmUnderARoundingRelay(8, 120);
+    void aSecondAlarmThatARelayRaisesAfterATakeoverEndsWithinItsDelay() {
+        assertOneAlarmUnderARoundingRelay(8, 120, 170);
     }
 
     /** The ship turns north at second 100, and the relay gives its places to the nearest 200 m. */
-    private void assertOneAlarmUnderARoundingRelay(float speedMps, int delayS) {
-        desk.play(0, 300, second -> {
+    private void assertOneAlarmUnderARoundingRelay(float speedMps, int delayS, int takeoverS) {
+        desk.play(0, 500, second -> {
+            if (second == takeoverS) {
+                desk.failOver(0);
+            }
             boolean isRelayed = second % 30 == 3 && second > delayS + 20;
             if (second % 6 == 0 || isRelayed) {
                 int atS = isRelayed ? second - delayS : second;
@@ -367,7 +374,9 @@ class AlarmLifeTest {
                 desk.stateError(5);
                 desk.signal(Emergency.DISTRESS);
             }
-            assertThat(desk.alarms()).as("second %d", second).hasSize(second == 0 ? 0 : 1);
+            if (takeoverS < 0 || second < takeoverS || second > takeoverS + delayS + 30) {
+                assertThat(desk.alarms()).as("second %d", second).hasSize(second == 0 ? 0 : 1);
+            }
         });
     }
 

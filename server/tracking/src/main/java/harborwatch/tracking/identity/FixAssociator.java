@@ -3,6 +3,7 @@ package harborwatch.tracking.identity;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Kind;
+import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.association.Contest;
@@ -65,6 +66,8 @@ public final class FixAssociator {
         if (track == null && (fix.signals() || fix.cancels())) {
             track = callerOf(fix);
             isRelayed = true;
+        } else if (track != null && fix.signals()) {
+            track = endIfARelays(track, fix);
         }
         Track casualty =
                 fix.cancels() && track != null && !track.hasCalledLately(fix.timeMs) ? casualtyOf(fix, fitted) : null;
@@ -77,6 +80,7 @@ public final class FixAssociator {
         }
         // A cancellation that is passed on only repeats a position, and is no sign of life.
         isRelayed |= fix.cancels() && fix.statesSignalAge && !fix.hasVelocity();
+        isRelayed |= track != null && Identities.addsNothingAtRest(track, fix);
         Course fixBefore = track == null ? null : track.fixCourse;
         if (track == null) {
             track = births.start(fix, contest.unopposed(0));
@@ -109,6 +113,18 @@ public final class FixAssociator {
             }
         }
         return caller;
+    }
+
+    /** Returns the casualty if the track that a call fits has turned out to be a relay's picture of it, and else that track. */
+    private Track endIfARelays(Track track, Report call) {
+        Track casualty = track.isInDistress() && !track.isGhost() ? tracks.holders.namesake(track) : null;
+        if (casualty == null || casualty.isGhost() || !Relays.trails(track, call, casualty)) {
+            return track;
+        }
+        changes.passAlarm(track, casualty);
+        changes.finish(track, Status.MERGED, casualty.id);
+        isRelayed = true;
+        return casualty;
     }
 
     /** A ship that has no alarm to cancel means that of its call, which a wrong position has given a track of its own. */

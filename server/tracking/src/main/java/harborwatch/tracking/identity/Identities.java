@@ -269,6 +269,19 @@ public final class Identities {
                 && last.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7) < toleranceM(last, fix.timeMs);
     }
 
+    /** True for a rough fix that agrees with the sharp ones by which its ship lies at rest. Its errors would only drag the track. */
+    static boolean addsNothingAtRest(Track track, Report fix) {
+        Course last = track.fixCourse;
+        return last != null
+                && track.identity == fix.identity
+                && track.isLive()
+                && !track.isGhost()
+                && fix.isFarRougherThan(last.errM())
+                && Math.max(last.speedMps(), fix.speedMps) < Tuning.AT_REST_MPS
+                && holdsAt(last, fix.timeMs)
+                && last.distanceTo(last.timeMs(), fix.position.latE7, fix.position.lonE7) < fix.reachM();
+    }
+
     private static boolean holdsAt(Course fix, long timeMs) {
         return timeMs - fix.timeMs()
                 < (fix.speedMps() < Tuning.AT_REST_MPS ? FIX_AT_REST_HOLDS_MS : FIX_UNDER_WAY_HOLDS_MS);

@@ -16,15 +16,16 @@ public final class Relays {
     /** A new fix takes the place of any other, so at 300 fixes a second half are remembered for ten minutes. */
     private static final int REMEMBERED = 1 << 18;
 
-    private static final double LONGEST_DELAY_S = 1_800;
+    static final double LONGEST_DELAY_S = 1_800;
     private static final double LONGEST_RELAY_GAP_S = 200;
     /** About 45 m of latitude. */
     private static final int BERTH_E7 = 4_000;
 
+    private static final double ROUGH_SIGMAS = 4;
     private static final double WAKE_M = 50;
     private static final double WAKE_SPREAD = 0.15;
     /** A tenth of a minute, as long-range AIS gives it, or three decimals of a degree. */
-    private static final double ROUNDED_M = 200;
+    static final double ROUNDED_M = 200;
     /** A minute of latitude. */
     private static final double CALL_M = 1_852;
 
@@ -39,6 +40,7 @@ public final class Relays {
         }
         long hash = hash(fix);
         fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track, fix);
+        Wake.note(track, fix);
         if (isAtRest(fix)) {
             long berth = berth(track, fix.position.latE7, fix.position.lonE7);
             fixes[(int) berth & (REMEMBERED - 1)] = berth;
@@ -49,10 +51,20 @@ public final class Relays {
     boolean isRepeat(Track holder, Report fix) {
         // A transponder whose position has frozen repeats its own last fix.
         return Identities.isBeingHeard(holder, fix.timeMs)
-                && (isFromAStranger(holder, fix) || fix.fingerprint != holder.lastFix)
+                && (isFromAStranger(holder, fix)
+                        || (fix.fingerprint != holder.lastFix && !isSharperAtRest(holder, fix)))
                 && Identities.isUpToDate(holder, fix)
                 && !Identities.isEcho(holder, fix)
                 && wasTakenBy(holder, fix);
+    }
+
+    /** The fixes of a ship at rest are all alike, and a rough one in between does not show that it has left. */
+    private static boolean isSharperAtRest(Track holder, Report fix) {
+        Course last = holder.fixCourse;
+        return last != null
+                && isAtRest(fix)
+                && Report.isFarRougher(last.errM(), fix.errorM)
+                && last.distanceTo(last.timeMs(), fix.position.latE7, fix.position.lonE7) < ROUGH_SIGMAS * last.errM();
     }
 
     /** True if a fix that does not follow a track's last seems to be an old one, whose first reception was missed or is forgotten. */
@@ -128,9 +140,28 @@ public final class Relays {
                 ? holder.isInDistress()
                         && ((offset.length() < ROUNDED_M && !holder.isBeacon()) || liesInTheWakeOf(holder, call))
                 : offset.length() < CALL_M + call.reachM() || liesInTheWakeOf(holder, call);
-        return (fits || wasTakenBy(holder, call))
+        return (fits || wasTakenBy(holder, call) || retraces(holder, call))
                 && holder.isOnScreen()
                 && Identities.isBeingHeard(holder, call.timeMs);
+    }
+
+    private static boolean retraces(Track casualty, Report call) {
+        return casualty.isInDistress() && casualty.wake != null && casualty.wake.holds(call);
+    }
+
+    /**
+     * True if a track that one sensor alone feeds has come to follow a casualty over its very places. A relay starts such a
+     * track if the casualty's earlier places are not known, as after a takeover.
+     */
+    static boolean trails(Track track, Report call, Track casualty) {
+        return casualty.wake != null
+                && casualty.wake.beganBefore(track)
+                && track.fixSensors == call.sensor.bit()
+                && (casualty.fixSensors & ~call.sensor.bit()) != 0
+                && Identities.hadAFixLast(track)
+                && track.label == null
+                && Identities.isBeingHeard(casualty, call.timeMs)
+                && retraces(casualty, call);
     }
 
     private boolean liesInTheWakeOf(Track track, Report fix) {

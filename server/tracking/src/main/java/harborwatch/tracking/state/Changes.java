@@ -267,6 +267,7 @@ public final class Changes {
             tracks.index.follow(holder);
         }
         holder.dissent = null;
+        holder.wake = null;
         holder.vouchedUntilAwakeMs = 0;
         holder.identityIntervalS = 0;
         holder.condition = Condition.NONE;
@@ -292,6 +293,7 @@ public final class Changes {
         to.fixCourse = from.fixCourse;
         to.outline = from.outline;
         to.fixSensors = from.fixSensors;
+        to.wake = to.wake == null ? from.wake : to.wake;
         to.statedVelocity = from.statedVelocity;
         to.hits = Math.max(to.hits, from.hits);
         Conditions.hear(to, from.condition, from.conditionTimeMs);

@@ -11,6 +11,7 @@ import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Dissent;
+import harborwatch.tracking.identity.Wake;
 import harborwatch.tracking.sensor.Report;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +163,8 @@ public final class Track extends Vitals {
     public @Nullable Course relayedFix;
 
     public int relayKey;
+    /** Set while it is in distress and its transponder reports. */
+    public @Nullable Wake wake;
     /** The sensors that have heard its transponder, by {@code Sensor.bit}; none for a track that was read from a row. */
     public long fixSensors;
 
