@@ -24,12 +24,10 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 ## From reading, and not yet tried
 
-- If two feeds hear a MAYDAY and only one hears its cancellation, the other goes on marking the ship for 15 minutes.
 - A checkpoint that fails to install ends the node with 70. It copies again after the restart.
 - `add` copies settings and addresses from the folder's files, which may be older than the nodes' own.
 - While one shard's disks are full, every node's `/readyz` gives 503, so a load balancer may turn away distress that another shard could save.
 - After all nodes boot from old disks with clocks that are behind, a newer disk can still outrank them.
-- Cancellations count toward a token's 200 calls without a position, and a 429 refuses their whole batch.
 - An old copy of the cluster's folder writes a `ca.pem` that trusts a node that was removed since.
 - A returning node's old list of keys or removals could stop a rightful node.
 - A reader that takes under about 4 KB a second may be cut off as if it took nothing.

@@ -8,6 +8,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -338,22 +339,28 @@ class AlarmLifeTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 60})
     void aRelayThatRoundsACasualtysFixesRaisesNoSecondAlarm(int delayS) {
-        assertOneAlarmUnderARoundingRelay(0, delayS, -1);
+        assertOneAlarmUnderARoundingRelay(0, delayS, -1, 0);
     }
 
     @ParameterizedTest
     @CsvSource({"8,120", "3,120", "15,45", "8,200"})
     void norDoesALateOneAfterTheCasualtyHasTurned(float speedMps, int delayS) {
-        assertOneAlarmUnderARoundingRelay(speedMps, delayS, -1);
+        assertOneAlarmUnderARoundingRelay(speedMps, delayS, -1, 0);
     }
 
     @Test
     void aSecondAlarmThatARelayRaisesAfterATakeoverEndsWithinItsDelay() {
-        assertOneAlarmUnderARoundingRelay(8, 120, 170);
+        assertOneAlarmUnderARoundingRelay(8, 120, 170, 150);
+    }
+
+    @Test
+    @KnownBug("relay-raises-second-alarm-after-takeover")
+    void norDoesOneAfterATakeover() {
+        assertOneAlarmUnderARoundingRelay(8, 120, 170, 0);
     }
 
     /** The ship turns north at second 100, and the relay gives its places to the nearest 200 m. */
-    private void assertOneAlarmUnderARoundingRelay(float speedMps, int delayS, int takeoverS) {
+    private void assertOneAlarmUnderARoundingRelay(float speedMps, int delayS, int takeoverS, int graceS) {
         desk.play(0, 500, second -> {
             if (second == takeoverS) {
                 desk.failOver(0);
@@ -374,7 +381,7 @@ class AlarmLifeTest {
                 desk.stateError(5);
                 desk.signal(Emergency.DISTRESS);
             }
-            if (takeoverS < 0 || second < takeoverS || second > takeoverS + delayS + 30) {
+            if (second < takeoverS || second >= takeoverS + graceS) {
                 assertThat(desk.alarms()).as("second %d", second).hasSize(second == 0 ? 0 : 1);
             }
         });
