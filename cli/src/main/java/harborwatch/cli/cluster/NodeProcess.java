@@ -24,7 +24,8 @@ public final class NodeProcess {
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=1",
             "-XX:ReservedCodeCacheSize=240m",
-            "-XX:ParallelGCThreads=3");
+            "-XX:ParallelGCThreads=3",
+            "-D" + NodeFile.CROWDED_PROPERTY + "=true");
 
     private NodeProcess() {}
 

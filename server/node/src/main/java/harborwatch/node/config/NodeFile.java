@@ -36,6 +36,10 @@ public final class NodeFile {
     static final String ZONE = "[\\w.-]{1,64}";
 
     private static final int MAX_NODE_ID = 100_000;
+    /** Set by whoever starts several nodes on few cores. A node cannot tell whether the cores that it sees are its own. */
+    public static final String CROWDED_PROPERTY = "harborwatch.crowded";
+
+    private static final int CROWDED_TICK_MS = 100;
     private static final int DEFAULT_CELL_LEVEL = 9;
     private static final int DEFAULT_REBUILD_AFTER_S = 300;
     private static final int DEFAULT_HISTORY_HOURS = 7 * 24;
@@ -139,11 +143,16 @@ public final class NodeFile {
                 top.optional("shards_per_node", whole(1, 16)),
                 top.optional("copies", matching("[35]", "3 or 5").andThen(Integer::valueOf))
                         .orElse(Placer.Policy.DEFAULT_MOST_COPIES),
-                top.optional("tick_ms", whole(1, 200)).orElse((int) ShardConfig.DEFAULT_TICK_MS),
+                top.optional("tick_ms", whole(1, 200)).orElse(usualTickMs()),
                 Duration.ofSeconds(
                         top.optional("rebuild_after_s", whole(5, 604_800)).orElse(DEFAULT_REBUILD_AFTER_S)),
                 Duration.ofHours(top.optional("history_hours", whole(1, 87_600)).orElse(DEFAULT_HISTORY_HOURS)),
                 (long) top.optional("history_gib", whole(1, 1_000_000)).orElse(DEFAULT_HISTORY_GIB) << 30);
+    }
+
+    /** At the usual tick, the fixed cost of commits alone would take most of a crowded node's time. */
+    private static int usualTickMs() {
+        return Boolean.getBoolean(CROWDED_PROPERTY) ? CROWDED_TICK_MS : (int) ShardConfig.DEFAULT_TICK_MS;
     }
 
     private static NodeConfig.Chart chart(Section map, Function<String, Path> file) {
