@@ -65,15 +65,23 @@ public final class ObservationLines {
 
     /** The first of two ASCII bytes, or {@code to}. It looks at eight bytes at a time. */
     public static int find(byte[] bytes, int from, int to, char one, char other) {
+        return find(bytes, from, to, one, other, other);
+    }
+
+    /** The same for three. */
+    public static int find(byte[] bytes, int from, int to, char one, char other, char third) {
+        long ones = one * ONES;
+        long others = other * ONES;
+        long thirds = third * ONES;
         int at = from;
         for (; at <= to - Long.BYTES; at += Long.BYTES) {
             long word = ByteWriter.longAt(bytes, at);
-            long found = zerosIn(word ^ (one * ONES)) | zerosIn(word ^ (other * ONES));
+            long found = zerosIn(word ^ ones) | zerosIn(word ^ others) | zerosIn(word ^ thirds);
             if (found != 0) {
-                return at + (Long.numberOfTrailingZeros(found) >>> 3);
+                return at + (Long.bitCount((found - 1) & ~found) >>> 3);
             }
         }
-        while (at < to && bytes[at] != one && bytes[at] != other) {
+        while (at < to && bytes[at] != one && bytes[at] != other && bytes[at] != third) {
             at++;
         }
         return at;

@@ -12,12 +12,15 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Where endpoints are added. Each names the access that it needs, so none can be left open by omission. */
 public final class Routes {
     static final String BODY = "body";
+    static final String WAITED_MS = "waited";
 
     private static final String CALLER = "caller";
     private static final String CHECK = "check";
@@ -42,6 +45,11 @@ public final class Routes {
     /** The token behind a request to an endpoint that is not public. */
     public static Grant caller(RoutingContext request) {
         return request.get(CALLER);
+    }
+
+    /** For how long the request's body lay in its socket, for want of a turn. */
+    public static long waitedMs(RoutingContext request) {
+        return request.get(WAITED_MS, 0L);
     }
 
     /** From any thread: throws unless the request's token would still let it in. For after a wait. */
@@ -73,7 +81,18 @@ public final class Routes {
 
     /** The same for a larger body: see {@link Params#body}. */
     public void post(String path, Access access, int maxBytes, Handler<RoutingContext> handler) {
-        Route route = add(HttpMethod.POST, path, access).handler(request -> Upload.receive(request, maxBytes, memory));
+        postInTurns(path, access, maxBytes, _ -> null, handler);
+    }
+
+    /** The same for bodies that can come in floods. Large ones are received for each sender in turn, or get 503. */
+    public void postInTurns(
+            String path,
+            Access access,
+            int maxBytes,
+            Function<RoutingContext, @Nullable Integer> senderOf,
+            Handler<RoutingContext> handler) {
+        Route route = add(HttpMethod.POST, path, access)
+                .handler(request -> Upload.receive(request, maxBytes, senderOf.apply(request), memory));
         // A sender can hold a body back until after its token is revoked.
         checkToken(route, access).handler(handler);
     }

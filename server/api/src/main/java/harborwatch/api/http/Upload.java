@@ -1,5 +1,6 @@
 package harborwatch.api.http;
 
+import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -8,6 +9,8 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receives one request's body within the limits, and does not look into it. After a refusal the rest is read and thrown away:
@@ -23,7 +26,19 @@ final class Upload {
     /** For a body that may be larger than one of observations, such as a part of a backup. */
     private static final long LONG_DEADLINE_S = 600;
 
+    /** A body of this size comes in one read. */
+    private static final int SMALL_BYTES = 32 << 10;
+    /** For a sender to read the reply before its connection is broken. */
+    private static final long LINGER_MS = 1_000;
+
+    private static final ThreadLocal<UploadQueue> QUEUE = new ThreadLocal<>();
+
     private final RoutingContext request;
+    /** Null if the body need not wait for a turn, or has had it. */
+    private @Nullable Integer sender;
+
+    private boolean isWaiting;
+    private long statedBytes;
     private final int maxBytes;
     private final ClientMemory.Claim claim;
     private final List<Buffer> pieces = new ArrayList<>();
@@ -32,16 +47,17 @@ final class Upload {
     private boolean isOver;
     private long timer = -1;
 
-    private Upload(RoutingContext request, int maxBytes, ClientMemory memory) {
+    private Upload(RoutingContext request, int maxBytes, @Nullable Integer sender, ClientMemory memory) {
+        this.sender = sender;
         this.request = request;
         this.maxBytes = maxBytes;
         Context eventLoop = request.vertx().getOrCreateContext();
         claim = memory.open(Client.of(request).token(), () -> eventLoop.runOnContext(_ -> refuse(noRoom())));
     }
 
-    /** Passes the request on once its body is whole: see {@link Params#body}. */
-    static void receive(RoutingContext request, int maxBytes, ClientMemory memory) {
-        var upload = new Upload(request, maxBytes, memory);
+    /** Passes the request on once its body is whole: see {@link Params#body}. With a sender, it heeds the {@link UploadQueue}. */
+    static void receive(RoutingContext request, int maxBytes, @Nullable Integer sender, ClientMemory memory) {
+        var upload = new Upload(request, maxBytes, sender, memory);
         request.addEndHandler(_ -> {
             upload.finish();
             upload.claim.close();
@@ -67,7 +83,8 @@ final class Upload {
         if (!header(HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
             throw new ApiException(415, "send the body without compression");
         }
-        checkLength(Long.parseLong(header(HttpHeaders.CONTENT_LENGTH, "0")));
+        statedBytes = Long.parseLong(header(HttpHeaders.CONTENT_LENGTH, "0"));
+        checkLength(statedBytes);
     }
 
     private void onPiece(Buffer piece) {
@@ -87,6 +104,53 @@ final class Upload {
         } else {
             pieces.add(
                     piece.length() < BLOCK_BYTES ? Buffer.buffer(piece.length()).appendBuffer(piece) : piece);
+        }
+        if (sender != null && (statedBytes == 0 ? received : statedBytes - received) > SMALL_BYTES) {
+            int itsSender = sender;
+            sender = null;
+            setWaiting(!queue().tryBegin(itsSender, this::onTurn, this::onNoTurn));
+        }
+    }
+
+    private UploadQueue queue() {
+        if (QUEUE.get() == null) {
+            EventExecutor loop =
+                    Client.contextOf(request.request().connection()).executor();
+            // A task that is only executed could run before the loop looks at its sockets again.
+            QUEUE.set(new UploadQueue(
+                    task -> {
+                        var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
+                    },
+                    () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
+        }
+        return QUEUE.get();
+    }
+
+    private void onTurn(long waitedMs) {
+        if (!isOver) {
+            request.put(Routes.WAITED_MS, waitedMs);
+            setWaiting(false);
+        }
+    }
+
+    /** The rest is left unread, since reading it is what there is no time for. */
+    private void onNoTurn() {
+        if (!isOver) {
+            isWaiting = false;
+            Client client = Client.of(request);
+            request.vertx().setTimer(LINGER_MS, _ -> client.cut());
+            request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+            refuse(new ApiException(
+                    503,
+                    "this node has no time to receive this; send it again, with any distress in a request of its own"));
+        }
+    }
+
+    /** Vert.x's own pause would first read a megabyte more. */
+    private void setWaiting(boolean waits) {
+        if (waits != isWaiting) {
+            isWaiting = waits;
+            Client.contextOf(request.request().connection()).channel().config().setAutoRead(!waits);
         }
     }
 
@@ -122,6 +186,7 @@ final class Upload {
 
     private void finish() {
         isOver = true;
+        setWaiting(false);
         pieces.clear();
         if (timer >= 0) {
             request.vertx().cancelTimer(timer);

@@ -18,6 +18,7 @@ import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
+import harborwatch.model.SpareTime;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
@@ -52,6 +53,9 @@ public final class IngestEndpoints implements Endpoints {
     /** An event loop that is further behind than this has no time to read bodies itself. */
     private static final long PROMPT_LOOP_LAG_MS = 5;
 
+    /** What has lain longer in its socket would be refused by a strained worker. */
+    private static final long LONGEST_LAG_FOR_USUAL_MS = 700;
+
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
     private static final Executor READERS = threads("ingest-");
@@ -70,10 +74,13 @@ public final class IngestEndpoints implements Endpoints {
     private final MemoryBudget skimmed;
 
     private final IngestMetrics metrics;
-    private final ReadingQueue unread = new ReadingQueue(READERS, System::nanoTime);
+    private final ReadingQueue unread = new ReadingQueue(READERS, System::nanoTime, SpareTime::waitedNanos);
     private final LoadingCache<Integer, DistressLane> distressBySender = CacheBuilder.newBuilder()
             .expireAfterAccess(Duration.ofSeconds(2))
             .build(CacheLoader.from(DistressLane::new));
+    private final LoadingCache<Integer, UsualRates> usualBySender = CacheBuilder.newBuilder()
+            .expireAfterAccess(Duration.ofSeconds(30))
+            .build(CacheLoader.from(UsualRates::new));
 
     /** See {@link harborwatch.stream.gateway.Router#submit}. */
     public interface Workers {
@@ -98,7 +105,12 @@ public final class IngestEndpoints implements Endpoints {
     @Override
     public void addTo(Routes routes) {
         routes.onPostStatus(PATH, metrics::onStatus);
-        routes.post(PATH, Access.WRITE, Limits.MAX_OBSERVATION_BODY_BYTES, request -> new Post(request).start());
+        routes.postInTurns(
+                PATH,
+                Access.WRITE,
+                Limits.MAX_OBSERVATION_BODY_BYTES,
+                Senders::idOf,
+                request -> new Post(request).start());
         routes.post(SAVED_PATH, Access.WRITE, MOST_BYTES_OF_IDS, this::tellSaved);
     }
 
@@ -140,7 +152,7 @@ public final class IngestEndpoints implements Endpoints {
                     : new JsonBody(bytes);
             memory = budget.claim(sender, bodyBytes);
             LOOP_LAG.get().onRequest(this::onLoop);
-            lagMs = LOOP_LAG.get().ms();
+            lagMs = LOOP_LAG.get().ms() + Routes.waitedMs(request);
             arrivedAtMs = monotonicMs() - lagMs;
         }
 
@@ -149,22 +161,30 @@ public final class IngestEndpoints implements Endpoints {
             var turn = new CompletableFuture<Boolean>();
             CompletableFuture<Verdicts> verdicts = turn.thenCompose(
                     // The distress of a sender that has gone is still saved.
-                    hasTime -> hasTime && !ended.isDone() ? submit(takeBody().read()) : shed());
+                    hasTime -> hasTime && !ended.isDone() ? read() : shed());
             Future.fromCompletionStage(verdicts.thenApply(this::writeReply), eventLoop)
                     .andThen(_ -> memory.release())
                     .onSuccess(json -> reply(verdicts.resultNow(), json))
                     .onFailure(request::fail);
             Runnable read = () -> turn.complete(true);
-            if (LOOP_LAG.get().refuses(sender, bodyBytes) || memory.isOverBudget()) {
+            if (LOOP_LAG.get().refuses(sender, bodyBytes, Routes.waitedMs(request)) || memory.isOverBudget()) {
                 turn.complete(false);
             } else if (isResent) {
                 unread.addRepeats(sender, read, () -> turn.complete(false));
-            } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(bodyBytes, read)) {
+            } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(sender, bodyBytes, read)) {
                 unread.add(sender, read, () -> turn.complete(false));
             }
         }
 
-        /** Reads only the distress, at once, and the lines that the workers know as repeats. The others are refused. */
+        private CompletableFuture<Verdicts> read() {
+            Submission lines = takeBody().read();
+            return submit(lines).thenApply(verdicts -> {
+                usualBySender.getUnchecked(sender).onAnswered(lines.batch(), verdicts.hasOverload(), monotonicMs());
+                return verdicts;
+            });
+        }
+
+        /** Reads only the distress and the sensors' usual rates, at once, and then the repeats. The other lines are refused. */
         private CompletableFuture<Verdicts> shed() {
             // What waits for no work must not keep the next bodies from being read.
             memory.add(-bodyBytes);
@@ -173,6 +193,7 @@ public final class IngestEndpoints implements Endpoints {
             if (ended.isDone()) {
                 throw new CancellationException("the sender has gone");
             }
+            CompletableFuture<Verdicts> first = distress.thenCombine(submit(takeUsual(skim)), Verdicts::plus);
             MemoryBudget.Claim kept = skimmed.claim(sender, bodyBytes);
             if (bodyBytes > SMALL_BODY_BYTES && kept.isOverBudget()) {
                 kept.release();
@@ -181,7 +202,7 @@ public final class IngestEndpoints implements Endpoints {
             return repeats.find(skim.idsLeft())
                     .whenComplete((_, _) -> kept.release())
                     .thenComposeAsync(saved -> submitRepeats(skim, skim.maybeAmong(saved)), this::onLoop)
-                    .thenCombine(distress, (repeated, urgent) -> {
+                    .thenCombine(first, (repeated, urgent) -> {
                         if (!skim.hasTaken()) {
                             throw new ApiException(
                                     429,
@@ -208,6 +229,17 @@ public final class IngestEndpoints implements Endpoints {
             }
             distress.lines().forEach(skim::take);
             return distress;
+        }
+
+        private Submission takeUsual(Skim skim) {
+            UsualRates rates = usualBySender.getUnchecked(sender);
+            long nowMs = monotonicMs();
+            rates.onShed(nowMs);
+            int[] lines = lagMs > LONGEST_LAG_FOR_USUAL_MS || memory.isFarOverBudget()
+                    ? new int[0]
+                    : skim.runs((sensor, rows) -> rates.take(sensor, rows, nowMs));
+            Arrays.stream(lines).forEach(skim::take);
+            return skim.read(lines);
         }
 
         private CompletableFuture<Verdicts> submitRepeats(Skim skim, int[] lines) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harborwatch.api.http.Replies;
 import harborwatch.model.ObservationLines;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -21,6 +22,11 @@ final class JsonSkimmer {
     private int at;
     private int lineEnd;
     private long seq;
+    private int seqFrom;
+    private boolean isSeqLast;
+    // The bytes of an earlier line up to its seq, if they hold its sensor.
+    private int headFrom;
+    private int headLength;
     // The last name that was decoded, and where its quoted bytes lie.
     private @Nullable String sensor;
     private int sensorFrom;
@@ -32,19 +38,33 @@ final class JsonSkimmer {
 
     /** Adds to {@code starts} where each line begins, the blank ones too. */
     void skimInto(Skim skim, IntList starts) {
-        int sign = nextSignOfDistress(0);
         for (int from = 0; from < bytes.length; from = lineEnd + 1) {
             starts.add(from);
-            lineEnd = ObservationLines.find(bytes, from, bytes.length, '\n', '\n');
-            boolean hasSign = sign < lineEnd;
-            sign = hasSign ? nextSignOfDistress(lineEnd) : sign;
+            boolean hasSign = findEndAndSign(from);
+            if (beginsLikeTheLast(from)) {
+                skim.add(starts.size(), sensor, seq, hasSign);
+                continue;
+            }
+            headLength = 0;
             at = from;
             skipBlanks();
             if (at < lineEnd) {
                 boolean hasId = findId();
+                headFrom = from;
+                headLength = hasId && isSeqLast ? seqFrom - from : 0;
                 skim.add(starts.size(), hasId ? sensor : null, seq, hasSign);
             }
         }
+    }
+
+    /** Most lines differ from the one before only from the digits of their seq on. */
+    private boolean beginsLikeTheLast(int from) {
+        at = from + headLength;
+        return headLength > 0
+                && at < lineEnd
+                && Arrays.mismatch(bytes, from, at, bytes, headFrom, headFrom + headLength) < 0
+                && readSeq()
+                && isAtEndOfValue();
     }
 
     /** Goes through the line's fields until it has passed both. */
@@ -58,9 +78,11 @@ final class JsonSkimmer {
             boolean isRead;
             if (pass(SENSOR)) {
                 hasSensor = true;
+                isSeqLast = false;
                 isRead = pass(':') && readSensor();
             } else if (pass(SEQ)) {
                 hasSeq = true;
+                isSeqLast = true;
                 isRead = pass(':') && readSeq();
             } else {
                 isRead = passString() && pass(':') && passValue();
@@ -70,7 +92,11 @@ final class JsonSkimmer {
             }
             skipBlanks();
         }
-        // Else the number goes on, as in 1e3.
+        return isAtEndOfValue();
+    }
+
+    /** Else the number goes on, as in 1e3. */
+    private boolean isAtEndOfValue() {
         return at < lineEnd && (bytes[at] == ',' || bytes[at] == '}');
     }
 
@@ -96,11 +122,16 @@ final class JsonSkimmer {
     }
 
     private boolean readSeq() {
-        int from = at;
-        for (seq = 0; at < lineEnd && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
-            seq = 10 * seq + bytes[at] - '0';
+        byte[] text = bytes;
+        long number = 0;
+        int end = at;
+        for (; end < lineEnd && text[end] >= '0' && text[end] <= '9'; end++) {
+            number = 10 * number + text[end] - '0';
         }
-        return at > from && at - from <= MOST_DIGITS;
+        seq = number;
+        seqFrom = at;
+        at = end;
+        return end > seqFrom && end - seqFrom <= MOST_DIGITS;
     }
 
     /** False for an object or an array, which may have fields of the same names. */
@@ -161,12 +192,16 @@ final class JsonSkimmer {
         }
     }
 
-    private int nextSignOfDistress(int from) {
-        int sign = ObservationLines.find(bytes, from, bytes.length, 'y', '\\');
-        while (sign < bytes.length && !isSignOfDistress(sign)) {
-            sign = ObservationLines.find(bytes, sign + 1, bytes.length, 'y', '\\');
+    /** Finds where the line ends, and in the same pass whether it has a sign of distress. */
+    private boolean findEndAndSign(int from) {
+        boolean hasSign = false;
+        for (int next = from; ; next = lineEnd + 1) {
+            lineEnd = ObservationLines.find(bytes, next, bytes.length, '\n', 'y', '\\');
+            if (lineEnd == bytes.length || bytes[lineEnd] == '\n') {
+                return hasSign;
+            }
+            hasSign = hasSign || isSignOfDistress(lineEnd);
         }
-        return sign;
     }
 
     /**

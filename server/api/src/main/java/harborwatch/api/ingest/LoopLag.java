@@ -45,8 +45,8 @@ final class LoopLag {
     }
 
     /** While the loop is behind, it refuses the senders that bring it an equal share or more. */
-    boolean refuses(int sender, long bodyBytes) {
-        if (ms() <= LONGEST_MS) {
+    boolean refuses(int sender, long bodyBytes, long waitedMs) {
+        if (ms() + waitedMs <= LONGEST_MS) {
             return false;
         }
         if (monotonicMs.getAsLong() - countedSinceMs > 5 * MEMORY_MS) {

@@ -3,17 +3,20 @@ package harborwatch.api.ingest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bodies that wait to be read, in a queue for each sender, served in turn. Most reading is kept off the event loops, so that they
  * always have time to publish and to refuse. As in CoDel, a burst may wait, but a queue that stays long is kept short.
- * Thread-safe.
+ * The bodies of a sender whose queue stands are read only in spare time, since the logs, the workers and the streams need the same
+ * cores for what has been read. Thread-safe.
  */
 final class ReadingQueue {
     private static final long BURST_MS = 400;
@@ -28,11 +31,27 @@ final class ReadingQueue {
     private static final int TIME_OVER_READING = 4;
     private static final long SAVED_UP_NANOS = 40_000_000;
 
+    // A flood rests for some times as long as its reading has waited for a core, beyond what is usual on a busy
+    // machine.
+    // It always gets one part in so many of a core, so an ordinary load is taken again however busy that is.
+    private static final int USUAL_WAIT_OVER_READING = 1;
+    private static final int REST_OVER_WAIT = 10;
+    private static final int MOST_REST_OVER_READING = 200;
+    private static final long SAVED_UP_REST_MS = 200;
+
+    /** A sender that has had bodies refused lately. */
+    private static final class Flood {
+        long refusedAtMs;
+        long restsUntilMs;
+    }
+
     /** Exactly one of the two is run. */
     private record Job(long sinceMs, Runnable read, Runnable refuse) {}
 
     private final Executor readers;
     private final LongSupplier nanoTime;
+    private final LongSupplier waitedNanos;
+    private final Map<Integer, Flood> floods = new HashMap<>();
     private long nextOnTheSpotNanos;
     private final LinkedHashMap<Integer, Deque<Job>> bySender = new LinkedHashMap<>();
     private long standingUntilMs = Long.MIN_VALUE;
@@ -40,17 +59,22 @@ final class ReadingQueue {
     /** Leaves out the pauses of this process, in which nothing came. */
     private long awakeMs;
 
-    ReadingQueue(Executor readers, LongSupplier nanoTime) {
+    /** {@code waitedNanos} is {@link harborwatch.model.SpareTime#waitedNanos}. */
+    ReadingQueue(Executor readers, LongSupplier nanoTime, LongSupplier waitedNanos) {
+        this.waitedNanos = waitedNanos;
         this.readers = readers;
         this.nanoTime = nanoTime;
         nextOnTheSpotNanos = nanoTime.getAsLong();
     }
 
     /** False, with nothing done, if the body must be {@link #add}ed. */
-    boolean readOnTheSpot(int bytes, Runnable read) {
+    boolean readOnTheSpot(int sender, int bytes, Runnable read) {
         long fromNanos = nanoTime.getAsLong();
         synchronized (this) {
-            if (bytes > MOST_BYTES_ON_THE_SPOT || !bySender.isEmpty() || fromNanos - nextOnTheSpotNanos < 0) {
+            if (bytes > MOST_BYTES_ON_THE_SPOT
+                    || !bySender.isEmpty()
+                    || floodOf(sender) != null
+                    || fromNanos - nextOnTheSpotNanos < 0) {
                 return false;
             }
         }
@@ -82,16 +106,24 @@ final class ReadingQueue {
     }
 
     private synchronized List<Job> enqueue(int sender, boolean areRepeats, Runnable read, Runnable refuse) {
-        long nowMs = TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
+        long nowMs = nowMs();
         awakeMs += Math.clamp(nowMs - lastAddedAtMs, 0, STANDING_MS);
         lastAddedAtMs = nowMs;
+        var job = new Job(awakeMs, read, refuse);
+        if (!areRepeats && mustRest(sender)) {
+            return new ArrayList<>(List.of(job));
+        }
         Deque<Job> queue = bySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
-        queue.add(new Job(awakeMs, read, refuse));
+        queue.add(job);
         var overdue = new ArrayList<Job>(0);
         while (awakeMs - queue.getFirst().sinceMs()
                 > (areRepeats ? REPEATS_MS : nowMs < standingUntilMs ? STANDING_MS : BURST_MS)) {
             overdue.add(queue.removeFirst());
             standingUntilMs = nowMs + STANDING_FOR_MS;
+        }
+        if (!areRepeats && !overdue.isEmpty()) {
+            floods.values().removeIf(flood -> nowMs - flood.refusedAtMs > STANDING_FOR_MS);
+            floods.computeIfAbsent(sender, _ -> new Flood()).refusedAtMs = nowMs;
         }
         return overdue;
     }
@@ -105,6 +137,39 @@ final class ReadingQueue {
         if (!first.getValue().isEmpty()) {
             bySender.put(first.getKey(), first.getValue());
         }
-        return job.read();
+        Flood flood = floodOf(first.getKey());
+        return flood == null ? job.read() : mustRest(first.getKey()) ? job.refuse() : () -> readAndRest(job, flood);
+    }
+
+    private void readAndRest(Job job, Flood flood) {
+        long fromNanos = nanoTime.getAsLong();
+        long waitedBefore = waitedNanos.getAsLong();
+        job.read().run();
+        long waited = waitedNanos.getAsLong() - waitedBefore;
+        long reading = Math.max(0, nanoTime.getAsLong() - fromNanos - waited);
+        long restNanos = Math.clamp(
+                REST_OVER_WAIT * (waited - USUAL_WAIT_OVER_READING * reading), 0, MOST_REST_OVER_READING * reading);
+        synchronized (this) {
+            flood.restsUntilMs =
+                    Math.max(flood.restsUntilMs, nowMs() - SAVED_UP_REST_MS) + TimeUnit.NANOSECONDS.toMillis(restNanos);
+        }
+    }
+
+    private boolean mustRest(int sender) {
+        Flood flood = floodOf(sender);
+        if (flood == null || nowMs() >= flood.restsUntilMs) {
+            return false;
+        }
+        flood.refusedAtMs = nowMs();
+        return true;
+    }
+
+    private @Nullable Flood floodOf(int sender) {
+        Flood flood = floods.get(sender);
+        return flood != null && nowMs() - flood.refusedAtMs <= STANDING_FOR_MS ? flood : null;
+    }
+
+    private long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
     }
 }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,21 @@ final class Skim {
 
     int[] maybeDistress() {
         return maybeDistress.stream().map(entry -> lines[entry]).toArray();
+    }
+
+    /** Of the lines that are left, each run of one sensor for which the test, given its name and length, is true. */
+    int[] runs(BiPredicate<String, Integer> isChosen) {
+        var chosen = new IntArrayList();
+        for (int from = 0, to = 0; from < size; from = to) {
+            String sensor = sensors[from];
+            while (to < size && Objects.equals(sensors[to], sensor)) {
+                to++;
+            }
+            if (sensor != null && isChosen.test(sensor, to - from)) {
+                chosen.addElements(chosen.size(), lines, from, to - from);
+            }
+        }
+        return chosen.toIntArray();
     }
 
     /** Of the lines that are left, those that have one of these ids, or one that is not known. */

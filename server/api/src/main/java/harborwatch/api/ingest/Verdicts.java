@@ -2,6 +2,7 @@ package harborwatch.api.ingest;
 
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Thinning;
+import harborwatch.model.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +24,10 @@ record Verdicts(int saved, List<Refusal> refusals, Map<Integer, Thinning> thinni
         var thinning = new HashMap<>(thinningByShard);
         thinning.putAll(other.thinningByShard);
         return new Verdicts(saved + other.saved, all, thinning);
+    }
+
+    boolean hasOverload() {
+        return refusals.stream().anyMatch(refusal -> refusal.reason() == Verdict.OVERLOAD);
     }
 
     byte[] toReply() {

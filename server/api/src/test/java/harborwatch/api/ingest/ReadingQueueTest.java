@@ -16,14 +16,48 @@ class ReadingQueueTest {
     private final List<Long> waitsMs = new ArrayList<>();
     private final List<Integer> refused = new ArrayList<>();
     private long nowMs;
-    private final ReadingQueue queue = new ReadingQueue(reader::add, () -> nowMs * 1_000_000);
+    private long waitedMs;
+    private final ReadingQueue queue =
+            new ReadingQueue(reader::add, () -> nowMs * 1_000_000, () -> waitedMs * 1_000_000);
+
+    @Test
+    void aFloodLeavesBusyCoresToTheOtherThreadsAndAnOrdinaryLoadIsStillRead() {
+        int[] read = new int[3];
+        for (long nextMs = 0; nowMs < 20_000; ) {
+            for (; nextMs <= nowMs; nextMs += 5) {
+                queue.add(FLOOD, () -> readOnABusyCore(read, FLOOD), () -> {});
+                if (nextMs % 100 == 0) {
+                    queue.add(MODEST, () -> readOnABusyCore(read, MODEST), () -> refused.add(MODEST));
+                }
+            }
+            if (reader.isEmpty()) {
+                nowMs++;
+            } else {
+                reader.remove().run();
+            }
+        }
+        assertThat(read[FLOOD]).as("without rest, 800").isBetween(90, 150);
+        assertThat(refused).isEmpty();
+
+        for (int body = 0; body < 40; body++, nowMs += 250) {
+            queue.add(FLOOD, () -> readOnABusyCore(read, FLOOD), body < 4 ? () -> {} : () -> refused.add(FLOOD));
+            readAll();
+        }
+        assertThat(refused).isEmpty();
+    }
+
+    private void readOnABusyCore(int[] read, int sender) {
+        read[sender]++;
+        nowMs += 20;
+        waitedMs += 19;
+    }
 
     @Test
     void theCallerReadsSmallBodiesItselfForAQuarterOfTheTimeAndNeverAheadOfTheQueue() {
-        assertThat(queue.readOnTheSpot(1 << 20, () -> nowMs++)).isFalse();
+        assertThat(queue.readOnTheSpot(MODEST, 1 << 20, () -> nowMs++)).isFalse();
         int readMs = 0;
         while (nowMs < 4_000) {
-            if (queue.readOnTheSpot(1_000, () -> nowMs++)) {
+            if (queue.readOnTheSpot(MODEST, 1_000, () -> nowMs++)) {
                 readMs++;
             } else {
                 nowMs++;
@@ -33,7 +67,7 @@ class ReadingQueueTest {
 
         nowMs += 1_000;
         add(FLOOD);
-        assertThat(queue.readOnTheSpot(1_000, () -> {})).isFalse();
+        assertThat(queue.readOnTheSpot(MODEST, 1_000, () -> {})).isFalse();
     }
 
     @Test

@@ -75,6 +75,22 @@ class RefusingTest {
     }
 
     @Test
+    void aLineThatBeginsLikeTheLastKeepsItsOwnId() {
+        Skim skim = skim("""
+                {"sensor":"ré","seq":7,"time":1}
+                {"sensor":"ré","seq":70}
+                {"sensor":"ré","seq":71e0}
+                {"seq":70,"sensor":"x"}
+                {"seq":70,"sensor":"ré"}
+                {"sensor":"ré","seq":1,"emergency":"sart"}
+                {"sensor":"ré","seq":2,"emergency":"sart"}
+                {"sensor":"ré","seq":""");
+
+        assertThat(skim.maybeAmong(savedId())).containsExactly(2, 3, 5, 8);
+        assertThat(skim.maybeDistress()).containsExactly(6, 7);
+    }
+
+    @Test
     void aLineThatIsCutAnywhereIsAccountedForOnce() {
         String line = "{\"a\":\"\\\\\",\"b\":1,\"sensor\":\"r\\u00e9\",\"seq\":70}";
         for (int end = 1; end <= line.length(); end++) {
@@ -110,22 +126,22 @@ class RefusingTest {
     @Test
     void aLoopThatStaysBehindRefusesTheFloodButNotAModestSender() {
         turn(600);
-        assertThat(lag.refuses(1, 100_000)).as("after one pause").isFalse();
+        assertThat(lag.refuses(1, 100_000, 0)).as("after one pause").isFalse();
 
         turn(600);
-        assertThat(lag.refuses(1, 100_000)).isTrue();
-        assertThat(lag.refuses(2, 5_000)).isFalse();
+        assertThat(lag.refuses(1, 100_000, 0)).isTrue();
+        assertThat(lag.refuses(2, 5_000, 0)).isFalse();
 
         turn(10);
-        assertThat(lag.refuses(1, 100_000)).isFalse();
+        assertThat(lag.refuses(1, 100_000, 0)).isFalse();
     }
 
     @Test
     void aSenderWithinAnEqualShareIsNotRefusedForTimeOrMemory() {
         turn(600);
         turn(600);
-        assertThat(lag.refuses(1, 60_000)).isTrue();
-        assertThat(lag.refuses(2, 40_000)).isFalse();
+        assertThat(lag.refuses(1, 60_000, 0)).isTrue();
+        assertThat(lag.refuses(2, 40_000, 0)).isFalse();
 
         var budget = new MemoryBudget(90_000, 100);
         MemoryBudget.Claim flood = budget.claim(1, 60_000);
@@ -135,7 +151,7 @@ class RefusingTest {
 
     @Test
     void repeatsKeepTheirTurnBesideAStandingFlood() {
-        var queue = new ReadingQueue(loop::add, () -> nowMs * 1_000_000);
+        var queue = new ReadingQueue(loop::add, () -> nowMs * 1_000_000, () -> 0);
         var fates = new ArrayList<String>();
         for (int tenth = 0; tenth < 12; tenth++, nowMs += 100) {
             queue.add(1, () -> {}, () -> {});
@@ -155,7 +171,7 @@ class RefusingTest {
         nowMs += 2_000;
         lag.onRequest(loop::add);
 
-        assertThat(lag.refuses(1, 100_000)).isFalse();
+        assertThat(lag.refuses(1, 100_000, 0)).isFalse();
     }
 
     private static int[] distressIn(String body) {

@@ -1,0 +1,92 @@
+package harborwatch.api;
+
+import static harborwatch.api.TestServer.ADMIN;
+import static harborwatch.api.TestServer.line;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.http.Limits;
+import harborwatch.stream.gateway.Outcome;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class FloodedGatewayTest {
+    private static final String PATH = "/v1/observations";
+
+    @Test
+    void aSensorThatKeepsItsPaceIsStillSavedOutOfABodyThatIsShed() throws IOException {
+        try (var server = new TestServer(new Limits(100, 100, 100, 64 << 10, 16 << 20))) {
+            assertThat(server.send(server.post(PATH, ADMIN, lines("known", 0, 100) + lines("stuck", 0, 100)))
+                            .body())
+                    .startsWith("{\"saved\":200,");
+            server.submitted.clear();
+
+            String flood = lines("new", 0, 500) + lines("known", 100, 110) + lines("stuck", 100, 700);
+
+            assertThat(server.send(server.post(PATH, ADMIN, flood)).body()).startsWith("{\"saved\":10,");
+            assertThat(server.submitted)
+                    .singleElement()
+                    .matches(rows -> rows.size() == 10 && rows.sensor[0].equals("known"));
+        }
+    }
+
+    /** Each body holds up its loop for 50 ms, as on a starved core. All would take 6 s. */
+    @Test
+    void largeBodiesThatThereIsNoTimeForGet503AndHoldUpNoSmallOne() throws Exception {
+        try (var server = new TestServer(new Limits(1_000, 100, 100, 1, 1 << 30));
+                var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            String distress = line("beacon", 1).replace("}", ",\"emergency\":\"sart\"}");
+            server.workers = rows -> {
+                if (!rows.sensor[0].equals("beacon")) {
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+                }
+                return CompletableFuture.completedFuture(new Outcome(List.of()));
+            };
+            String large = distress.replace("beacon", "r")
+                    + " ".repeat(15_000).concat("\n").repeat(10);
+            var statuses = new ArrayList<Future<String>>();
+            for (int body = 0; body < 480; body++) {
+                var socket = new Socket(InetAddress.getLoopbackAddress(), server.port);
+                statuses.add(senders.submit(() -> post(socket, large)));
+            }
+
+            assertThat(post(new Socket(InetAddress.getLoopbackAddress(), server.port), distress))
+                    .isEqualTo("200");
+            assertThat(statuses.stream().filter(Future::isDone).count()).isLessThan(240);
+            assertThat(statuses).map(Future::get).containsOnly("200", "503");
+        }
+    }
+
+    private static String post(Socket socket, String body) throws IOException {
+        try (socket) {
+            socket.getOutputStream()
+                    .write("POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %s\r\n\r\n%s"
+                            .formatted(PATH, ADMIN, body.length(), body)
+                            .getBytes(UTF_8));
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                    .readLine()
+                    .substring(9, 12);
+        }
+    }
+
+    private static String lines(String sensor, int fromSeq, int toSeq) {
+        return IntStream.range(fromSeq, toSeq)
+                .mapToObj(seq -> line(sensor, seq))
+                .collect(Collectors.joining());
+    }
+}

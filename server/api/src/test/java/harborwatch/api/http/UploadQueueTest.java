@@ -1,0 +1,71 @@
+package harborwatch.api.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class UploadQueueTest {
+    private static final int FLOOD = 1;
+    private static final int MODEST = 2;
+    private static final long BODY_MS = 20;
+
+    private final Queue<Runnable> afterTurn = new ArrayDeque<>();
+    private final List<Long> modestWaitsMs = new ArrayList<>();
+    private final List<Long> floodWaitsMs = new ArrayList<>();
+    private final List<Long> givenUpAfterMs = new ArrayList<>();
+    private long nowMs;
+    private final UploadQueue queue = new UploadQueue(afterTurn::add, () -> nowMs);
+
+    @Test
+    void turnsStayShortAndEveryBodyHasItsFateInTimeAtFourTimesWhatTheLoopCanReceive() {
+        int offered = 0;
+        for (long nextMs = 0; nowMs < 10_000; ) {
+            long beganAtMs = nowMs;
+            for (; nextMs <= beganAtMs; nextMs += BODY_MS / 4, offered++) {
+                offer(nextMs % 500 == 0 ? MODEST : FLOOD);
+            }
+            afterTurn.remove().run();
+            assertThat(nowMs - beganAtMs).isLessThanOrEqualTo(4 * BODY_MS);
+        }
+        assertThat(modestWaitsMs).hasSize(20).allMatch(ms -> ms <= 100);
+        assertThat(floodWaitsMs.subList(100, floodWaitsMs.size())).allMatch(ms -> ms <= 100);
+
+        finish();
+        assertThat(givenUpAfterMs).isNotEmpty().allMatch(ms -> ms > 1_900 && ms < 2_200);
+        assertThat(modestWaitsMs.size() + floodWaitsMs.size() + givenUpAfterMs.size())
+                .isEqualTo(offered);
+    }
+
+    @Test
+    void aPauseOfTheProcessGivesUpNothingAndCountsForLittle() {
+        for (int body = 0; body < 5; body++) {
+            offer(MODEST);
+        }
+        nowMs += 10_000;
+        finish();
+
+        assertThat(modestWaitsMs).hasSize(5).allMatch(ms -> ms < 250);
+    }
+
+    private void offer(int sender) {
+        long sinceMs = nowMs;
+        if (queue.tryBegin(sender, ms -> receive(sender, ms), () -> givenUpAfterMs.add(nowMs - sinceMs))) {
+            receive(sender, 0);
+        }
+    }
+
+    private void receive(int sender, long waitedMs) {
+        (sender == MODEST ? modestWaitsMs : floodWaitsMs).add(waitedMs);
+        nowMs += BODY_MS;
+    }
+
+    private void finish() {
+        while (!afterTurn.isEmpty()) {
+            afterTurn.remove().run();
+        }
+    }
+}
