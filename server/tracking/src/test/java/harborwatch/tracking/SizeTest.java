@@ -6,6 +6,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import harborwatch.tracking.geometry.Measurement;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -124,6 +125,67 @@ class SizeTest {
         desk.play(0, 20, traffic);
         assertThat(secondsWithLive(2 + ESCORTS, 20, 200, traffic)).isZero();
         assertThat(desk.everLive).hasSize(1 + ESCORTS);
+    }
+
+    @ParameterizedTest(name = "by {0} degrees at {1} m/s, size stated: {2}")
+    @CsvSource({"90,7,true", "90,7,false", "90,4,true", "90,4,false"})
+    void aShipWhoseHullLagsItsTurnIsLiveOnce(int turnDeg, double speedMps, boolean statesSize) {
+        var antenna = new Measurement();
+        IntConsumer traffic = second -> {
+            int courseDeg = 90 - Math.clamp(3L * (second - 40), 0, turnDeg);
+            double headingRad = Math.toRadians(90 - Math.clamp(second - 40, 0, turnDeg));
+            antenna.east += speedMps * Math.sin(Math.toRadians(courseDeg));
+            antenna.north += speedMps * Math.cos(Math.toRadians(courseDeg));
+            if (second % 6 == 0) {
+                Observations fixes = fix("ais", SHIP, Kind.VESSEL, antenna.east, antenna.north);
+                fixes.speedMps[fixes.size() - 1] = (float) speedMps;
+                fixes.courseDeg[fixes.size() - 1] = courseDeg;
+                fixes.outline[fixes.size() - 1] = statesSize ? LONG_HULL : Outline.NONE;
+            }
+            plot(second, antenna.east + 130 * Math.sin(headingRad), antenna.north + 130 * Math.cos(headingRad));
+        };
+        desk.play(0, 40, traffic);
+
+        assertThat(secondsWithLive(2, 40, 160, traffic)).isZero();
+        assertThat(desk.unconfirmedRows()).isEmpty();
+    }
+
+    @Test
+    void aShipGivesUpABoatAsternForAHullWhoseEndsScansShow() {
+        IntConsumer traffic = second -> {
+            if (second % 10 == 0) {
+                ship(6 * second - 140, 6, Outline.NONE);
+            }
+            plot(second, 6 * second - 240, 0);
+            if (second >= 40) {
+                hull(second, second > 60 && second % 12 == 0);
+            }
+        };
+        desk.play(0, 130, traffic);
+
+        assertThat(desk.unconfirmedRows()).isEmpty();
+        assertThat(desk.liveRows()).hasSize(2).allMatch(row -> {
+            boolean isNamed = desk.picture.rows().identity(row) == Identity.keyOf(SHIP);
+            return desk.missM(row, 6 * 128 - (isNamed ? 140 : 240), 0) < 25;
+        });
+    }
+
+    /** Each end's track takes the middle's plots when they fall nearer to it. */
+    @Test
+    void twoTracksThatTakeTurnsAtAHullInACrowdBecomeOne() {
+        IntConsumer traffic = second -> {
+            boolean isSplit = second < 12 || second % 10 == 0;
+            if (isSplit || second % 4 == 0) {
+                plot(second, 6 * second + 36, 0);
+            }
+            if (isSplit || second % 4 == 2) {
+                plot(second, 6 * second - 36, 0);
+            }
+            escort(second, 6 * second);
+        };
+        desk.play(0, 40, traffic);
+
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isEqualTo(1 + ESCORTS);
     }
 
     @Test

@@ -30,6 +30,7 @@ public final class Antennas {
     private static final double LED_OFF_M = 30;
 
     private static final double VACANT_M = 60;
+    private static final long NEWCOMER_MS = 15_000;
 
     private final Tracks tracks;
     private final Room room;
@@ -60,6 +61,7 @@ public final class Antennas {
 
     /** Call it before a fix is filtered. Returns true if it has moved the track, and left its echo where it was. */
     public boolean learn(Track ship, Report fix, Measurement residual) {
+        Hull.noteTurn(ship, fix);
         if (explain(ship, fix, residual)) {
             ship.moveAntenna(residual.east, residual.north);
             return true;
@@ -69,13 +71,17 @@ public final class Antennas {
             boolean wasLedOff = ship.timeMs > ship.identityTimeMs
                     && residual.length() > LED_OFF_M
                     && Identities.followsItsLastFix(ship, fix);
-            if (wasLedOff
-                    || !mayLeadToEcho(ship, way)
-                    || !isOnlyEcho(fix.position, fix.timeMs, way.length(), ship, ship)) {
+            boolean wasAnothers = wasLedOff || !isOnlyEcho(fix.position, fix.timeMs, way.length(), ship, ship);
+            if (wasAnothers || !mayLeadToEcho(ship, way)) {
                 ship.setEcho(0, 0);
+                // Its echo may soon have a track, which it must look for.
+                ship.plots = 0;
+                ship.isLean = true;
             }
-            if (wasLedOff) {
+            if (wasAnothers) {
+                // Nothing is then known of which tracks scans saw it with, nor of which they saw without it.
                 tracks.detections.clear(ship);
+                ship.watchedSinceMs = (int) fix.timeMs;
             }
         }
         return false;
@@ -83,17 +89,21 @@ public final class Antennas {
 
     /** True if a ship's echo can lie this way from its antenna. */
     static boolean mayLeadToEcho(Track ship, Measurement way) {
+        return mayLeadToEcho(ship, way, Hull.isKnownLong(ship));
+    }
+
+    static boolean mayLeadToEcho(Track ship, Measurement way, boolean maySlew) {
         boolean isStated = Hull.isStatedLong(ship);
         if (way.length() < (isStated || ship.hasEcho() ? LEAST_M : LEAST_UNSTATED_M)
                 || !Hull.mayBeShip(ship)
                 || ship.isMoored()
-                || !Hull.covers(ship, way, 1)
+                || !Hull.covers(ship, way, 1, maySlew)
                 || !Hull.mayHaveEchoAt(ship, way)) {
             return false;
         }
         Course fix = ship.fixCourse;
         if (fix != null && Math.max(fix.speedMps(), ship.speedMps() - 2 * ship.errMps) > Motion.ANCHORED_MPS) {
-            return isStated || Hull.liesOnKeel(ship, way);
+            return isStated || Hull.liesOnKeel(ship, way, maySlew);
         }
         // Its next fix may be minutes away, and a boat that lay alongside would carry the track off meanwhile.
         return ship.hasEcho()
@@ -101,31 +111,50 @@ public final class Antennas {
                         && Hull.offMiddleM(ship, way) < OFF_MIDDLE_M + OFF_MIDDLE_SHARE * way.length());
     }
 
-    /** False if scans steadily see another track at the antenna, or on the keel and as near to it as the echo is. */
+    /**
+     * False if another track may as well be the ship's echo: one whose hull scans have shown to reach the antenna, or for
+     * a ship that states no size, one at the antenna, or on the keel and as near to it as the echo is.
+     */
     boolean isOnlyEcho(Position antenna, long timeMs, double echoM, Track ship, Track echo) {
-        if (Hull.isStatedLong(ship)) {
+        if (Hull.isSeenToReach(echo, echoM, timeMs - Hull.ENDS_PLAIN_MS)) {
             return true;
         }
+        boolean isNewEcho = echo != ship;
         double vacantM = ship.hasEcho() ? VACANT_M / 2 : VACANT_M;
-        IntArrayList slots = room.around(antenna, timeMs, Math.max(echoM, vacantM));
+        IntArrayList slots = room.around(antenna, timeMs, Hull.HALF_LONGEST_M);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
             if (other == null
                     || other == ship
                     || other == echo
-                    || !other.isLive()
-                    || other.hits < Tuning.CONVERGED_HITS
-                    || other.isLean) {
+                    || !(isSteadilySeen(other)
+                            || (isNewEcho && echo.spanMs() > NEWCOMER_MS && isNewcomer(other, timeMs)))) {
                 continue;
             }
             other.positionAt(timeMs, place);
             offset.between(antenna.latE7, antenna.lonE7, place.latE7, place.lonE7);
             toOther.at(offset.east, offset.north);
-            if (offset.length() < vacantM
-                    || (!other.hasIdentity() && offset.length() < echoM + LEAST_M && Hull.liesOnKeel(ship, toOther))) {
+            boolean isLikelier = !other.hasIdentity()
+                    && other.straddledMs > echo.straddledMs
+                    && Hull.isSeenToReach(other, offset.length(), timeMs - Hull.ENDS_HOLD_MS)
+                    && Hull.mayLieAlong(ship, toOther);
+            boolean isAsLikely = offset.length() < vacantM
+                    || (!other.hasIdentity()
+                            && offset.length() < echoM + LEAST_M
+                            && Hull.liesOnKeel(ship, toOther, isNewEcho));
+            if (isLikelier || (isAsLikely && !Hull.isStatedLong(ship))) {
                 return false;
             }
         }
         return true;
+    }
+
+    private static boolean isSteadilySeen(Track track) {
+        return track.isLive() && track.hits >= Tuning.CONVERGED_HITS && !track.isLean;
+    }
+
+    /** An echo that its ship has just lost is a newcomer, and a track that has long been there is more likely a boat. */
+    private static boolean isNewcomer(Track track, long timeMs) {
+        return track.spanMs() < NEWCOMER_MS / 2 && timeMs - track.timeMs < Sightings.WINDOW_MS / 2;
     }
 }

@@ -50,6 +50,7 @@ final class Duplicates {
     private final Successions successions;
     private final Parts parts;
     private final Ends ends;
+    private final Turns turns;
     private final Pair pair;
     private final Measurement reach = new Measurement();
     private final Position centre = new Position();
@@ -65,6 +66,7 @@ final class Duplicates {
         successions = new Successions(tracks, sensors);
         parts = new Parts(tracks, sensors, changes, edges, clock);
         ends = new Ends(tracks, sensors, changes);
+        turns = new Turns(tracks, sensors, changes, parts);
         pair = new Pair(tracks);
     }
 
@@ -167,7 +169,7 @@ final class Duplicates {
         boolean inQuestion = false;
         boolean waiting = false;
         IntArrayList around = overdue ? neighbours(track, LOST_SEARCH_M / 2) : within(track, aroundNow, reachM(track));
-        if (parts.joinsEcho(track, around)) {
+        if (parts.joinsEcho(track, around) || turns.join(track, around)) {
             return true;
         }
         for (int i = 0; i < around.size(); i++) {
@@ -217,7 +219,7 @@ final class Duplicates {
     void reviewUnproven(Track track) {
         boolean overdue = isOverdue(track);
         IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
-        if (parts.joinsEcho(track, around) || track.mooring != null) {
+        if (parts.joinsEcho(track, around) || track.mooring != null || turns.join(track, around)) {
             return;
         }
         for (int i = 0; i < around.size(); i++) {

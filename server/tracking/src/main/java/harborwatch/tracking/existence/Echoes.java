@@ -35,6 +35,8 @@ final class Echoes {
     private static final double SPLIT_TO_DOUBT = 4;
     private static final double BAR_PER_SCAN = 0.25;
     private static final int SCANS_OF_DOUBT = 8;
+    /** For an echo that lies off the line of the course, of a ship that is not known to be long. */
+    private static final int SCANS_OFF_THE_COURSE = 12;
 
     private final Tracks tracks;
     private final Sensors sensors;
@@ -98,15 +100,20 @@ final class Echoes {
                 || !Identities.liesWhereItsFixLeads(ship)
                 || tracks.holders.namesake(ship) != null
                 || !pair.of(ship, track).moveAsOne()
-                || !Antennas.mayLeadToEcho(ship, pair.gap)) {
+                || !Antennas.mayLeadToEcho(ship, pair.gap, true)) {
             return false;
         }
         double echoM = pair.gap.length();
         Detections.Overlap overlap = tracks.detections.overlap(track, ship, sensors, WINDOW_MS, WINDOW_SCANS);
-        return overlap.either() >= (Hull.isStatedLong(ship) ? SCANS_TO_HIDE : SCANS_OF_DOUBT)
+        int scansNeeded = Hull.isStatedLong(ship) ? SCANS_TO_HIDE : SCANS_OF_DOUBT;
+        if (!Hull.isKnownLong(track) && !Antennas.mayLeadToEcho(ship, pair.gap)) {
+            scansNeeded = SCANS_OFF_THE_COURSE;
+        }
+        return overlap.either() >= scansNeeded
                 && overlap.both() <= STANDS_FOR_TOGETHER * overlap.either()
                 && Passage.judge(track, ship, tracks, pair) == Passage.Finding.KEEPS_STATION
-                && !isBesideAnEcho(track, ship, ship)
+                && (Hull.isSeenToReach(track, echoM, track.timeMs - Hull.ENDS_PLAIN_MS)
+                        || !isBesideAnEcho(track, ship, ship))
                 && antennas.isOnlyEcho(ship.positionAt(track.timeMs, place), track.timeMs, echoM, ship, track);
     }
 

@@ -18,11 +18,15 @@ public final class Hull {
     /** A hull of unknown size cannot lie where plots have more rivals than this; see {@code Contest}. */
     static final double MOST_CROWDING = 0.6;
 
+    /** For how long the ends that a scan has shown say how long a hull is, and that it is surely the same hull. */
+    static final long ENDS_HOLD_MS = 90_000;
+
+    static final long ENDS_PLAIN_MS = 25_000;
+
     private static final int STRADDLES_TO_BE_LONG = 2;
     private static final double MIDDLE_M = 20;
     private static final double MIDDLE_SHARE = 0.1;
     private static final int STRADDLES_REMEMBERED = 6;
-    private static final long ENDS_HOLD_MS = 90_000;
     private static final double ENDS_SLACK = 0.2;
     private static final int MOST_SPLITS_IN_A_ROW = 8;
     private static final int FIELD_BITS = 11;
@@ -36,6 +40,13 @@ public final class Hull {
     // How far, in radians, a hull may point from its last stated heading, and from its course.
     private static final double HEADING_SLACK = 0.1;
     private static final double COURSE_SLACK = 0.15;
+    /** How far a hull may point off its course while nothing is known of its turns, in radians. */
+    public static final float UNKNOWN_SLEW = 0.6f;
+    /** A long hull lines up with a new course in about this time. */
+    private static final double LINING_UP_MS = 60_000;
+    /** Two echoes this far apart show a hull that is long enough to lag that much. */
+    private static final double SLEWING_M = 100;
+
     private static final double STEERAGE_MPS = 1;
     private static final double FASTEST_SHIP_MPS = 30;
 
@@ -67,11 +78,21 @@ public final class Hull {
         ship.straddledMs = timeMs;
     }
 
+    /** Notes that a hull has given plots far apart, though no one scan has measured it. */
+    static void noteLong(Track ship) {
+        ship.straddles = Math.max(ship.straddles, STRADDLES_TO_BE_LONG);
+    }
+
     /** True if scans have lately seen a ship's ends about this far apart. */
     public static boolean hasEndsApart(Track ship, double apartM, long timeMs) {
         return ship.straddles >= STRADDLES_TO_BE_LONG
                 && timeMs - ship.straddledMs < ENDS_HOLD_MS
                 && areAsFarApart(ship, apartM);
+    }
+
+    /** True if a scan has shown a hull's ends since a time, and the hull reaches this far from its middle. */
+    static boolean isSeenToReach(Track ship, double distanceM, long sinceMs) {
+        return ship.straddles > 0 && ship.straddledMs > sinceMs && distanceM < ship.endsApartM;
     }
 
     private static boolean areAsFarApart(Track ship, double apartM) {
@@ -94,6 +115,25 @@ public final class Hull {
                 && Math.hypot(plot.fit.east, plot.fit.north) < Math.max(ship.endsApartM / 4, plot.errorM)) {
             ship.splitsInARow = 0;
         }
+    }
+
+    /** Call it before a fix is noted. A hull points off its course by no more than that has lately turned. */
+    static void noteTurn(Track ship, Report fix) {
+        Course last = ship.fixCourse;
+        if (last == null || fix.timeMs <= last.timeMs() || ship.headingDeg() >= 0 || reachM(ship) == 0) {
+            return;
+        }
+        Measurement velocity = fix.velocity;
+        if (!fix.hasVelocity() || Math.min(last.speedMps(), velocity.length()) < STEERAGE_MPS) {
+            ship.slewRad = UNKNOWN_SLEW;
+            return;
+        }
+        double kept = LINING_UP_MS / (LINING_UP_MS + fix.timeMs - last.timeMs());
+        double turnRad = Math.atan2(
+                last.northMps() * velocity.east - last.eastMps() * velocity.north,
+                last.eastMps() * velocity.east + last.northMps() * velocity.north);
+        ship.turnedRad = (float) (kept * ship.turnedRad + turnRad);
+        ship.slewRad = (float) Math.max(kept * ship.slewRad, Math.abs(ship.turnedRad));
     }
 
     /** Its stated length, or else that of the longest ships. */
@@ -125,6 +165,10 @@ public final class Hull {
 
     /** True if the hull can cover a place, which is given from the track with its errors. */
     static boolean covers(Track ship, Measurement gap, double slack) {
+        return covers(ship, gap, slack, false);
+    }
+
+    static boolean covers(Track ship, Measurement gap, double slack, boolean maySlew) {
         double errorM = slack * ERRORS * Math.min(Math.sqrt((gap.ee + gap.nn) / 2), LARGEST_ERROR_M);
         if (reachM(ship) == 0 || gap.length() > reachM(ship) + errorM) {
             return false;
@@ -132,7 +176,7 @@ public final class Hull {
         if (!hasAxis(ship)) {
             return true;
         }
-        double bearing = bearingRad(ship);
+        double bearing = bearingRad(ship, gap, maySlew);
         double sine = Math.sin(bearing);
         double cosine = Math.cos(bearing);
         double aheadM = gap.east * sine + gap.north * cosine;
@@ -151,7 +195,15 @@ public final class Hull {
 
     /** True if two echoes lie more along the keel than across it, as two of one hull do and two hulls abreast do not. */
     public static boolean liesAlong(Track ship, Measurement gap) {
-        double bearing = bearingRad(ship);
+        return liesAlong(ship, gap, bearingRad(ship, gap, false));
+    }
+
+    /** The same, for echoes that are otherwise known to be of a long hull. */
+    static boolean mayLieAlong(Track ship, Measurement gap) {
+        return liesAlong(ship, gap, bearingRad(ship, gap, true));
+    }
+
+    private static boolean liesAlong(Track ship, Measurement gap, double bearing) {
         return !hasAxis(ship)
                 || Math.abs(gap.east * Math.sin(bearing) + gap.north * Math.cos(bearing)) > 0.9 * gap.length();
     }
@@ -161,17 +213,18 @@ public final class Hull {
         if (!hasAxis(ship)) {
             return gap.length();
         }
-        double bearing = bearingRad(ship);
+        double bearing = bearingRad(ship, gap, isKnownLong(ship));
         double aheadM = gap.east * Math.sin(bearing) + gap.north * Math.cos(bearing);
         double abeamM = gap.east * Math.cos(bearing) - gap.north * Math.sin(bearing);
         return Math.hypot(aheadM - Outline.centreAheadM(ship.outline), SLENDERNESS * abeamM);
     }
 
     /** True for a place close to the line of the keel, by the heading or else the course of the ship's last fix. */
-    static boolean liesOnKeel(Track ship, Measurement gap) {
+    static boolean liesOnKeel(Track ship, Measurement gap, boolean maySlew) {
         Course fix = ship.fixCourse;
-        double bearing =
-                ship.headingDeg() >= 0 || fix == null ? bearingRad(ship) : Math.atan2(fix.eastMps(), fix.northMps());
+        double bearing = ship.headingDeg() >= 0 || fix == null
+                ? bearingRad(ship, gap, maySlew)
+                : slewed(ship, Math.atan2(fix.eastMps(), fix.northMps()), gap, maySlew);
         double abeamM = Math.abs(gap.east * Math.cos(bearing) - gap.north * Math.sin(bearing));
         return abeamM < KEEL_M + COURSE_SLACK * gap.length();
     }
@@ -188,7 +241,7 @@ public final class Hull {
         if (!hasAxis(ship)) {
             return Math.abs(gap.length() - Math.abs(aheadM));
         }
-        double bearing = bearingRad(ship);
+        double bearing = bearingRad(ship, gap, true);
         return Math.hypot(gap.east - aheadM * Math.sin(bearing), gap.north - aheadM * Math.cos(bearing));
     }
 
@@ -201,6 +254,10 @@ public final class Hull {
             survivor.moveAntenna(-eastM, -northM);
         }
         survivor.setEcho(eastM, northM);
+        if (merged.hasIdentity() && !survivor.hasIdentity()) {
+            survivor.turnedRad = merged.turnedRad;
+            survivor.slewRad = merged.slewRad;
+        }
         if (merged.straddles > survivor.straddles) {
             survivor.straddles = merged.straddles;
             survivor.endsApartM = merged.endsApartM;
@@ -235,8 +292,20 @@ public final class Hull {
         return (int) (packed << (Long.SIZE - Outline.BITS - FIELD_BITS * (place + 1)) >> (Long.SIZE - FIELD_BITS));
     }
 
-    private static double bearingRad(Track ship) {
+    /** The stated heading. Without one, the direction near the course that best suits a way along the hull. */
+    private static double bearingRad(Track ship, Measurement way, boolean maySlew) {
         int headingDeg = ship.headingDeg();
-        return headingDeg >= 0 ? Math.toRadians(headingDeg) : Math.atan2(ship.eastMps, ship.northMps);
+        return headingDeg >= 0
+                ? Math.toRadians(headingDeg)
+                : slewed(ship, Math.atan2(ship.eastMps, ship.northMps), way, maySlew);
+    }
+
+    private static double slewed(Track ship, double courseRad, Measurement way, boolean maySlew) {
+        if (!maySlew) {
+            return courseRad;
+        }
+        double mostRad = Math.min(Math.PI / 2, ship.slewRad) * Math.min(1, way.length() / SLEWING_M);
+        double offRad = Math.IEEEremainder(Math.atan2(way.east, way.north) - courseRad, Math.PI);
+        return courseRad + Math.clamp(offRad, -mostRad, mostRad);
     }
 }

@@ -8,6 +8,7 @@ import harborwatch.tracking.association.Contest;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Antennas;
 import harborwatch.tracking.existence.Blindness;
+import harborwatch.tracking.existence.CrossedPairs;
 import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Lifecycle;
@@ -52,6 +53,7 @@ public final class Updater {
     private final AwakeClock clock;
     private final Gate gate;
     private final Antennas antennas;
+    private final CrossedPairs crossedPairs;
     private final Measurement place = new Measurement();
     private final Offset way = new Offset();
     private final Gaussian belief = new Gaussian();
@@ -74,6 +76,7 @@ public final class Updater {
         this.clock = clock;
         gate = new Gate(tracks);
         antennas = new Antennas(tracks);
+        crossedPairs = new CrossedPairs(tracks, changes);
     }
 
     /** Applies a report, or forwards it if the track is a ghost. */
@@ -106,8 +109,13 @@ public final class Updater {
         }
         if (track.timeMs - report.timeMs >= Trails.PAST_MS) {
             lateReports.addToTrail(track, report, contest);
-        } else if (!tally(track, report, contest) && !isPremature(track, report)) {
+            return;
+        }
+        if (!tally(track, report, contest) && !isPremature(track, report)) {
             advance(track, report, contest);
+        }
+        if (!report.hasIdentity()) {
+            crossedPairs.weigh(track, report);
         }
     }
 

@@ -3,6 +3,7 @@ package harborwatch.tracking.state;
 import harborwatch.model.Condition;
 import harborwatch.tracking.anchorage.Mooring;
 import harborwatch.tracking.existence.Foresight;
+import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Passage;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.filtering.Leap;
@@ -55,6 +56,11 @@ public abstract sealed class Vitals extends Estimate permits Track {
     public float endsApartM;
     public long straddledMs;
 
+    /** How far its fixes' course has lately turned, and how far off that its hull may point; see {@code Hull}. */
+    public float turnedRad;
+
+    public float slewRad = Hull.UNKNOWN_SLEW;
+
     public int lastSensorKey;
 
     /** What its last plot added to its score. */
@@ -99,6 +105,11 @@ public abstract sealed class Vitals extends Estimate permits Track {
 
     /** Set while it is in a crowded anchorage. */
     public @Nullable Mooring mooring;
+
+    /** Where its rough plots have lately lain from it, on the whole; see {@code CrossedPairs}. */
+    public float leanEastM;
+
+    public float leanNorthM;
 
     // Running means over its plots; see Contest.
     public int contests;
