@@ -2,6 +2,7 @@ package harborwatch.node;
 
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.monitoring.PromiseWatch;
+import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
@@ -277,6 +278,7 @@ public final class Node implements Closeable {
             boolean standingBy = stopping || !warmUp.isDone();
             String blank = provenance.waiting();
             gossip.describe(blank.isEmpty() ? hosting.condition(standingBy) : Condition.STARTING.waitingFor(blank));
+            gossip.noteReadersLag(PictureEndpoints.readersLagMs(data.picture()));
             gossip.beat();
         }
         contact.review();

@@ -76,6 +76,11 @@ public final class Picture implements CommitListener {
         return viewFeeds.loop().lagMs();
     }
 
+    /** How far behind the worst update stream is, of those that have ever kept up. The cause may be its reader. */
+    public long stragglersMs() {
+        return updates.stragglersMs();
+    }
+
     /** Lets time pass. Commits are sent on as they come, without waiting for this. */
     public void poll() {
         updateFeeds.loop().post(() -> {});

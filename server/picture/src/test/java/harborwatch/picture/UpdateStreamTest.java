@@ -131,6 +131,25 @@ class UpdateStreamTest {
     }
 
     @Test
+    void aLiveStreamThatCannotSendIsSeenToFallBehind() {
+        cluster.world.tracksPerShard = 2_000;
+        FakeSubscriber connection = client.open(cluster.node(1));
+        cluster.run(1_000);
+        assertThat(cluster.node(1).picture.stragglersMs()).isZero();
+
+        connection.pause();
+        for (int second = 0; second < 60 && connection.unsentBytes() < 2 << 20; second++) {
+            cluster.run(1_000);
+        }
+        cluster.run(2_000);
+        assertThat(cluster.node(1).picture.stragglersMs()).isBetween(1_900L, 3_100L);
+
+        connection.resume();
+        cluster.run(3_000);
+        assertThat(cluster.node(1).picture.stragglersMs()).isZero();
+    }
+
+    @Test
     void everyFirstCursorCoversWhatItsCommitsDependOn() {
         cluster.world.tracksPerShard = 100;
         for (int round = 0; round < 200; round++) {

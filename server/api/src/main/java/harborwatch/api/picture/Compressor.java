@@ -42,6 +42,8 @@ final class Compressor {
         }
     }
 
+    private static final BusySpell SPELL = new BusySpell(THREAD_COUNT, System::nanoTime);
+
     /** Weak keys are compared by identity. */
     private final Cache<byte[], CompletableFuture<byte[]>> shared = CacheBuilder.newBuilder()
             .weakKeys()
@@ -52,6 +54,10 @@ final class Compressor {
         return THREADS.getQueue().peek() instanceof Waiting oldest
                 ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - oldest.sinceNanos)
                 : 0;
+    }
+
+    static long busyForMs() {
+        return SPELL.lastedMs();
     }
 
     /** The blocks, in order. A reader can inflate each to its end without the next. */
@@ -93,8 +99,10 @@ final class Compressor {
     }
 
     private static CompletableFuture<byte[]> start(List<byte[]> run) {
+        SPELL.count(1);
         return CompletableFuture.supplyAsync(
-                () -> block(run), task -> THREADS.execute(new Waiting(System.nanoTime(), task)));
+                        () -> block(run), task -> THREADS.execute(new Waiting(System.nanoTime(), task)))
+                .whenComplete((_, _) -> SPELL.count(-1));
     }
 
     private static byte[] block(List<byte[]> run) {

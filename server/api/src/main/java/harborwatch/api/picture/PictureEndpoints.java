@@ -1,5 +1,6 @@
 package harborwatch.api.picture;
 
+import com.google.common.primitives.Longs;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
@@ -34,6 +35,18 @@ public final class PictureEndpoints implements Endpoints {
     /** For how long the oldest piece of any reply has been waiting to be compressed. */
     public static long compressionLagMs() {
         return Compressor.lagMs();
+    }
+
+    /**
+     * How far this node is behind with its live readers. A stream that waits for compression is given no more, so that queue stays
+     * short while the stream falls behind. If compression has had time to spare, the reader itself is slow.
+     */
+    public static long readersLagMs(Picture picture) {
+        return Longs.max(
+                picture.publishingLagMs(),
+                picture.viewsLagMs(),
+                Compressor.lagMs(),
+                Math.min(Compressor.busyForMs(), picture.stragglersMs()));
     }
 
     @Override

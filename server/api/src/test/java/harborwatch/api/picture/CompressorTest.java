@@ -15,6 +15,21 @@ class CompressorTest {
     private final Compressor compressor = new Compressor();
 
     @Test
+    void threadsCountAsBusyThoughTheyRestBrieflyBetweenRounds() {
+        long[] nowMs = {0};
+        var spell = new BusySpell(1, () -> nowMs[0] * 1_000_000);
+        for (int restMs : new int[] {50, 5, 50}) {
+            for (int round = 0; round < 100; round++) {
+                spell.count(1);
+                nowMs[0] += 100 - restMs;
+                spell.count(-1);
+                nowMs[0] += restMs;
+            }
+            assertThat(spell.lastedMs() > 2_500).isEqualTo(restMs == 5);
+        }
+    }
+
+    @Test
     void subscribersShareTheBlockOfACommit() {
         byte[] commit = "update\n".repeat(10_000).getBytes(UTF_8);
 

@@ -15,6 +15,7 @@ public final class ClusterDirectory implements Directory {
     private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
     private final Map<Integer, StrainedAreas> strained = new ConcurrentHashMap<>();
     private volatile Runnable onNewLeader = () -> {};
+    private volatile long readersLagMs;
 
     public ClusterDirectory(StateCopy copy) {
         this.copy = copy;
@@ -44,6 +45,15 @@ public final class ClusterDirectory implements Directory {
     @Override
     public StrainedAreas strainedAreas(int shard) {
         return strained.getOrDefault(shard, StrainedAreas.NONE);
+    }
+
+    void noteReadersLag(long ms) {
+        readersLagMs = ms;
+    }
+
+    @Override
+    public long readersLagMs() {
+        return readersLagMs;
     }
 
     void forget(int group, Leader leader) {

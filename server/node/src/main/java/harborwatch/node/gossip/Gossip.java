@@ -38,6 +38,7 @@ public final class Gossip {
 
     private static final String CHANNEL = Lane.HEARTBEAT.channel("gossip");
     private static final int HEARTBEATS_PASSED_ON = 6;
+    private static final long LEAST_TOLD_LAG_MS = 1_000;
     private static final Logger log = LoggerFactory.getLogger(Gossip.class);
 
     private record Heard(Entry entry, Heartbeat heartbeat, long willingSinceMs) {}
@@ -61,6 +62,8 @@ public final class Gossip {
     private volatile Condition condition = Condition.STARTING;
     private volatile Set<Integer> neighbours = Set.of();
     private volatile boolean slow;
+    private long readersLagMs;
+    private long lastReadersLagMs;
     private Set<Integer> nodes = Set.of();
     private List<Integer> inTurn = List.of();
     private Object announced = List.of();
@@ -100,6 +103,13 @@ public final class Gossip {
         condition = now;
     }
 
+    /** Due before each beat. One long lag is a pause of the process. */
+    public synchronized void noteReadersLag(long ms) {
+        long lastingMs = Math.min(ms, lastReadersLagMs);
+        lastReadersLagMs = ms;
+        readersLagMs = lastingMs < LEAST_TOLD_LAG_MS ? 0 : lastingMs;
+    }
+
     /** A replica here has seen an election. If it won, all nodes hear at once: routers are waiting for that. */
     public void onElected(int group, int node, long epoch) {
         if (noteLeader(group, node, epoch) && node == peers.self()) {
@@ -114,12 +124,18 @@ public final class Gossip {
         followMembers();
         int self = peers.self();
         var heartbeat = new Heartbeat(
-                directory.ledBy(self), copy.get().version(), condition, pace.review(nowMs), Release.VERSION);
+                directory.ledBy(self),
+                copy.get().version(),
+                condition,
+                pace.review(nowMs),
+                readersLagMs,
+                Release.VERSION);
         var own = new Entry(self, liveness.beatOf(self) + 1, heartbeat.encode());
         liveness.hear(self, own.beat(), nowMs);
         take(own, heartbeat, nowMs);
         int[] beats = liveness.beats(nowMs);
         logChanges(beats);
+        directory.noteReadersLag(worstReadersLagMs());
 
         // A node's file may list nodes that have never joined.
         ClusterState state = copy.get();
@@ -232,6 +248,18 @@ public final class Gossip {
             currentReport(group).ifPresent(now -> reports.put(group, now.withoutSuccessors(slowNodes)));
         }
         return new Health(upForMs, downForMs, reports, capacities);
+    }
+
+    /** The readers of a node that is slow, starting or stopping do better to move. */
+    private long worstReadersLagMs() {
+        return heard.values().stream()
+                .filter(last -> last.heartbeat().readersLagMs() > 0
+                        && !last.heartbeat().condition().standingBy()
+                        && isUp(last.entry().node())
+                        && !isSlow(last.entry().node()))
+                .mapToLong(last -> last.heartbeat().readersLagMs())
+                .max()
+                .orElse(0);
     }
 
     private void followMembers() {

@@ -12,9 +12,15 @@ import java.util.List;
  *
  * @param claims the groups that the node was last elected to lead
  * @param followers how the nodes that follow its logs keep up
+ * @param readersLagMs how far it is behind with serving its live readers, or 0 if that is harmless
  */
 public record Heartbeat(
-        List<Claim> claims, long stateVersion, Condition condition, FollowerPace.Verdicts followers, String release) {
+        List<Claim> claims,
+        long stateVersion,
+        Condition condition,
+        FollowerPace.Verdicts followers,
+        long readersLagMs,
+        String release) {
     public record Claim(int group, long epoch) {
         private void write(ByteWriter out) {
             out.putSignedVarint(group).putVarint(epoch);
@@ -52,6 +58,7 @@ public record Heartbeat(
                 condition.standingBy(),
                 condition.capacity(),
                 followers.slow(),
+                readersLagMs / 1_000,
                 condition.reports().stream()
                         .map(report -> List.of(
                                 report.group(), report.epoch(), report.members(), report.moved(), report.hasRoom()))
@@ -66,7 +73,7 @@ public record Heartbeat(
         condition.capacity().write(out);
         Lists.writeInts(out, followers.slow());
         Lists.writeInts(out, followers.prompt());
-        return out.putString(release).toBytes();
+        return out.putVarint(readersLagMs).putString(release).toBytes();
     }
 
     static Heartbeat decode(byte[] bytes) {
@@ -76,6 +83,7 @@ public record Heartbeat(
                 in.getVarint(),
                 new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read), Capacity.read(in)),
                 new FollowerPace.Verdicts(Lists.readInts(in), Lists.readInts(in)),
+                in.getVarint(),
                 in.getString());
     }
 }

@@ -63,6 +63,25 @@ final class GossipTest {
     }
 
     @Test
+    void everyNodeHearsOfALastingLagOfAHealthyNodesReaders() {
+        NODES.forEach(this::start);
+        NODES.forEach(node -> node(node).describe(new Condition(node == 2, "", List.of())));
+        node(2).noteReadersLag(9_000);
+        node(2).noteReadersLag(9_000);
+        node(3).noteReadersLag(2_000);
+        pass(1000);
+        assertThat(node(1).directory().readersLagMs()).isZero();
+
+        node(3).noteReadersLag(2_200);
+        pass(2 * Gossip.BEAT_EVERY_MS);
+        assertThat(NODES).allMatch(node -> node(node).directory().readersLagMs() == 2_000);
+
+        running.remove(3);
+        pass(3000);
+        assertThat(node(1).directory().readersLagMs()).isZero();
+    }
+
+    @Test
     void aStoppingNodeIsUpButTakesNoWork() {
         NODES.forEach(this::start);
         NODES.forEach(node -> node(node).describe(new Condition(node == 2, "", List.of())));

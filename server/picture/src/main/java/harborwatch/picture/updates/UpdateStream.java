@@ -45,6 +45,9 @@ final class UpdateStream {
     /** How much older the last commit sent was than its shard's newest. */
     private long behindMs;
 
+    private boolean wasLive;
+    private long readAtMs;
+
     UpdateStream(Feeds feeds, UpdateEncoder encoder, CatchUpTurns turns, UpdateQuery query, Subscriber subscriber) {
         this.feeds = feeds;
         this.encoder = encoder;
@@ -68,6 +71,11 @@ final class UpdateStream {
             subscriber.end(e);
             return false;
         }
+    }
+
+    /** 0 for one that began with old updates, and has yet to catch up. */
+    long fallenBehindMs(long nowMs) {
+        return wasLive && !keptUp ? behindMs + nowMs - readAtMs : 0;
     }
 
     private void advance(long nowMs) {
@@ -152,6 +160,7 @@ final class UpdateStream {
     private void sendBatch(Merge merge, long room, long nowMs) {
         var pieces = new ArrayList<byte[]>();
         for (Commit commit; room > 0 && (commit = merge.next()) != null; ) {
+            readAtMs = nowMs;
             behindMs = feeds.tail(commit.shard()).logTime() - commit.logTime();
             if (commit.rows().size() > 0) {
                 pieces.add(encoder.updates(commit, query));
@@ -159,6 +168,7 @@ final class UpdateStream {
             }
         }
         keptUp = room > 0 && !hasTurn;
+        wasLive |= keptUp && readAtMs == nowMs && behindMs < CURSOR_INTERVAL_MS;
         if (!pieces.isEmpty() || nowMs >= cursorDueAtMs) {
             sendWithCursor(pieces, merge, nowMs);
         }

@@ -11,6 +11,7 @@ public final class UpdateStreams {
     private final UpdateEncoder encoder;
     private final CatchUpTurns turns = new CatchUpTurns();
     private final List<UpdateStream> streams = new ArrayList<>();
+    private volatile long stragglersMs;
 
     public UpdateStreams(Feeds feeds) {
         this.feeds = feeds;
@@ -35,5 +36,15 @@ public final class UpdateStreams {
             return isOver;
         });
         encoder.trim();
+        long worstMs = 0;
+        for (UpdateStream stream : streams) {
+            worstMs = Math.max(worstMs, stream.fallenBehindMs(now));
+        }
+        stragglersMs = worstMs;
+    }
+
+    /** From any thread. */
+    public long stragglersMs() {
+        return stragglersMs;
     }
 }

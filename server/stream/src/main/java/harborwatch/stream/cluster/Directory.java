@@ -21,6 +21,11 @@ public interface Directory {
 
     Leader leader(int shard);
 
+    /** How far the healthy node that is furthest behind has got with serving its live readers. No reader's own pace counts. */
+    default long readersLagMs() {
+        return 0;
+    }
+
     /** Where the shard's worker last said that it was refusing reports. */
     default StrainedAreas strainedAreas(int shard) {
         return StrainedAreas.NONE;

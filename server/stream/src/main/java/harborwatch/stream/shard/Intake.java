@@ -164,6 +164,11 @@ final class Intake {
         return isStrained;
     }
 
+    /** The rows that this step may save. */
+    int takenRows() {
+        return takenRows;
+    }
+
     Plan plan() {
         return plan;
     }

@@ -67,6 +67,7 @@ final class Worker {
     private final Intake queue;
     private final TransferSender outgoing;
     private final LoadMeter meter;
+    private final Excess excess;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private final Deque<Held> held = new ArrayDeque<>();
     private final Stepper stepper;
@@ -99,6 +100,7 @@ final class Worker {
                 !context.directory().strainedAreas(config.shard()).equals(StrainedAreas.NONE));
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
+        excess = new Excess(context.monotonicMs());
         stepper = new Stepper(
                 config.shard(),
                 state,
@@ -358,13 +360,17 @@ final class Worker {
         // One long lag is a pause of the process.
         boolean isHopeless = Math.min(lagMs, lastPublishingLagMs) > HOPELESS_PUBLISHING_LAG_MS;
         lastPublishingLagMs = lagMs;
-        return queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
+        List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
+        excess.onStep(queue.takenRows(), context.directory().readersLagMs(), context.monotonicMs());
+        return slices;
     }
 
-    /** Views and compression count only in a strain, so that readers cannot close a cluster that has room. */
+    /** What readers can load counts only in a strain or against an {@link Excess}, so they cannot close a cluster that has room. */
     private long publishingLagMs() {
         return Math.max(
-                context.publishingLagMs().getAsLong(),
+                Math.max(
+                        context.publishingLagMs().getAsLong(),
+                        excess.lagMs(context.directory().readersLagMs(), context.monotonicMs())),
                 queue.isStrained() ? context.deliveryLagMs().getAsLong() - HARMLESS_DELIVERY_LAG_MS : 0);
     }
 }

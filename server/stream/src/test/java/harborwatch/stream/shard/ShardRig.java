@@ -5,7 +5,7 @@ import harborwatch.model.Cells;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import harborwatch.stream.cluster.SoleNodeDirectory;
+import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
@@ -40,6 +40,7 @@ final class ShardRig implements ReplicatedLog {
     long clockErrorMs;
     long publishingLagMs;
     long deliveryLagMs;
+    long readersLagMs;
 
     private long nextIndex;
 
@@ -52,13 +53,40 @@ final class ShardRig implements ReplicatedLog {
                 () -> nowMs * 1_000_000,
                 () -> nowMs + clockErrorMs,
                 (_, message) -> sent.add(message),
-                new SoleNodeDirectory(CELLS, 1),
+                new OwnDirectory(),
                 trackers,
                 evidence::put,
                 () -> publishingLagMs,
                 () -> deliveryLagMs,
                 Runnable::run);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
+    }
+
+    private final class OwnDirectory implements Directory {
+        @Override
+        public CellMap cells() {
+            return CELLS;
+        }
+
+        @Override
+        public int shardCount() {
+            return 1;
+        }
+
+        @Override
+        public List<Integer> replicas(int shard) {
+            return List.of(1);
+        }
+
+        @Override
+        public Leader leader(int shard) {
+            return new Leader(1, 1);
+        }
+
+        @Override
+        public long readersLagMs() {
+            return readersLagMs;
+        }
     }
 
     /** Reports from one sensor, numbered on from {@code firstSeq}, each at a place of its own. */

@@ -7,6 +7,8 @@ import harborwatch.stream.shard.LoadRig.Feed;
 import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker that loses much of its CPU just as it is needed. These are models of what real floods show. */
 class ShortOfTimeTest {
@@ -71,27 +73,40 @@ class ShortOfTimeTest {
         assertThat(resender.saved).isEqualTo(20_000);
     }
 
-    /** Only a strained worker heeds compression, or readers could close a cluster that has room. */
-    @Test
-    @KnownBug("e1-gzip-streams-lag-in-flood")
-    void aWorkerWithTimeToSpareAcceptsLessWhileCompressionIsFarBehind() {
-        Feed coast = rig.feed(300, 0, 3).at(0.7 * LoadRig.CAPACITY);
-        rig.run(15_000);
+    /** Some node can encode or compress only 40% of what the worker can take. At 0.9, the worker itself has time to spare. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.9, 3})
+    void aWorkerAcceptsNoMoreThanAnotherNodeCanPublish(double offeredOverCapacity) {
+        double publishedEachMs = 0.4 * LoadRig.CAPACITY / 1_000;
+        Feed coast = rig.feed(300, 0, 3).at(0.1 * LoadRig.CAPACITY);
+        rig.run(30_000);
         rig.resetCounts();
-        rig.shard.deliveryLagMs = 5_000;
-        rig.run(5_000);
+        coast.at(offeredOverCapacity * LoadRig.CAPACITY);
+        double published = 0;
+        for (int tenth = 0; tenth < 600; tenth++) {
+            rig.run(100);
+            published = Math.min((double) coast.saved, published + 100 * publishedEachMs);
+            rig.shard.readersLagMs = Math.round(((double) coast.saved - published) / publishedEachMs);
+            assertThat(rig.shard.readersLagMs).isLessThan(2_000);
+        }
+        assertThat(published).isGreaterThan(40_000 * publishedEachMs);
 
-        assertThat(coast.refused()).isPositive();
+        coast.at(0.1 * LoadRig.CAPACITY);
+        rig.shard.readersLagMs = 0;
+        rig.run(3_000);
+        rig.resetCounts();
+        rig.run(3_000);
+        assertThat(coast.refused()).isZero();
     }
 
-    /** No node tells the others how far behind it is, so the rig has nowhere to say it. */
-    @Test
-    @KnownBug("e11-large-cluster-late-in-overload")
-    void aWorkerAcceptsNoMoreThanAnotherNodeCanPublish() {
-        long publishedEachSecond = LoadRig.CAPACITY / 2;
-        rig.feed(300, 0, 3).at(3 * LoadRig.CAPACITY);
-        rig.run(15_000);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20_000})
+    void readersThatStayBehindCostTheUsualLoadNothing(int fromMs) {
+        Feed coast = rig.feed(300, 0, 3).at(0.7 * LoadRig.CAPACITY);
+        rig.run(fromMs);
+        rig.shard.readersLagMs = 10_000;
+        rig.run(20_000);
 
-        assertThat(rig.saved()).isLessThan((15 + 3) * publishedEachSecond);
+        assertThat(coast.refused()).isZero();
     }
 }
