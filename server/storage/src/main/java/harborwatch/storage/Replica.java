@@ -26,7 +26,6 @@ public final class Replica<M extends LogMachine> implements LogReader {
     private final ReplicaFolder folder;
     private final MachineThread<M> thread;
     private final Keeper keeper;
-    private final boolean followsReboot;
 
     Replica(
             int group,
@@ -36,7 +35,6 @@ public final class Replica<M extends LogMachine> implements LogReader {
             ProgressMark mark,
             Services services)
             throws IOException {
-        followsReboot = mark.get().isEmpty();
         this.group = group;
         this.folder = folder;
         Optional<Checkpoint> checkpoint = folder.open();
@@ -171,11 +169,6 @@ public final class Replica<M extends LogMachine> implements LogReader {
             if (run != null) {
                 run.append(term, entry);
             }
-        }
-
-        @Override
-        public boolean followsReboot() {
-            return followsReboot;
         }
 
         @Override

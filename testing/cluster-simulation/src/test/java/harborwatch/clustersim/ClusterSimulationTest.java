@@ -50,6 +50,11 @@ class ClusterSimulationTest {
     }
 
     @Test
+    void goesOnWaitingThoughItsNodesAreRestarted() {
+        assertThat(brokenAfterRewinds(Hardship.RESTART_BESIDE_SILENT_SHARD)).isEmpty();
+    }
+
+    @Test
     void repeatsNothingThatWasOnItsWayToARewoundShard() {
         assertThat(brokenAfterRewinds(Hardship.LOST_RECEIPTS)).isEmpty();
     }

@@ -27,6 +27,8 @@ final class RewoundShard {
         SILENT_OWNER,
         /** Nothing from one other shard, or from any, comes for 15 s. For every other seed the operator vouches for the old disks. */
         SILENT_SHARD,
+        /** The same, and its nodes are restarted while it waits. */
+        RESTART_BESIDE_SILENT_SHARD,
         /** The shard's receipts are lost for its last second, so all that it took then comes again. */
         LOST_RECEIPTS,
         /** The sensors send all their reports again. */
@@ -92,12 +94,17 @@ final class RewoundShard {
                     .driver
                     .tell(raft -> raft.vouch(0))));
         }
-        if (hardship == Hardship.SILENT_SHARD) {
+        if (hardship == Hardship.SILENT_SHARD || hardship == Hardship.RESTART_BESIDE_SILENT_SHARD) {
             int silent = (shard + cluster.random.nextInt(1, cluster.shards)) % cluster.shards;
             boolean allAreSilent = cluster.random.nextBoolean();
             cluster.isLost = message -> IntStream.range(0, cluster.shards)
                     .anyMatch(other ->
                             other != shard && (allAreSilent || other == silent) && isBetween(message, other, shard));
+            if (hardship == Hardship.RESTART_BESIDE_SILENT_SHARD) {
+                cluster.scheduler.runFor(6_000);
+                holders.forEach(Host::kill);
+                holders.forEach(Host::start);
+            }
             cluster.scheduler.runFor(15_000);
             cluster.isLost = _ -> false;
         }

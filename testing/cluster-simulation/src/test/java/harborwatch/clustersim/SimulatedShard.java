@@ -19,7 +19,7 @@ final class SimulatedShard implements SimulatedReplica.Driven {
 
     private record State(byte[] machine, SortedMap<byte[], byte[]> store, List<LogReader.Entry> entries) {}
 
-    private record Log(SimulatedReplica replica, boolean followsReboot) implements ReplicatedLog {
+    private record Log(SimulatedReplica replica) implements ReplicatedLog {
         @Override
         public void append(long term, ByteBuffer entry) {
             replica.append(term, entry);
@@ -41,10 +41,7 @@ final class SimulatedShard implements SimulatedReplica.Driven {
     SimulatedShard(NodeProcess process, int shard, SimulatedReplica replica) {
         this.replica = replica;
         ShardHistory history = process.history.open(shard, store, Runnable::run);
-        machine = process.newShard(
-                shard,
-                new Log(replica, !process.cluster.host(process.node).disk(shard).hasMark()),
-                history);
+        machine = process.newShard(shard, new Log(replica), history);
         withHistory = history.around(machine, machine::offer);
     }
 

@@ -6,7 +6,7 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.stream.gateway.Outcome;
-import harborwatch.testing.KnownBug;
+import harborwatch.stream.message.Message;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,10 +27,22 @@ class SplitCellTest {
     }
 
     @Test
-    @KnownBug("reused-seq-in-split-cell-after-restart")
     void aReusedSeqIsRefusedThoughTheSharingWorkersHaveRestarted() {
         Runnable restart = () -> {
             cluster.hosts.forEach(Host::kill);
+            cluster.hosts.forEach(Host::start);
+            cluster.scheduler.runFor(10_000);
+        };
+
+        assertThat(refusalsOfAReusedSeq(true, restart)).hasSize(1);
+    }
+
+    @Test
+    void aReusedSeqIsRefusedThoughTheWorkerThatSavedItDiedBeforeItToldTheOther() {
+        cluster.isLost = message -> message instanceof Message.SharedIds;
+        Runnable restart = () -> {
+            cluster.hosts.forEach(Host::kill);
+            cluster.isLost = _ -> false;
             cluster.hosts.forEach(Host::start);
             cluster.scheduler.runFor(10_000);
         };

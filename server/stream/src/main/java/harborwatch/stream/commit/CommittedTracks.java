@@ -1,12 +1,14 @@
 package harborwatch.stream.commit;
 
 import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +24,12 @@ public final class CommittedTracks implements Backlog.Table {
     private int liveCount = NOT_COUNTED;
     private boolean isSummaryDue;
 
-    /** Only before the first commit. */
-    public void restore(TrackRows rows) {
-        table.apply(rows);
+    /** Reads what {@link #capture} wrote. Only before the first commit. */
+    public void restore(ByteReader in, boolean listsFinished) {
+        table.apply(TrackRows.read(in));
+        for (int left = listsFinished ? in.getCount() : 0; left > 0; left--) {
+            recentlyFinished.add(in.getVarint());
+        }
     }
 
     public void add(Commit commit) {
@@ -44,15 +49,23 @@ public final class CommittedTracks implements Backlog.Table {
         return table.rows();
     }
 
-    /** Gives the rows as they are now, on any thread. */
-    public Supplier<TrackRows> capture() {
+    /** Writes the rows and the finished tracks as they are now, on any thread. */
+    public Consumer<ByteWriter> capture() {
         TrackRows applied = table.rows().copy();
-        return unapplied.lend(held -> {
+        var finished = new LongArrayList(recentlyFinished);
+        Supplier<CommittedTracks> whole = unapplied.lend(held -> {
             var copy = new CommittedTracks();
-            copy.restore(applied);
+            copy.table.apply(applied);
+            copy.recentlyFinished.addAll(finished);
             copy.apply(held);
-            return copy.table.rows();
+            return copy;
         });
+        return out -> {
+            CommittedTracks copy = whole.get();
+            copy.table.rows().write(out);
+            out.putVarint(copy.recentlyFinished.size());
+            copy.recentlyFinished.forEach((long id) -> out.putVarint(id));
+        };
     }
 
     /** Just after {@link #add}, and seldom: makes a summary of the commits that are held, on any thread. */
@@ -74,7 +87,7 @@ public final class CommittedTracks implements Backlog.Table {
         return liveCount;
     }
 
-    /** The latest tracks to have ended or merged. They are in no checkpoint, so each replica knows only those that it has seen. */
+    /** The latest tracks to have ended or merged. A shard that has lost records may still hold them. */
     public LongList recentlyFinished() {
         unapplied.flush();
         return recentlyFinished;

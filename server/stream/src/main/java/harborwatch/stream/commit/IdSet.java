@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdSet {
     private static final long SLICE_MS = 8_192;
+    private static final int IDS_IN_A_PIECE = 200_000;
     // No cell has these ids. In a group's place, the first introduces the outline of the expired ids. The next two say
     // that the
     // groups after them have fingerprints, of 32 bits as 0.6.0 and 0.7.0 wrote them, or of 64. The last introduces the
@@ -205,6 +206,20 @@ public final class IdSet {
         }
         findOrCreate(group).addAll(source);
         return source.size();
+    }
+
+    /** Its ids, in sets that each fit a record or a message. */
+    public List<IdSet> inPieces() {
+        var pieces = new ArrayList<IdSet>();
+        int room = 0;
+        for (Group group : groups.keySet()) {
+            if (room <= 0) {
+                pieces.add(new IdSet());
+                room = IDS_IN_A_PIECE;
+            }
+            room -= pieces.getLast().addGroup(this, group);
+        }
+        return pieces;
     }
 
     public List<Group> groupsIn(LongPredicate baseCells) {

@@ -13,6 +13,11 @@ public interface ReplicatedLog {
     /** A restart of all replicas skips a multiple of so many eras, and a vouch does not. */
     long VOUCHES_COUNTED = 4;
 
+    /** Whether the log may have lost entries between two of its terms. */
+    static boolean hasNewEraBetween(long earlier, long later) {
+        return later / TERMS_IN_AN_ERA > earlier / TERMS_IN_AN_ERA;
+    }
+
     /** Whether an operator vouched for the log between two of its terms. */
     static boolean hasVouchBetween(long earlier, long later) {
         return (later / TERMS_IN_AN_ERA - earlier / TERMS_IN_AN_ERA) % VOUCHES_COUNTED != 0;
@@ -28,11 +33,6 @@ public interface ReplicatedLog {
     /** False while a majority's disks are nearly full. The leader should then take no new load, and append little. */
     default boolean hasRoom() {
         return true;
-    }
-
-    /** True if the machine has rebooted since this replica last ran. If all its peers' have too, nothing shows that their disks were put back. */
-    default boolean followsReboot() {
-        return false;
     }
 
     /** Gives up leading in this term, to an up-to-date peer if there is one. The term is never led again. */

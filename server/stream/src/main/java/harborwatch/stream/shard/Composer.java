@@ -57,7 +57,7 @@ final class Composer {
     private final long stoppedAt;
 
     private final Observations admitted = new Observations();
-    private final SharedCells sharedCells = new SharedCells();
+    private final SharedCells sharedCells;
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
@@ -81,6 +81,7 @@ final class Composer {
         moves = new CellMoves(outgoing);
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
+        sharedCells = new SharedCells(logTime);
         stoppedAt = logTime;
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
@@ -187,11 +188,10 @@ final class Composer {
         return published || moves.wantsRecord();
     }
 
-    /** They expire with its steps, so it takes none while it waits to begin. */
+    /** It takes no steps while it waits to begin, so they expire here too. */
     void receive(SharedIds shared) {
-        if (tracker != null) {
-            sharedCells.receive(shared.ids());
-        }
+        sharedCells.expire(context.time().nowMs());
+        sharedCells.receive(shared.ids());
     }
 
     void noteOverload() {
@@ -247,8 +247,8 @@ final class Composer {
     }
 
     private void begin(Pending record, long clusterTimeMs) {
-        sharedCells.expire(logTime, Math.max(logTime, clusterTimeMs));
         logTime = Math.max(logTime, clusterTimeMs);
+        sharedCells.expire(logTime);
         tracksBorn += (record.sequence - record.previous - 1) * IDS_PER_SKIPPED_RECORD;
         if (record.restored != null) {
             // No cluster can have given out more ids than this by now, so none of the backup's is used again.

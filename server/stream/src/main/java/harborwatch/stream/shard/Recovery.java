@@ -9,7 +9,6 @@ import harborwatch.stream.message.Message.Recall;
 import harborwatch.stream.message.Message.RecallQuery;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,28 +20,28 @@ final class Recovery {
     private final ShardState state;
     private final ShardContext context;
     private final Stepper stepper;
-    private final OptionalLong rebootedAtMs;
+    private final boolean followsNewEra;
     private final OwnershipCheck ownershipCheck;
     private final Map<Integer, ClaimQuery> claimQueries = new TreeMap<>();
     private final Map<Integer, RecallQuery> recallQueries = new TreeMap<>();
+    private final Map<Integer, Long> epochsThatAsked = new TreeMap<>();
     private @Nullable Resumption resumption;
     private @Nullable Doubt doubt;
     private Repair repair = Repair.NONE;
     private boolean hasStarted;
-    private boolean spansReboot;
     private long skip;
     private long resumesByMs = Long.MIN_VALUE;
 
-    /** {@code rebootedAtMs} is when this replica started, if that followed a reboot. */
-    Recovery(
-            int shard, long epoch, ShardState state, ShardContext context, Stepper stepper, OptionalLong rebootedAtMs) {
-        this.rebootedAtMs = rebootedAtMs;
+    Recovery(int shard, long epoch, ShardState state, ShardContext context, Stepper stepper) {
         this.shard = shard;
         this.state = state;
         this.context = context;
         this.stepper = stepper;
         boolean isBlank = state.position.sequence() == 0;
         boolean followsVouch = ReplicatedLog.hasVouchBetween(state.epoch, epoch);
+        // No record is appended until the wait is over, so every worker until then sees this.
+        followsNewEra = !isBlank && ReplicatedLog.hasNewEraBetween(state.epoch, epoch);
+        skip = followsNewEra ? Resumption.SHORTEST_OUTAGE_MS : 0;
         doubt = state.doubt;
         if (isBlank ? context.directory().shardCount() > 1 : followsVouch) {
             Doubt earlier = doubt == null ? new Doubt(state.position.sequence(), state.logTime, false, null) : doubt;
@@ -89,10 +88,7 @@ final class Recovery {
             long sinceOutageMs = skip > 0 ? 0 : Math.max(0, clusterTime - state.resumedAtMs);
             resumesByMs = nowMs - sinceOutageMs + Resumption.LONGEST_WAIT_MS;
             if (skip > 0 || doubt != null) {
-                spansReboot = state.position.sequence() > 0
-                        && rebootedAtMs.isPresent()
-                        && nowMs - rebootedAtMs.getAsLong() < skip;
-                resumption = new Resumption(shard, state, context, clusterTime, doubt, spansReboot);
+                resumption = new Resumption(shard, state, context, clusterTime, doubt, followsNewEra);
             }
         }
         ownershipCheck.poll(nowMs, !mayAdmit(nowMs));
@@ -161,6 +157,7 @@ final class Recovery {
     void onCommit(Pending record) {
         record.recallQueries.forEach(query -> context.send(Recalling.answer(query, state)));
         for (ClaimQuery query : record.claimQueries) {
+            shareIdsWithNewWorker(query);
             boolean releasing = state.outbox.transfers().stream().anyMatch(sent -> Cargo.isCell(sent.cargo()));
             context.send(new Claims(
                     query.fromShard(),
@@ -173,6 +170,21 @@ final class Recovery {
         }
     }
 
+    /** Every new worker asks all shards, its own too. It has not been told the others' ids, and its forerunner may not have told its own. */
+    private void shareIdsWithNewWorker(ClaimQuery query) {
+        int asker = query.fromShard();
+        long askersEpoch = query.round() >>> Integer.SIZE;
+        if (!Objects.equals(epochsThatAsked.put(asker, askersEpoch), askersEpoch)) {
+            SharedCells.noticesOfAll(
+                            state.savedIds(),
+                            shard,
+                            other -> asker == shard || asker == other,
+                            state.ownership,
+                            context.directory().cells())
+                    .forEach(context::send);
+        }
+    }
+
     private boolean isAsking() {
         return !hasStarted || resumption != null;
     }
@@ -180,7 +192,7 @@ final class Recovery {
     /** A record would show old tracks, and tell the next worker that there was no outage. */
     private boolean holdsRecords() {
         return !hasStarted
-                || (resumption != null && (spansReboot || state.tracks().size() > 0));
+                || (resumption != null && (followsNewEra || state.tracks().size() > 0));
     }
 
     private boolean isChecked() {

@@ -47,7 +47,7 @@ final class Resumption {
     private final Long2LongMap newestElsewhere = new Long2LongOpenHashMap();
     private final List<IdSet> idsElsewhere = new ArrayList<>();
     private final Doubt start;
-    private final boolean spansReboot;
+    private final boolean followsNewEra;
     private ShardCounters inFlight = ShardCounters.ZERO;
     private ShardCounters confirmed = ShardCounters.ZERO;
     private ShardCounters relayed = ShardCounters.ZERO;
@@ -63,8 +63,8 @@ final class Resumption {
             ShardContext context,
             long clusterTime,
             @Nullable Doubt doubt,
-            boolean spansReboot) {
-        this.spansReboot = spansReboot;
+            boolean followsNewEra) {
+        this.followsNewEra = followsNewEra;
         this.shard = shard;
         this.state = state;
         this.context = context;
@@ -164,7 +164,7 @@ final class Resumption {
     /** Old disks look sound after a reboot. And it may have forgotten giving a cell to the shard that the controller names for it. */
     private boolean mustWait() {
         return isSuspected
-                || spansReboot
+                || followsNewEra
                 || ShardTerritory.contested(
                                 shard, state.ownership, context.directory().cells())
                         .stream()

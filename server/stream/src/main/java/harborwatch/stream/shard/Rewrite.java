@@ -11,7 +11,6 @@ import java.util.function.UnaryOperator;
 
 /** One record's worth of changes to committed tracks and ids, made before a tracker is restored from them. */
 record Rewrite(TrackRows rows, LongArrayList released, IdSet savedIds, boolean renumbers) {
-    private static final int IDS_PER_RECORD = 200_000;
     private static final int TRACKS_PER_RECORD = 50_000;
 
     /** Releases the tracks in {@code givenUp}, and gives each of the others a new version. */
@@ -38,16 +37,9 @@ record Rewrite(TrackRows rows, LongArrayList released, IdSet savedIds, boolean r
 
     /** Learns of ids that another shard has saved. */
     static List<Rewrite> of(IdSet savedIds) {
-        var rewrites = new ArrayList<Rewrite>();
-        int room = 0;
-        for (IdSet.Group group : savedIds.groupsIn(_ -> true)) {
-            if (room <= 0) {
-                rewrites.add(empty());
-                room = IDS_PER_RECORD;
-            }
-            room -= rewrites.getLast().savedIds.addGroup(savedIds, group);
-        }
-        return rewrites;
+        return savedIds.inPieces().stream()
+                .map(piece -> new Rewrite(new TrackRows(), new LongArrayList(), piece, false))
+                .toList();
     }
 
     /** The same, with new ids for the tracks. See {@link Repair}. */

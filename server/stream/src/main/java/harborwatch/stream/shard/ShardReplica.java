@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,6 @@ public final class ShardReplica implements LogMachine {
     private final CommitListener listener;
     private ShardState state;
     private volatile @Nullable Worker worker;
-    private final long startedAtMs;
     private long lastEpochLed;
 
     public ShardReplica(ShardConfig config, ReplicatedLog log, ShardContext context, CommitListener listener) {
@@ -45,7 +43,6 @@ public final class ShardReplica implements LogMachine {
         this.log = log;
         this.context = context;
         this.listener = listener;
-        startedAtMs = context.monotonicMs();
         state = new ShardState(config.foundingCells());
     }
 
@@ -71,13 +68,7 @@ public final class ShardReplica implements LogMachine {
         if (term > lastEpochLed) {
             onFollower();
             lastEpochLed = term;
-            worker = new Worker(
-                    term,
-                    config,
-                    state,
-                    log,
-                    context,
-                    log.followsReboot() ? OptionalLong.of(startedAtMs) : OptionalLong.empty());
+            worker = new Worker(term, config, state, log, context);
         }
     }
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's committed state, the same on every replica. Only commits change it; the worker just reads it. */
 final class ShardState {
-    private static final int VERSION = 1;
+    /** Version 1 lacks the finished tracks. */
+    private static final int VERSION = 2;
 
     private final CommittedTracks tracks = new CommittedTracks();
 
@@ -111,7 +112,7 @@ final class ShardState {
     Consumer<ByteWriter> capture() {
         ByteWriter head = new ByteWriter().putByte(VERSION).putLong(position.index());
         dependencies.write(head.putVarint(position.sequence()).putVarint(epoch).putLong(logTime));
-        Supplier<TrackRows> rows = tracks.capture();
+        Consumer<ByteWriter> rows = tracks.capture();
         Consumer<Consumer<IdSet>> ids = savedIds().snapshot();
         var ledger = new Ledger(
                 tracksBorn,
@@ -124,20 +125,21 @@ final class ShardState {
                 doubt,
                 relays);
         return out -> {
-            rows.get().write(out.putBytes(head.view()));
+            rows.accept(out.putBytes(head.view()));
             ids.accept(saved -> ledger.with(saved).write(out));
         };
     }
 
     static ShardState restore(CellMap foundingCells, byte[] checkpoint) {
-        ByteReader in = new ByteReader(checkpoint).expectVersion("a shard's checkpoint", VERSION);
+        var in = new ByteReader(checkpoint);
+        int version = in.getVersion("a shard's checkpoint", VERSION);
         var state = new ShardState(foundingCells);
         state.position = new LogPosition(in.getLong(), in.getVarint());
         state.ownershipRevision = state.position.sequence();
         state.epoch = in.getVarint();
         state.logTime = in.getLong();
         state.dependencies = ShardCounters.read(in);
-        state.tracks.restore(TrackRows.read(in));
+        state.tracks.restore(in, version > 1);
         Ledger ledger = Ledger.read(in);
         state.applyLedger(ledger);
         state.savedIds().addAll(ledger.savedIds());

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -20,13 +22,21 @@ import java.util.stream.Stream;
 final class SharedCells {
     private final IdSet ofOthers = new IdSet();
     private IdSet untold = new IdSet();
+    private long expiredAtMs;
+
+    SharedCells(long logTime) {
+        expiredAtMs = logTime;
+    }
 
     void receive(IdSet ids) {
         ofOthers.addAll(ids);
     }
 
-    void expire(long previousLogTime, long logTime) {
-        ofOthers.expire(previousLogTime, logTime);
+    void expire(long nowMs) {
+        if (nowMs > expiredAtMs) {
+            ofOthers.expire(expiredAtMs, nowMs);
+            expiredAtMs = nowMs;
+        }
     }
 
     boolean isReused(Group group, long seq, long fingerprint) {
@@ -37,25 +47,40 @@ final class SharedCells {
         untold.add(group, seq, fingerprint);
     }
 
-    /** To be sent once the ids are committed. Either map may be the first to know of a move. */
+    /** To be sent once the ids are committed. */
     List<SharedIds> takeNotices(int shard, CellMap own, CellMap hint) {
+        IdSet ids = untold;
+        untold = new IdSet();
+        return notices(ids, _ -> true, other -> other != shard, own, hint);
+    }
+
+    /** All that a shard has saved in the cells that it shares, for workers that may have missed it. */
+    static List<SharedIds> noticesOfAll(IdSet saved, int shard, IntPredicate receivers, CellMap own, CellMap hint) {
+        LongPredicate isShared = cell -> own.ownerOfWhole(cell) != shard
+                && own.runsIn(Range.of(cell)).stream().anyMatch(run -> run.owner() == shard);
+        return notices(saved, isShared, receivers.and(other -> other != shard), own, hint);
+    }
+
+    /** Either map may be the first to know of a move. */
+    private static List<SharedIds> notices(
+            IdSet ids, LongPredicate cells, IntPredicate receivers, CellMap own, CellMap hint) {
         var byReceiver = new TreeMap<Integer, IdSet>();
         Map<Long, List<Integer>> ownersByCell = new HashMap<>();
-        for (Group group : untold.groupsIn(_ -> true)) {
+        for (Group group : ids.groupsIn(cells)) {
             List<Integer> owners = ownersByCell.computeIfAbsent(
                     group.baseCell(),
                     cell -> Stream.of(own, hint)
                             .flatMap(map -> map.runsIn(Range.of(cell)).stream())
                             .map(Run::owner)
-                            .filter(owner -> owner != shard)
+                            .filter(receivers::test)
                             .distinct()
                             .toList());
             owners.forEach(
-                    owner -> byReceiver.computeIfAbsent(owner, _ -> new IdSet()).addGroup(untold, group));
+                    owner -> byReceiver.computeIfAbsent(owner, _ -> new IdSet()).addGroup(ids, group));
         }
-        untold = new IdSet();
         return byReceiver.entrySet().stream()
-                .map(notice -> new SharedIds(notice.getKey(), notice.getValue()))
+                .flatMap(notice ->
+                        notice.getValue().inPieces().stream().map(piece -> new SharedIds(notice.getKey(), piece)))
                 .toList();
     }
 }

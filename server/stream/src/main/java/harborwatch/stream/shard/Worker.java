@@ -30,7 +30,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -80,13 +79,7 @@ final class Worker {
     private long commitMs;
     private long lastPublishingLagMs;
 
-    Worker(
-            long epoch,
-            ShardConfig config,
-            ShardState state,
-            ReplicatedLog log,
-            ShardContext context,
-            OptionalLong rebootedAtMs) {
+    Worker(long epoch, ShardConfig config, ShardState state, ReplicatedLog log, ShardContext context) {
         this.epoch = epoch;
         this.config = config;
         this.state = state;
@@ -106,7 +99,7 @@ final class Worker {
                 state,
                 context,
                 () -> new Composer(config.shard(), epoch, state, context, outgoing, meter));
-        recovery = new Recovery(config.shard(), epoch, state, context, stepper, rebootedAtMs);
+        recovery = new Recovery(config.shard(), epoch, state, context, stepper);
         lastRecordAtMs = context.monotonicMs() - IDLE_TICK_MS;
         lastMessageAtMs = context.monotonicMs();
     }

@@ -115,10 +115,6 @@ public final class Disk {
         return !harmed && incomplete.isEmpty();
     }
 
-    public boolean hasMark() {
-        return mark != null;
-    }
-
     public void reboot() {
         mark = null;
     }
