@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,11 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     /** Where the replicas run. Calls may block on the disk. */
     public interface Host<R> {
         R start(int group, List<Integer> members) throws IOException;
+
+        /** Runs each start. Every shard waits for the last to open, so they open side by side. */
+        default Executor starter() {
+            return start -> Thread.ofPlatform().name("replica-start").daemon().start(start);
+        }
 
         /** Comes before the start of a replica that this node is known never to have held, whatever became of its disk. */
         default void declareNew(int group) throws IOException {}
@@ -104,9 +110,11 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     }
 
     public void startMissing(Topology topology) {
-        topology.groupsOn(self).stream()
-                .filter(group -> !replicas.containsKey(group))
-                .forEach(group -> start(group, topology.placement(group)));
+        CompletableFuture.allOf(topology.groupsOn(self).stream()
+                        .filter(group -> !replicas.containsKey(group))
+                        .map(group -> startSoon(group, topology.placement(group)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
         replicas.forEach((group, replica) -> {
             Placement placement = topology.groups().get(group);
             if (placement != null) {
@@ -135,10 +143,15 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
         });
     }
 
-    private void start(int group, Placement placement) {
+    private CompletableFuture<Void> startSoon(int group, Placement placement) {
+        boolean isNew = perhapsHeld.add(group) && hasFollowed && placement.settled();
+        return CompletableFuture.runAsync(() -> start(group, placement, isNew), host.starter());
+    }
+
+    private void start(int group, Placement placement, boolean isNew) {
         try {
             // A replica that has promised nothing need not hear from all the others, so a majority can begin the log.
-            if (perhapsHeld.add(group) && hasFollowed && placement.settled()) {
+            if (isNew) {
                 host.declareNew(group);
             }
             replicas.put(group, host.start(group, placement.replicas()));

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -58,14 +58,13 @@ final class LocalReplicasTest {
     }
 
     @Test
-    @KnownBug("c7-slow-after-power-cut")
     void aReplicaThatIsSlowToOpenHoldsUpNoOther() {
         var second = new CompletableFuture<Boolean>();
         var host = new LocalReplicas.Host<Led>() {
             @Override
             public Led start(int group, List<Integer> members) {
                 if (group == 0) {
-                    var _ = second.completeOnTimeout(false, 500, TimeUnit.MILLISECONDS)
+                    var _ = second.completeOnTimeout(false, 10, TimeUnit.SECONDS)
                             .join();
                 } else {
                     second.complete(true);
@@ -102,6 +101,11 @@ final class LocalReplicasTest {
     }
 
     private final class Disk implements LocalReplicas.Host<Led> {
+        @Override
+        public Executor starter() {
+            return Runnable::run;
+        }
+
         @Override
         public Led start(int group, List<Integer> members) {
             calls.add("start " + group);

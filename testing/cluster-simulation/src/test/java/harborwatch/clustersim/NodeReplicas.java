@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas in one process, which come and go as the real controller decides. */
@@ -140,6 +141,11 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
         }
         started.put(group, replica);
         return replica;
+    }
+
+    @Override
+    public Executor starter() {
+        return Runnable::run;
     }
 
     @Override
