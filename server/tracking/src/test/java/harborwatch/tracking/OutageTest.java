@@ -6,7 +6,6 @@ import harborwatch.model.Correction;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -91,13 +90,34 @@ class OutageTest {
     }
 
     @Test
-    @KnownBug("b10-name-passes-between-ships")
     void aNamelessShipsIdDoesNotPassToOneThatHasTurnedAndComeToItsPlace() {
         var stopped = new Ship(second -> new Place(3 * Math.min(second, DOWN_S), 0));
         var turned = new Ship(
                 second -> second < UP_S ? new Place(3 * UP_S, 900 + 10 * (second - DOWN_S)) : new Place(3 * second, 0));
 
         assertNoIdPasses(List.of(stopped, turned), (_, _) -> {});
+    }
+
+    @Test
+    void aShipAtAnchorAmongOthersStartsAnewWithoutLeavingTheScreen() {
+        var desk = new Desk();
+        var random = new SplittableRandom(1);
+        IntConsumer traffic = _ -> {
+            for (int ship = 0; ship < 3; ship++) {
+                desk.report("radar", 5 * random.nextGaussian(), 150 * ship + 5 * random.nextGaussian());
+                desk.stateError(5);
+            }
+        };
+        desk.play(0, 60, traffic);
+        Set<Long> before = Set.copyOf(desk.everLive);
+
+        desk.failOver(100_000);
+        desk.play(0, 20, traffic.andThen(_ -> assertThat(desk.liveRows().size() + desk.unconfirmedRows().size())
+                .isEqualTo(3)));
+
+        assertThat(desk.liveRows())
+                .hasSize(3)
+                .noneMatch(row -> before.contains(desk.picture.rows().id(row)));
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.identity.FixAssociator;
+import harborwatch.tracking.identity.NamelessRelays;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Changes;
@@ -78,6 +79,7 @@ public final class Associator {
     private final Straddles straddles;
     private final Wins wins;
     private final Copies copies;
+    private final NamelessRelays relays = new NamelessRelays();
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
     private final IntArrayList strays = new IntArrayList();
@@ -126,7 +128,10 @@ public final class Associator {
         if (!plots.isEmpty()) {
             assignPlots();
         }
-        all.forEach(copies::settle);
+        for (Report plot : all) {
+            copies.settle(plot);
+            relays.remember(plot);
+        }
         if (!repeated.isEmpty()) {
             repeated.forEach(this::listCopy);
             changes.writeRows();
@@ -142,9 +147,22 @@ public final class Associator {
     }
 
     private boolean isCopy(Report plot) {
+        if (relayedTrack(plot) != null) {
+            return true;
+        }
         long id = copies.hear(plot);
         // One that we sent on can come back.
         return id != Copies.NO_COPY && (id == Copies.UNDECIDED || !edges.wasForwarded(plot) || isOurs(id));
+    }
+
+    private @Nullable Track relayedTrack(Report plot) {
+        long id = relays.firstTaker(plot);
+        return id == NamelessRelays.NO_REPEAT ? null : heirOf(id);
+    }
+
+    private @Nullable Track heirOf(long id) {
+        return tracks.withId(
+                tracks.heirs.follow(new Target(id, edges.self()), edges.self()).id());
     }
 
     private boolean isOurs(long id) {
@@ -154,10 +172,10 @@ public final class Associator {
 
     /** A copy is listed with its first reception, and is evidence of nothing. */
     private void listCopy(Report copy) {
-        long id = copies.hear(copy);
-        Track track = tracks.withId(
-                tracks.heirs.follow(new Target(id, edges.self()), edges.self()).id());
-        if (track != null && edges.mayTake(track, copy)) {
+        Track relayed = relayedTrack(copy);
+        Track track = relayed == null ? heirOf(copies.hear(copy)) : relayed;
+        // A ghost's owner may not have heard the first reception of a relay's message, and would take it for news.
+        if (track != null && edges.mayTake(track, copy) && (relayed == null || !track.isGhost())) {
             updater.list(track, copy);
         } else {
             var _ = births.startAndEnd(copy);

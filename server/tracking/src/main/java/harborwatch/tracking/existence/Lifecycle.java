@@ -358,6 +358,7 @@ public final class Lifecycle {
             track.mayHaveDrifted = tracing.mayHaveDrifted(track);
             track.distinctUntilMs = tracing.distinctUntilMs(track);
         });
+        tracing.inDoubt().forEach(changes::doubtId);
         lost.forEach(track -> changes.finish(track, Status.ENDED, 0));
     }
 

@@ -234,7 +234,10 @@ final class Parts {
     /** The shown track of a track's object, if there is one. */
     private @Nullable Track wholeOf(Track track) {
         Track whole = Part.wholeOf(track, tracks);
-        return whole != null && !whole.isBeacon() && !Casualties.isLost(whole, clock.nowMs()) ? whole : null;
+        boolean isPlaced = whole != null
+                && !Casualties.isLost(whole, clock.nowMs())
+                && !Identities.awaitsFix(whole, clock.nowMs());
+        return whole != null && isPlaced && !whole.isBeacon() ? whole : null;
     }
 
     /** Of two tracks of one object, which is the part. */

@@ -11,6 +11,9 @@ import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * No trail may hold two objects' points. A nameless track that has gone unseen for long is found again by its place
@@ -37,19 +40,42 @@ final class Tracing {
         this.clock = clock;
     }
 
+    /** The tracks at whose places another object may be found. Call it after a downtime, before any report. */
+    List<Track> inDoubt() {
+        var survivors = new LongOpenHashSet();
+        var unseen = new ArrayList<Track>();
+        tracks.forEach(track -> {
+            if (track.removal != null) {
+                survivors.add(track.removal.survivorId);
+            } else if (!track.isGhost() && track.wasEverLive && wasDown(track) && goesByPlace(track)) {
+                unseen.add(track);
+            }
+        });
+        // A supervisor's correction would end with the id.
+        unseen.removeIf(track -> survivors.contains(track.id));
+        if (!unseen.isEmpty()) {
+            var rivals = new Rivals(tracks, clock.nowMs());
+            unseen.removeIf(track -> !rivals.reach(track));
+        }
+        return unseen;
+    }
+
+    private boolean goesByPlace(Track track) {
+        return clock.nowMs() - track.timeMs >= Blindness.UNSEEN_GAPS * track.usualGapMs
+                && !track.hasIdentity()
+                && track.label == null
+                && !track.isRelic()
+                && !track.isInDistress();
+    }
+
     boolean hasLost(Track track) {
         long nowMs = clock.nowMs();
-        long unseenMs = nowMs - track.timeMs;
         boolean wasDown = wasDown(track);
-        if (!(wasDown || unseenMs > UNSEEN_MS)
-                || unseenMs < Blindness.UNSEEN_GAPS * track.usualGapMs
-                || track.hasIdentity()
-                || track.label != null
-                || track.isRelic()
-                || track.isInDistress()) {
+        if (!(wasDown || nowMs - track.timeMs > UNSEEN_MS) || !goesByPlace(track)) {
             return false;
         }
-        if (!track.wasEverLive) {
+        // No search reaches as far as another flight can have come in a downtime.
+        if (!track.wasEverLive || (wasDown && track.isFlying() && !track.isSuppressed())) {
             return wasDown;
         }
         double radiusM = strayM(track);

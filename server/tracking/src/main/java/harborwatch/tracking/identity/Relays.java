@@ -38,7 +38,7 @@ public final class Relays {
         if (fixes.length == 0) {
             fixes = new long[REMEMBERED];
         }
-        long hash = hash(fix);
+        long hash = hash(fix, fix.hasVelocity());
         fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track, fix);
         Wake.note(track, fix);
         if (isAtRest(fix)) {
@@ -124,8 +124,13 @@ public final class Relays {
         return track.fixSensors != 0 && (track.fixSensors & fix.sensor.bit()) == 0;
     }
 
+    /** A velocity that positions belie has been struck from a fix by the time that it is remembered. */
     private boolean wasTakenBy(Track track, Report fix) {
-        long hash = hash(fix);
+        return isRemembered(hash(fix, fix.hasVelocity()), track, fix)
+                || (!track.believesVelocities() && isRemembered(hash(fix, false), track, fix));
+    }
+
+    private boolean isRemembered(long hash, Track track, Report fix) {
         // A ship that shares its identity may follow it along a lane.
         int ignoredBits = (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) == 0 ? Short.SIZE : 0;
         return fixes.length > 0
@@ -181,8 +186,8 @@ public final class Relays {
     }
 
     /** Feeds round a position differently, so where a velocity tells messages apart, four decimals must do. */
-    private static long hash(Report fix) {
-        long message = fix.hasVelocity()
+    private static long hash(Report fix, boolean withVelocity) {
+        long message = withVelocity
                 ? (long) Report.fingerprint(
                                         Math.floorDiv(fix.position.latE7 + 500, 1_000),
                                         Math.floorDiv(fix.position.lonE7 + 500, 1_000))

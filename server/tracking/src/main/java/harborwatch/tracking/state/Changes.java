@@ -16,6 +16,8 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,6 +46,9 @@ public final class Changes {
 
     /** The tracks whose alarms have been signalled, passed on or ended in this step. */
     private final List<Track> alarmed = new ArrayList<>();
+
+    /** The ids that are not to go on with whatever is found at their tracks' places. */
+    private final LongSet idsInDoubt = new LongOpenHashSet();
 
     /** Rows are numbered on from step to step, so a track's number lapses without the track being read. */
     private long firstRow;
@@ -107,12 +112,26 @@ public final class Changes {
 
     /** Lists a report on a track. Every report comes here, whatever becomes of its position, so its distress is heard here. */
     public void apply(Track track, Report report) {
+        if (!idsInDoubt.isEmpty() && idsInDoubt.remove(track.id) && !report.sensor.isSupervisor) {
+            renewId(track);
+        }
         openRow(track);
         applied.add((long) rowOf(listerOf(track, report)) << Integer.SIZE | report.row);
         report.takerId = track.id;
         if (Distress.hear(track, report)) {
             noteAlarm(track);
         }
+    }
+
+    /** Has a track start anew, under a new id, as soon as it is found again. What it knows of the place still serves. */
+    public void doubtId(Track track) {
+        idsInDoubt.add(track.id);
+    }
+
+    private void renewId(Track track) {
+        closeId(track, Status.ENDED, 0);
+        track.version = 0;
+        touch(track);
     }
 
     /** A hidden part's reports are its object's, so they are listed on the track that shows that, if it is ours. */
@@ -331,6 +350,7 @@ public final class Changes {
     /** Writes the track's row now, if it has changed, since the track is about to leave. */
     public void flush(Track track) {
         write(track);
+        idsInDoubt.remove(track.id);
         track.row = Track.NONE;
     }
 
@@ -363,6 +383,10 @@ public final class Changes {
         if (Identities.conflict(one, other) || Casualties.areApart(one, other)) {
             return;
         }
+        if (idsInDoubt.contains(one.id) || idsInDoubt.contains(other.id)) {
+            finish(idsInDoubt.contains(one.id) ? one : other, Status.ENDED, 0);
+            return;
+        }
         Track survivor = one.outranks(other) ? one : other;
         Track merged = survivor == one ? other : one;
         mergeInto(merged, survivor, isBetterInformed(merged, survivor));
@@ -370,6 +394,7 @@ public final class Changes {
 
     /** With {@code takesOver}, the survivor gets the other's state. */
     public void mergeInto(Track merged, Track survivor, boolean takesOver) {
+        idsInDoubt.remove(survivor.id);
         tracks.trails.absorb(survivor, merged, takesOver ? merged.timeMs : survivor.timeMs);
         if (takesOver) {
             survivor.isBehind = merged.isBehind;

@@ -69,10 +69,15 @@ class BrokenWorldsTest {
                 "comes-and-goes former-craft-0 former-craft-1 former-craft-3 former-craft-8 former-radar former-receiver-0 moved-from-afar radar-0 wrong-velocity");
     }
 
-    @KnownBug("b13-late-relay-shows-ship-again")
     @Test
     void aLateRelayDoesNotShowAShipWithNoIdentityAgain() {
         assertFreeOf(Symptom.TWICE, 11_188, "craft-5 late-relay receiver-0 relay zero-identity");
+    }
+
+    @KnownBug("b13-late-relay-shows-ship-again")
+    @Test
+    void aLateRelayDoesNotShowAShipWithAFalseVelocityAgain() {
+        assertFreeOf(Symptom.TWICE, 11_813, "craft-3 late-relay lost-fixes receiver-0 relay turns wrong-velocity");
     }
 
     @ParameterizedTest
