@@ -321,6 +321,22 @@ class AlarmLifeTest {
         assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 6 * 298, 0) < 40);
     }
 
+    @Test
+    @KnownBug("split-echo-leaves-alarm-behind")
+    void theAlarmOfALongShipGoesOnWithItThoughItsEchoSplitsForAMinute() {
+        desk.play(0, 300, second -> {
+            if (second % 2 == 0 && second >= 100 && second < 160) {
+                plot(5 * second - 60, 0);
+                plot(5 * second + 60, 0);
+            } else if (second % 2 == 0) {
+                plot(5 * second, 0);
+                desk.signal(second == 60 ? Emergency.DISTRESS : Emergency.NONE);
+            }
+        });
+
+        assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 5 * 298, 0) < 160);
+    }
+
     @ParameterizedTest
     @CsvSource({"1500,0", "30000,120"})
     void aSecondCasualtyWithItsIdentityThatAnotherReceiverHearsHasItsOwnAlarm(double northM, float speedMps) {

@@ -112,8 +112,12 @@ class OutageTest {
         Set<Long> before = Set.copyOf(desk.everLive);
 
         desk.failOver(100_000);
-        desk.play(0, 20, traffic.andThen(_ -> assertThat(desk.liveRows().size() + desk.unconfirmedRows().size())
-                .isEqualTo(3)));
+        desk.play(
+                0,
+                20,
+                traffic.andThen(_ -> assertThat(
+                                desk.liveRows().size() + desk.unconfirmedRows().size())
+                        .isEqualTo(3)));
 
         assertThat(desk.liveRows())
                 .hasSize(3)

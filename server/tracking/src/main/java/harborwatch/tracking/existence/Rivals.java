@@ -22,6 +22,8 @@ final class Rivals {
     /** A ship at rest gets under way, and one under way speeds up. */
     private static final double GAINED_MPS = 2;
 
+    private static final double MOST_GAINED_M = 1_000;
+
     private static final double ERRORS = 3;
     /** Bounds the work. After a downtime that needs more, a ship's own doubt is as wide. */
     private static final double FURTHEST_M = 6_000;
@@ -58,7 +60,9 @@ final class Rivals {
     private boolean anyReaches(long tile, Track track) {
         for (Track other : shipsByTile.getOrDefault(tile, List.of())) {
             if (other != track
-                    && gap.between(place.latE7, place.lonE7, other.latE7, other.lonE7).length() < reachM(other)) {
+                    && gap.between(place.latE7, place.lonE7, other.latE7, other.lonE7)
+                                    .length()
+                            < reachM(other)) {
                 return true;
             }
         }
@@ -66,6 +70,8 @@ final class Rivals {
     }
 
     private double reachM(Track ship) {
-        return Math.min(FURTHEST_M, ERRORS * ship.errM + (ship.speedMps() + GAINED_MPS) * (nowMs - ship.timeMs) * 1e-3);
+        double seconds = (nowMs - ship.timeMs) * 1e-3;
+        double gainedM = Math.min(GAINED_MPS * seconds, MOST_GAINED_M);
+        return Math.min(FURTHEST_M, ERRORS * ship.errM + ship.speedMps() * seconds + gainedM);
     }
 }

@@ -2,7 +2,6 @@ package harborwatch.tracking.identity;
 
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.sensor.Report;
-import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * As {@link Relays}, for a transponder that sends no identity. No other craft under way gives the very same position and
@@ -19,7 +18,11 @@ public final class NamelessRelays {
     private static final int TRACK = 1;
     private static final int TIME = 2;
     private static final int SENSOR = 3;
-    private static final int WORDS = 4;
+    private static final int PLACE = 4;
+    private static final int WORDS = 5;
+
+    /** For a position with five decimals or fewer, which a feed may have rounded. */
+    private static final long ROUNDED = Long.MAX_VALUE;
 
     private long[] entries = {};
 
@@ -29,12 +32,13 @@ public final class NamelessRelays {
             if (entries.length == 0) {
                 entries = new long[REMEMBERED * WORDS];
             }
-            long message = hash(report);
-            int at = placeOf(message);
+            long message = Relays.hash(report, true);
+            int at = entryOf(message);
             entries[at + MESSAGE] = message;
             entries[at + TRACK] = report.takerId;
             entries[at + TIME] = report.timeMs;
             entries[at + SENSOR] = report.sensor.key;
+            entries[at + PLACE] = exactPlace(report);
         }
     }
 
@@ -43,11 +47,13 @@ public final class NamelessRelays {
         if (entries.length == 0 || !isTelling(report) || report.signals()) {
             return NO_REPEAT;
         }
-        long message = hash(report);
-        int at = placeOf(message);
+        long message = Relays.hash(report, true);
+        int at = entryOf(message);
+        long place = exactPlace(report);
         long delayMs = report.timeMs - entries[at + TIME];
         return entries[at + MESSAGE] == message
                         && entries[at + SENSOR] != report.sensor.key
+                        && (entries[at + PLACE] == place || entries[at + PLACE] == ROUNDED || place == ROUNDED)
                         && delayMs > Identities.ECHO_MS
                         && delayMs < 1_000 * Relays.LONGEST_DELAY_S
                 ? entries[at + TRACK]
@@ -58,12 +64,11 @@ public final class NamelessRelays {
         return report.speedMps >= Motion.ANCHORED_MPS && report.hasVelocity();
     }
 
-    private static long hash(Report report) {
-        return HashCommon.murmurHash3((long) report.fingerprint << Integer.SIZE
-                ^ Report.fingerprint((int) (report.velocity.east * 20), (int) (report.velocity.north * 20)));
+    private static long exactPlace(Report report) {
+        return report.position.latE7 % 100 == 0 && report.position.lonE7 % 100 == 0 ? ROUNDED : report.fingerprint;
     }
 
-    private static int placeOf(long message) {
+    private static int entryOf(long message) {
         return ((int) message & (REMEMBERED - 1)) * WORDS;
     }
 }

@@ -186,7 +186,7 @@ public final class Relays {
     }
 
     /** Feeds round a position differently, so where a velocity tells messages apart, four decimals must do. */
-    private static long hash(Report fix, boolean withVelocity) {
+    static long hash(Report fix, boolean withVelocity) {
         long message = withVelocity
                 ? (long) Report.fingerprint(
                                         Math.floorDiv(fix.position.latE7 + 500, 1_000),

@@ -72,12 +72,19 @@ class BrokenWorldsTest {
     @Test
     void aLateRelayDoesNotShowAShipWithNoIdentityAgain() {
         assertFreeOf(Symptom.TWICE, 11_188, "craft-5 late-relay receiver-0 relay zero-identity");
+        assertFreeOf(Symptom.TWICE, 15_612, "craft-1 late-relay receiver-0 relay rounding zero-identity");
+    }
+
+    @Test
+    void aLateRelayDoesNotShowAShipWithAFalseVelocityAgain() {
+        assertFreeOf(Symptom.TWICE, 11_813, "craft-3 late-relay lost-fixes receiver-0 relay turns wrong-velocity");
     }
 
     @KnownBug("b13-late-relay-shows-ship-again")
     @Test
-    void aLateRelayDoesNotShowAShipWithAFalseVelocityAgain() {
-        assertFreeOf(Symptom.TWICE, 11_813, "craft-3 late-relay lost-fixes receiver-0 relay turns wrong-velocity");
+    void norDoesOneThatAlsoRounds() {
+        assertFreeOf(
+                Symptom.TWICE, 11_813, "craft-3 late-relay lost-fixes receiver-0 relay rounding turns wrong-velocity");
     }
 
     @ParameterizedTest
