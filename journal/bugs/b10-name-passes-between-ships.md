@@ -1,31 +1,36 @@
-# After an outage, a nameless ship's id now and then goes on with a neighbour, and rarely a name does
+# After an outage, a named ship's track now and then takes a close neighbour's plots
 
 - State: open
 - Kind: picture
 - Found by: the `outage` and `factory-identity` scenarios
-- Test: `OutageTest.aNamelessShipsIdDoesNotPassToOneThatHasTurnedAndComeToItsPlace`
+- Test: `ShortfallsTest.noNameIsShownOnAnotherShipAfterAnOutage`
 
-[One reach for unseen ids](b1-wrong-ship-after-outage.md) had left two causes that are now mended:
+[One reach for unseen ids](b1-wrong-ship-after-outage.md) had left four causes that are now mended, each in `OutageTest` unless it says otherwise:
 
-- A named ship that made under about two knots did not wait for its fix, and took the plots of whatever had come to its place. After a downtime, any ship under radar that was not surely at anchor
-  now waits, as unconfirmed.
-- Two ships that had both been live were merged in the first seconds, before any scan had seen them together. For 20 s, two such tracks are known to be apart unless they touch.
+- A named ship that made under about two knots did not wait for its fix, and took the plots of whatever had come to its place. Any ship under radar that was not surely at anchor now waits.
+- Two ships that had both been live were merged before any scan had seen them together. For 20 s, two such tracks are known to be apart unless they touch.
+- Rivals for a nameless ship's place were looked for only along their courses. `Rivals` now allows any course. If one can have come there, the track takes a new id with its first report, and keeps its filter.
+  A nameless flight ends. A lone ship, and one that a supervisor has corrected, keeps its id.
+- A newcomer was hidden as a part of a named ship that was still waiting for its fix, so its plots were listed on that ship. Only the figures below show this one.
 
-Each id was followed by the true sources of its reports, in six new runs of `outage` with 3,000 objects:
+Each id was followed by the true sources of its first ten reports after the outage, in six runs of `outage` with 3,000 objects, on seeds that were not tuned on:
 
-| ids on another ship | before | now | of which a new ship on the very berth of one that left |
-| --- | --- | --- | --- |
-| of 6,876 named | 21 | 5 | 3 |
-| of 10,923 nameless | 43 | 43 | 25 |
+| | 0.8.0 | now |
+| --- | --- | --- |
+| of 7,013 named ids, on another ship | 54 | 25 |
+| of 10,940 nameless ids, on another ship | 68 | 0 |
+| nameless ids that went on | 4,545 | 0 |
+| on the screen; live, % | 98.02; 95.90 | 97.98; 95.85 |
+| long doubles; with unconfirmed tracks counted in | 1; 89 | 1; 91 |
 
-On three more seeds, names on another object fell from 0.26% to 0.22%, the shares on the screen and live stayed at 96.6% and 93.5%, no object was live twice for over 10 s, and doubles with unconfirmed
-tracks counted in rose from 120 to 125.
+The cost is in the third row: in waters this busy, every nameless ship has a new id after two minutes down. This was not run on real processes.
 
-No rule can find the last column, short of giving every ship at anchor a new id: its plots are those that the first ship would have given. Most of the rest are nameless ships at anchor 15 to 50 m apart.
-Ships that share an MMSI can still swap tracks, and a takeover forgets that a track awaits its fix. `ShortfallsTest.noNameIsShownOnAnotherShipAfterAnOutage` also still fails, in part because the scorer matches by place.
+Of the 25, seven are a new ship on the very berth of one that left, which no rule can find before the next fix. In the runs that were read, most others lie about 50 m from a neighbour and share its plots.
+Ships that share an MMSI can still swap tracks. A takeover or a handoff before the first report forgets that a track is in doubt, and rivals on another shard are not seen.
 
 Tried, and not kept:
 
-- Ending a nameless track if any ship could have come to its place, on any course. It passes the test above, but saved 1 id of 43 and ended a quarter of the tracks in a lane.
-- The same with one wide search. A search returns 64 tracks at most, so it missed the near rivals, and wrong ids rose from 19 to 71.
+- Ending the nameless tracks that are in doubt, at once. Named ships at anchor then took their neighbours' plots, 39 against 21, and the screen lost 0.7 points. Keeping them as hidden tracks gave 35.
+- Letting named ships at anchor take no plots for 20 s. That gave 53.
+- Looking for rivals with one wide search of the index. A search returns 64 tracks at most, so it missed the near rivals, and wrong ids rose from 19 to 71.
 - Letting a ship at anchor keep its place in a merge with a newcomer. It changed nothing, since the wrong merges were between two old tracks.

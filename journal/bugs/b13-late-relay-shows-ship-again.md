@@ -1,9 +1,9 @@
-# A relay that repeats old messages under new times can show a ship twice, if it has no identity or shares one
+# A relay that repeats old messages under new times can show a ship twice, if some of them were not heard directly
 
 - State: open
 - Kind: picture
 - Found by: `harbor-watch worlds`
-- Test: `BrokenWorldsTest.aLateRelayDoesNotShowAShipWithNoIdentityAgain`
+- Test: `BrokenWorldsTest.norDoesOneThatAlsoRounds`
 
 `Relays` knows a repeat by the fix that was heard directly. Three ways past that are closed, and `aLateRelayDoesNotMoveAShipBack` has them:
 
@@ -11,5 +11,11 @@
 - When one direct fix was lost, two known repeats in a row overruled the track. A known repeat no longer has that say.
 - A repeat was excused if the ship could have turned back to that place, or if it lay at rest there. A sensor that has never fed the track now gets no such excuse.
 
-Of six shrunk worlds with a relay's double, that cured at least one. The others have a ship with no identity, a shared one, or no true velocity, so that its messages are not recognised. No fix has been tried for those.
+Two more are closed, each with a test of its own in `BrokenWorldsTest`:
+
+- A ship with no identity was not remembered at all. `NamelessRelays` knows its messages under way by position and velocity, even if they are rounded.
+- A fix whose stated velocity was false was remembered without it, and looked up with it.
+
+Of 5,000 small worlds, five then still had a relay's double. Knowing rounded nameless repeats cured at least one. The others lose direct fixes or round them, and most also have a false velocity or no identity.
+A repeat of a message that was never heard can only be known by the repeats around it, and that needs a true velocity and a name. This was not run on real processes.
 A ship that only the relay hears is shown where the relay says, since nothing tells how old that is. One on a long and uneven delay takes a minute to become live.

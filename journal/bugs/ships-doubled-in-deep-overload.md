@@ -32,3 +32,6 @@ Those seeds were tuned on. Two storms were the same before and after. A first tr
 
 A neighbour that comes within the errors of where a lost ship should be still gets its id, since nothing in the plots tells them apart. Starting every track anew after such a gap would cure that,
 and change every nameless ship's id in every storm. `faults overload-both` was not run again.
+
+That is now done [after an outage](b10-name-passes-between-ships.md), which no backlog follows. At the first plot after a gap, the tracker cannot tell a closed area from a storm's silence, which a backlog will bridge.
+It would have to be told which areas were refused. That was not tried.

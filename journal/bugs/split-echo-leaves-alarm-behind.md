@@ -1,12 +1,18 @@
-# If the echo of a long ship in distress splits for a minute while its transponder is silent, the ship sails on and its alarm stays behind
+# If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind
 
 - State: open
 - Kind: distress
 - Found by: an independent test of the distress fixes
-- Test: `AlarmLifeTest.theAlarmOfALongShipGoesOnWithItThoughItsEchoSplitsForAMinute`
+- Test: `AlarmLifeTest.soDoesThatOfAShortOne`
 
-A ship of 60 to 250 m signalled once and sailed at 5 m/s. For a minute every scan gave a plot at each end. With no identity, the alarm stayed behind for good in 55 runs of 60.
-With a fix every 3 minutes it did in 34 of 60, to the end of the run. With a fix every 10 s, or at rest, it never did. The alarm stays on the screen in every case. These were runs of the tracker alone.
+A ship with no identity signalled once and sailed at 5 m/s. For a minute every scan gave a plot at each end. The tracker stops joining two plots that scan after scan sees apart, since they may be two boats.
+The casualty then had [company](alarm-goes-on-with-close-companion.md), or was lost, and the single plots that followed were taken for the other boat's. The alarm stayed on the screen, at the wrong place.
 
-By reading, `Straddles` stops joining two plots that scan after scan sees apart, since they may be two boats. The casualty then has [company](alarm-goes-on-with-close-companion.md), or is lost, and the single plots that follow
-are taken for the other boat's. The same plots would come from a boat that takes the crew off and leaves. A fix must tell the two apart by the ends lying evenly about the course. None has been tried.
+The ends of a casualty are now joined for as long as they lie evenly about its course. `theAlarmOfALongShipGoesOnWithItThoughItsEchoSplitsForAMinute` shows that. In runs of the tracker alone, with plots good to 8 m:
+
+| alarm left behind, of 20 runs | 60 m | 120 m | 250 m |
+| --- | --- | --- | --- |
+| Before | 15 | 20 | 20 |
+| Now | 11 | 2 | 0 |
+
+With a fix every 10 s, or at rest, it was never left behind. What remains was not traced. Most likely the track slides to one end of a short hull, and the other end then passes for a companion.

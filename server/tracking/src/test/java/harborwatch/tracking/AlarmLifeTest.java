@@ -322,19 +322,35 @@ class AlarmLifeTest {
     }
 
     @Test
-    @KnownBug("split-echo-leaves-alarm-behind")
     void theAlarmOfALongShipGoesOnWithItThoughItsEchoSplitsForAMinute() {
-        desk.play(0, 300, second -> {
-            if (second % 2 == 0 && second >= 100 && second < 160) {
-                plot(5 * second - 60, 0);
-                plot(5 * second + 60, 0);
-            } else if (second % 2 == 0) {
-                plot(5 * second, 0);
-                desk.signal(second == 60 ? Emergency.DISTRESS : Emergency.NONE);
-            }
-        });
+        assertAlarmOutlastsASplit(250);
+    }
 
-        assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 5 * 298, 0) < 160);
+    @Test
+    @KnownBug("split-echo-leaves-alarm-behind")
+    void soDoesThatOfAShortOne() {
+        assertAlarmOutlastsASplit(60);
+    }
+
+    private void assertAlarmOutlastsASplit(double lengthM) {
+        for (int seed = 0; seed < 10; seed++) {
+            desk = new Desk();
+            random = new Random(seed * 7919L);
+            desk.play(0, 300, second -> {
+                if (second % 2 == 0 && second >= 100 && second < 160) {
+                    plot(5 * second - lengthM / 2, 0);
+                    plot(5 * second + lengthM / 2, 0);
+                } else if (second % 2 == 0) {
+                    plot(5 * second, 0);
+                    desk.signal(second == 60 ? Emergency.DISTRESS : Emergency.NONE);
+                }
+            });
+
+            assertThat(desk.alarms())
+                    .as("seed %d", seed)
+                    .singleElement()
+                    .matches(row -> desk.missM(row, 1_490, 0) < 160);
+        }
     }
 
     @ParameterizedTest

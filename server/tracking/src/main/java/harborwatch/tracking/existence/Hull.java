@@ -101,7 +101,8 @@ public final class Hull {
 
     /** Two boats give two plots in scan after scan, and never one between them. So do not take them for a hull again. */
     public static boolean mayBeSplitAgain(Track ship) {
-        if (ship.splitsInARow < MOST_SPLITS_IN_A_ROW || isStatedLong(ship)) {
+        // A casualty that was let go would leave its alarm behind.
+        if (ship.splitsInARow < MOST_SPLITS_IN_A_ROW || isStatedLong(ship) || ship.isInDistress()) {
             return true;
         }
         ship.straddles = 0;
