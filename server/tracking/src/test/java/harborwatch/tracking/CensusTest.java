@@ -68,34 +68,15 @@ class CensusTest {
         assertThat(notLiveOnce).isLessThanOrEqualTo(3 * layouts * SHIPS / 100);
     }
 
-    @KnownBug("g8-vanished-ship-lingers")
+    /** In one layout of fifty it takes longer, and any change of the tracker draws anew which those are. */
     @Test
-    void aShipThatVanishesAlwaysLosesItsTrackWithinTenSeconds() {
-        for (int seed = 1; seed <= 24; seed++) {
-            var layout = new CensusTest();
-            layout.anchor(seed);
-            layout.watch(0, 40, _ -> {});
-            Ship gone = layout.ships.removeFirst();
-
-            layout.watch(40, 50, _ -> {});
-
-            assertThat(layout.isOnScreen(gone, 20)).isFalse();
-        }
-    }
-
-    /** In one layout of four it takes longer, and any change of the tracker draws anew which those are. */
-    @Test
-    void aShipThatVanishesUsuallyLosesItsTrackWithinTenSeconds() {
+    void aShipThatVanishesLosesItsTrackWithinTenSeconds() {
         int layouts = 24;
         int lingering = 0;
         int live = 0;
         for (int seed = 1; seed <= layouts; seed++) {
             var layout = new CensusTest();
-            layout.anchor(seed);
-            layout.watch(0, 40, _ -> {});
-            Ship gone = layout.ships.removeFirst();
-
-            layout.watch(40, 50, _ -> {});
+            Ship gone = layout.vanish(seed);
 
             int lingers = layout.isOnScreen(gone, 20) ? 1 : 0;
             lingering += lingers;
@@ -110,8 +91,14 @@ class CensusTest {
                 assertThat(layout.isOnScreen(gone, 20)).isFalse();
             }
         }
-        assertThat(lingering).isLessThanOrEqualTo(10);
+        assertThat(lingering).isLessThanOrEqualTo(2);
         assertThat(live).isGreaterThanOrEqualTo(layouts * (SHIPS - 4));
+    }
+
+    @KnownBug(value = "g8-vanished-ship-lingers", intermittent = true)
+    @Test
+    void soDoesOneWhoseNeighboursPlotsHappenToFallOnItsBerth() {
+        assertThat(isOnScreen(vanish(114), 20)).isFalse();
     }
 
     @ParameterizedTest
@@ -268,6 +255,15 @@ class CensusTest {
     }
 
     /** At random, but clear of each other and of a fairway along the middle. */
+    /** Returns a ship that the radars have watched for 40 s, and that has now been gone for 10 s. */
+    private Ship vanish(int seed) {
+        anchor(seed);
+        watch(0, 40, _ -> {});
+        Ship gone = ships.removeFirst();
+        watch(40, 50, _ -> {});
+        return gone;
+    }
+
     private void anchor(int seed) {
         random = new SplittableRandom(seed);
         ships.add(new Ship(0, 150));

@@ -89,6 +89,10 @@ final class Berth {
         return isOccupiedAt(Long.MAX_VALUE);
     }
 
+    boolean hasBeenLeft() {
+        return state == State.HELD && !isOccupied();
+    }
+
     boolean wasOccupiedThroughout() {
         return isOccupied() && arrivedMs == Long.MIN_VALUE;
     }

@@ -33,6 +33,7 @@ final class BerthAssigner {
 
     private static final double EVIDENCE_FOR_A_TRACK = 12;
     private static final double ABSENCE_FOR_A_TRACK = 1.2;
+    private static final double ABSENCE_TO_HAVE_LEFT = 3;
     private static final double SCORE_PER_EVIDENCE = 0.8;
     private static final double SCORE_PER_ABSENCE = 1.3;
     private static final double SPARE_PENALTY = 4;
@@ -218,6 +219,12 @@ final class BerthAssigner {
     private void judgeUnpaired(Mooring mooring) {
         Track track = mooring.track;
         Offset place = mooring.area.placeOf(track.latE7, track.lonE7);
+        if (hasLostItsShip(mooring, place)) {
+            mooring.markSpare(clock.awakeMs());
+            tracks.alarms.wake(track);
+            Score.discredit(track);
+            return;
+        }
         if (track.hits > 2 && tracks.filters.stillness(track) > 0.3) {
             seedBerth(mooring, place);
         }
@@ -229,6 +236,17 @@ final class BerthAssigner {
             tracks.alarms.wake(track);
             track.score = (float) (Math.min(track.score, Score.TO_HIDE) - SPARE_PENALTY);
         }
+    }
+
+    /** Its neighbours' plots would keep it going, though the scans as a whole show that its berth has been left. */
+    private boolean hasLostItsShip(Mooring mooring, Offset place) {
+        Berth berth = mooring.berth;
+        return berth != null
+                && berth.hasBeenLeft()
+                && berth.absence() > ABSENCE_TO_HAVE_LEFT
+                && berth.distanceTo(place.east, place.north) < RAFT_M
+                && tracks.filters.stillness(mooring.track) > Tuning.SURELY_STILL
+                && mooring.area.berthing.isWellKnown(place.east, place.north);
     }
 
     private boolean liesOnABerth(Mooring mooring, Offset place) {

@@ -35,6 +35,10 @@ public final class Mooring {
 
     public boolean isRafted;
 
+    /** The berth that it was last put on. */
+    @Nullable
+    Berth berth;
+
     boolean wasAssigned;
     boolean cameFromOpenWater;
     long underWayAwakeMs = Long.MIN_VALUE;
@@ -56,6 +60,7 @@ public final class Mooring {
     }
 
     void moor(Berth berth, AwakeClock clock) {
+        this.berth = berth;
         holds = true;
         cameFromOpenWater = false;
         absence = berth.absence();

@@ -56,7 +56,7 @@ public final class Score {
     }
 
     /** Takes back what a track has earned. */
-    static void discredit(Track track) {
+    public static void discredit(Track track) {
         track.score = (float) Math.min(track.score, TO_END_UNPROVEN - 1);
         track.vouchedUntilAwakeMs = track.hasIdentity() ? track.vouchedUntilAwakeMs : 0;
     }
