@@ -254,7 +254,6 @@ class CensusTest {
         assertThat(Collections.max(missesM)).isLessThan(70);
     }
 
-    /** At random, but clear of each other and of a fairway along the middle. */
     /** Returns a ship that the radars have watched for 40 s, and that has now been gone for 10 s. */
     private Ship vanish(int seed) {
         anchor(seed);
@@ -264,6 +263,7 @@ class CensusTest {
         return gone;
     }
 
+    /** At random, but clear of each other and of a fairway along the middle. */
     private void anchor(int seed) {
         random = new SplittableRandom(seed);
         ships.add(new Ship(0, 150));

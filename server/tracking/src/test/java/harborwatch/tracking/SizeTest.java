@@ -150,6 +150,28 @@ class SizeTest {
         assertThat(desk.unconfirmedRows()).isEmpty();
     }
 
+    /** The ships under way show that the radar sees every transponder here. */
+    @Test
+    void aShipAtAnchorThatStatesNoSizeIsShownOnceFromItsFirstFix() {
+        desk.play(0, 100, second -> {
+            for (int other = 0; other < ESCORTS; other++) {
+                plot(second, 3 * second, 600 + 400 * other);
+                if (second % 4 == 1) {
+                    desk.fix("ais", "mmsi:24000020" + other, 3 * second, 600 + 400 * other, 3, 90);
+                }
+            }
+            plot(second, 42, 0);
+            if (second == 50) {
+                ship(0, 0, Outline.NONE);
+            }
+        });
+
+        assertThat(desk.unconfirmedRows()).isEmpty();
+        assertThat(desk.liveRows())
+                .hasSize(1 + ESCORTS)
+                .anyMatch(row -> desk.picture.rows().identity(row) == Identity.keyOf(SHIP));
+    }
+
     @Test
     void aShipGivesUpABoatAsternForAHullWhoseEndsScansShow() {
         IntConsumer traffic = second -> {

@@ -31,6 +31,8 @@ public final class Antennas {
 
     private static final double VACANT_M = 60;
     private static final long NEWCOMER_MS = 15_000;
+    /** The end of a hull seldom gives this many plots so soon. */
+    private static final int HITS_AT_THE_ANTENNA = 3;
 
     private final Tracks tracks;
     private final Room room;
@@ -119,34 +121,43 @@ public final class Antennas {
         if (Hull.isSeenToReach(echo, echoM, timeMs - Hull.ENDS_PLAIN_MS)) {
             return true;
         }
-        boolean isNewEcho = echo != ship;
-        double vacantM = ship.hasEcho() ? VACANT_M / 2 : VACANT_M;
         IntArrayList slots = room.around(antenna, timeMs, Hull.HALF_LONGEST_M);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            if (other == null
-                    || other == ship
-                    || other == echo
-                    || !(isSteadilySeen(other)
-                            || (isNewEcho && echo.spanMs() > NEWCOMER_MS && isNewcomer(other, timeMs)))) {
-                continue;
-            }
-            other.positionAt(timeMs, place);
-            offset.between(antenna.latE7, antenna.lonE7, place.latE7, place.lonE7);
-            toOther.at(offset.east, offset.north);
-            boolean isLikelier = !other.hasIdentity()
-                    && other.straddledMs > echo.straddledMs
-                    && Hull.isSeenToReach(other, offset.length(), timeMs - Hull.ENDS_HOLD_MS)
-                    && Hull.mayLieAlong(ship, toOther);
-            boolean isAsLikely = offset.length() < vacantM
-                    || (!other.hasIdentity()
-                            && offset.length() < echoM + LEAST_M
-                            && Hull.liesOnKeel(ship, toOther, isNewEcho));
-            if (isLikelier || (isAsLikely && !Hull.isStatedLong(ship))) {
-                return false;
+            if (other != null && other != ship && other != echo) {
+                other.positionAt(timeMs, place);
+                offset.between(antenna.latE7, antenna.lonE7, place.latE7, place.lonE7);
+                toOther.at(offset.east, offset.north);
+                if (reachesTheAntenna(other, ship, echo, timeMs)
+                        || (!Hull.isStatedLong(ship) && isAsNear(other, ship, echo, echoM, timeMs))) {
+                    return false;
+                }
             }
         }
         return true;
+    }
+
+    /** Call it with the way to the other set. */
+    private boolean reachesTheAntenna(Track other, Track ship, Track echo, long timeMs) {
+        return isSteadilySeen(other)
+                && !other.hasIdentity()
+                && other.straddledMs > echo.straddledMs
+                && Hull.isSeenToReach(other, toOther.length(), timeMs - Hull.ENDS_HOLD_MS)
+                && Hull.mayLieAlong(ship, toOther);
+    }
+
+    /** Call it with the way to the other set. A ship keeps the echo that it has more readily than it takes one. */
+    private boolean isAsNear(Track other, Track ship, Track echo, double echoM, long timeMs) {
+        boolean isNewEcho = echo != ship;
+        boolean isAtTheAntenna = toOther.length() < (ship.hasEcho() ? VACANT_M / 2 : VACANT_M);
+        boolean isOnTheKeel =
+                !other.hasIdentity() && toOther.length() < echoM + LEAST_M && Hull.liesOnKeel(ship, toOther, isNewEcho);
+        if (isSteadilySeen(other)) {
+            return isAtTheAntenna || isOnTheKeel;
+        }
+        boolean mayBeABoat = isNewEcho && echo.spanMs() > NEWCOMER_MS;
+        return isNewcomer(other, timeMs)
+                && (mayBeABoat ? isAtTheAntenna || isOnTheKeel : isAtTheAntenna && other.hits >= HITS_AT_THE_ANTENNA);
     }
 
     private static boolean isSteadilySeen(Track track) {

@@ -1,5 +1,6 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.existence.Parts.Match;
 import harborwatch.tracking.geometry.Measurement;
@@ -23,6 +24,7 @@ final class Echoes {
     private static final int AFTER_OUTAGE_MS = 20_000;
     private static final int NEWCOMER_MS = 25_000;
     private static final double COARSE_M = 60;
+    private static final double AT_ANCHOR_M = 50;
     private static final int WATCHED_MS = 4_000;
     private static final int SCANS_TO_HIDE = 4;
     /** Scans see two ships together more often than this, unless they miss a third of them. */
@@ -35,8 +37,8 @@ final class Echoes {
     private static final double SPLIT_TO_DOUBT = 4;
     private static final double BAR_PER_SCAN = 0.25;
     private static final int SCANS_OF_DOUBT = 8;
-    /** For an echo that lies off the line of the course, of a ship that is not known to be long. */
-    private static final int SCANS_OFF_THE_COURSE = 12;
+    /** For a ship that is not known to be long, if it lies at anchor or its echo lies off the line of its course. */
+    private static final int SCANS_IF_UNSIZED = 12;
 
     private final Tracks tracks;
     private final Sensors sensors;
@@ -86,7 +88,6 @@ final class Echoes {
         if (track.hasIdentity()
                 || !ship.hasIdentity()
                 || track.hits < Tuning.CONVERGED_HITS
-                || (ship.identityIntervalS == 0 && !Hull.isStatedLong(ship))
                 || Hull.reachM(ship) == 0
                 || !Hull.mayReach(ship, ship, track, offset)
                 || (track.part == null
@@ -96,18 +97,23 @@ final class Echoes {
                 || !Hull.mayBeShip(track)
                 || track.lastErrorM > COARSE_M
                 || track.isMoored()
-                || !Identities.isFresh(ship, clock.nowMs())
+                || (ship.identityIntervalS > 0 && !Identities.isFresh(ship, clock.nowMs()))
                 || !Identities.liesWhereItsFixLeads(ship)
                 || tracks.holders.namesake(ship) != null
-                || !pair.of(ship, track).moveAsOne()
-                || !Antennas.mayLeadToEcho(ship, pair.gap, true)) {
+                || !pair.of(ship, track).moveAsOne()) {
+            return false;
+        }
+        boolean isOnItsHull = (ship.identityIntervalS > 0 || Hull.isStatedLong(ship))
+                && Identities.isFresh(ship, clock.nowMs())
+                && Antennas.mayLeadToEcho(ship, pair.gap, true);
+        if (!isOnItsHull && !swingsWith(track, ship)) {
             return false;
         }
         double echoM = pair.gap.length();
         Detections.Overlap overlap = tracks.detections.overlap(track, ship, sensors, WINDOW_MS, WINDOW_SCANS);
         int scansNeeded = Hull.isStatedLong(ship) ? SCANS_TO_HIDE : SCANS_OF_DOUBT;
-        if (!Hull.isKnownLong(track) && !Antennas.mayLeadToEcho(ship, pair.gap)) {
-            scansNeeded = SCANS_OFF_THE_COURSE;
+        if (!isOnItsHull || (!Hull.isKnownLong(track) && !Antennas.mayLeadToEcho(ship, pair.gap))) {
+            scansNeeded = SCANS_IF_UNSIZED;
         }
         return overlap.either() >= scansNeeded
                 && overlap.both() <= STANDS_FOR_TOGETHER * overlap.either()
@@ -115,6 +121,20 @@ final class Echoes {
                 && (Hull.isSeenToReach(track, echoM, track.timeMs - Hull.ENDS_PLAIN_MS)
                         || !isBesideAnEcho(track, ship, ship))
                 && antennas.isOnlyEcho(ship.positionAt(track.timeMs, place), track.timeMs, echoM, ship, track);
+    }
+
+    /**
+     * Call it with the pair set. A ship at anchor that states no size would be on the screen twice until its second fix,
+     * minutes later. Where radars see nearly every ship, one that they miss is the echo that lies still close by.
+     */
+    private boolean swingsWith(Track track, Track ship) {
+        return ship.identityIntervalS == 0
+                && ship.kind == Kind.VESSEL
+                && Math.max(ship.speedMps(), track.speedMps()) < Tuning.AT_REST_MPS
+                && track.mooring == null
+                && pair.gap.length() < AT_ANCHOR_M
+                && (!Hull.hasAxis(ship) || Hull.liesOnKeel(ship, pair.gap, false))
+                && tracks.radarCover.seesNearlyAll(ship);
     }
 
     Match match(Track track, Track peer, Track whole, double slack, IntArrayList around) {

@@ -33,6 +33,9 @@ final class Sightings {
 
     private static final int MEMORY_SCANS = 12;
     private static final int SCANS_TO_RESOLVE = 3;
+    /** There a spare track can live on its neighbours' plots, but hardly in this many of one sensor's last scans. */
+    private static final int SCANS_TO_RESOLVE_IN_A_CROWD = 9;
+
     private static final double CLEAR_M = 150;
     private static final double MERGE_SHARE = 0.3;
     private static final double TOUCHING_MERGE_SHARE = 0.61;
@@ -113,13 +116,14 @@ final class Sightings {
 
     /** Two close hulls can give one plot. In clear water, though, two plots that come together again and again are two. */
     private boolean wereResolved(Track track, Track other) {
-        return !(track.hasIdentity() && track.identity == other.identity)
-                && track.mooring == null
-                && tracks.detections
-                                .overlap(track, other, sensors, WINDOW_MS, MEMORY_SCANS)
-                                .resolved()
-                        >= SCANS_TO_RESOLVE
-                && room.isClearAround(track, CLEAR_M, 1);
+        if ((track.hasIdentity() && track.identity == other.identity) || track.mooring != null) {
+            return false;
+        }
+        int resolved = tracks.detections
+                .overlap(track, other, sensors, WINDOW_MS, MEMORY_SCANS)
+                .resolved();
+        return resolved >= SCANS_TO_RESOLVE_IN_A_CROWD
+                || (resolved >= SCANS_TO_RESOLVE && room.isClearAround(track, CLEAR_M, 1));
     }
 
     /** True if half of a sensor's last scans saw both. A scan or two that miss one of them then prove nothing. */

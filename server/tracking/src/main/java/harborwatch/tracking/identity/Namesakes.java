@@ -17,6 +17,10 @@ public final class Namesakes {
     private static final double LEAST_REACH_M = 500;
     private static final double OUTLIVED_S = 7;
     private static final int OUTLIVED_FIXES = 4;
+    /** A flight further off than this may be a second one with the identity, which reports at a pace of its own. */
+    private static final double WILDEST_M = 15_000;
+
+    private static final long SLOWEST_FLIGHT_MS = 25_000;
 
     private Namesakes() {}
 
@@ -29,7 +33,9 @@ public final class Namesakes {
                 && track.label == null
                 && namesake.identityTimeMs - track.timeMs
                         > 1_000 * Math.max(OUTLIVED_S, OUTLIVED_FIXES * namesake.identityIntervalS)
-                && (!track.wasEverLive || track.hits < Tuning.SETTLED_HITS);
+                && (!track.wasEverLive || track.hits < Tuning.SETTLED_HITS)
+                && (namesake.identityTimeMs - track.timeMs > SLOWEST_FLIGHT_MS
+                        || Course.of(namesake).distanceTo(track) < WILDEST_M);
     }
 
     /** True if a live track, which no radar sees, may be a second one of a namesake's object. */

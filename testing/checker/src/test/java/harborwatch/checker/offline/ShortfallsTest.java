@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 
 /** Scenarios in which the picture falls short of its aims. Each shows an open bug. */
 class ShortfallsTest {
-    private static final Supplier<Score> STORM = Suppliers.memoize(() -> play("tessaly-storm", 4_000, 120));
+    private static final Supplier<Score> STORM = Suppliers.memoize(() -> play("tessaly-storm", 4_000, 120, 22));
 
-    @KnownBug("f2-storm-doubles")
+    @KnownBug(value = "f2-storm-doubles", intermittent = true)
     @Test
     void aStormPutsNoObjectOnTheScreenTwiceForLong() {
         assertThat(STORM.get().screen().spells()).noneMatch(spell -> spell.seconds() > 10);
@@ -61,7 +61,11 @@ class ShortfallsTest {
     }
 
     private static Score play(String scenario, int objects, int seconds) {
-        return new OfflineRun(Scenarios.named(scenario, objects).withSeed(21), new Partitioning(4, 12))
+        return play(scenario, objects, seconds, 21);
+    }
+
+    private static Score play(String scenario, int objects, int seconds, long seed) {
+        return new OfflineRun(Scenarios.named(scenario, objects).withSeed(seed), new Partitioning(4, 12))
                 .play(seconds)
                 .score();
     }

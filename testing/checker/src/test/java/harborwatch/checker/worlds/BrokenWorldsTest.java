@@ -50,6 +50,21 @@ class BrokenWorldsTest {
     }
 
     @Test
+    void aBoatThatLeavesItsBerthBetweenScansTakesItsNameAlong() {
+        assertFreeOf(Symptom.TWICE, 548, "craft-0 misses radar-0 receiver-0");
+    }
+
+    @Test
+    void twoBoatsThatOneRadarAlwaysResolvesStayTwoWhileAThirdPasses() {
+        assertFreeOf(Symptom.ABSENT, 573, "company craft-0 craft-3 craft-3b merged-plots radar-0 radar-1");
+    }
+
+    @Test
+    void aFarFlightThatSharesAnIdentityAndReportsSeldomIsShown() {
+        assertFreeOf(Symptom.ABSENT, 363, "craft-2 craft-4 lost-fixes receiver-0 shared-identity");
+    }
+
+    @Test
     void aLateRelayDoesNotMoveAShipBack() {
         assertFreeOf(Symptom.MISPLACED, 7_300_230, "craft-0 late-relay lost-fixes receiver-0 relay");
         assertFreeOf(
