@@ -517,7 +517,9 @@ public final class Lifecycle {
         if (track.hits == 1 && !track.isOnScreen() && !track.isSuppressed() && tracks.owned() > CROWDED_TRACKS) {
             return quietMs > CROWDED_QUIET_TO_END_MS;
         }
-        boolean ship = track.hasIdentity() && track.wasEverLive && track.speedMps() < Motion.FASTEST_VESSEL_MPS;
+        boolean ship = track.wasEverLive
+                && track.speedMps() < Motion.FASTEST_VESSEL_MPS
+                && (track.hasIdentity() || Identities.awaitsSecondClaim(track, clock.nowMs()));
         return quietMs > (ship ? SHIP_QUIET_TO_END_MS : longestShownQuietMs(track));
     }
 

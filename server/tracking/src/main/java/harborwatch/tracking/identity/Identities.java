@@ -42,6 +42,7 @@ public final class Identities {
     private static final long FIX_AT_REST_HOLDS_MS = 400_000;
     private static final long FIX_UNDER_WAY_HOLDS_MS = 75_000;
 
+    private static final long SLOW_CLAIM_MS = 15_000;
     private static final double LEAVING_M = 150;
     /** The cosine of the widest angle between a course and the way from the berth. */
     private static final double HEADS_AWAY = 0.8;
@@ -432,8 +433,19 @@ public final class Identities {
                 && liesWhereItsFixLeads(track);
     }
 
+    /** True for a track at rest on which one fix has claimed an identity, while the next is not yet overdue. */
+    public static boolean awaitsSecondClaim(Track track, long timeMs) {
+        return track.claimedIdentity != Identity.NONE
+                && timeMs - track.claimTimeMs < FIX_AT_REST_HOLDS_MS
+                && track.speedMps() < Tuning.AT_REST_MPS + track.errMps;
+    }
+
     /** Notes a track's first fix. */
     public static void begin(Track track, Report fix) {
+        if (track.claimedIdentity == fix.identity && fix.timeMs - track.claimTimeMs > SLOW_CLAIM_MS) {
+            // The claim was its first fix, and the third may be minutes away.
+            track.identityIntervalS = (float) Math.min((fix.timeMs - track.claimTimeMs) * 1e-3, LONGEST_INTERVAL_S);
+        }
         track.claimedIdentity = Identity.NONE;
         track.namedMs = track.identityTimeMs = fix.timeMs;
         track.fixCourse = Course.of(fix, track);

@@ -65,6 +65,14 @@ class BrokenWorldsTest {
     }
 
     @Test
+    void aSecondShipWithAnIdentityIsShownAtItsSecondFixThoughItsRadarHasGone() {
+        assertFreeOf(
+                Symptom.ABSENT,
+                710,
+                "former-craft-0 former-craft-10 former-radar former-receiver-0 moved-from-afar radar-0 shared-identity");
+    }
+
+    @Test
     void aLateRelayDoesNotMoveAShipBack() {
         assertFreeOf(Symptom.MISPLACED, 7_300_230, "craft-0 late-relay lost-fixes receiver-0 relay");
         assertFreeOf(
