@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Where endpoints are added. Each names the access that it needs, so none can be left open by omission. */
 public final class Routes {
     static final String BODY = "body";
-    static final String WAITED_MS = "waited";
+    static final String TURN = "turn";
 
     private static final String CALLER = "caller";
     private static final String CHECK = "check";
@@ -49,7 +49,12 @@ public final class Routes {
 
     /** For how long the request's body lay in its socket, for want of a turn. */
     public static long waitedMs(RoutingContext request) {
-        return request.get(WAITED_MS, 0L);
+        return request.get(TURN, UploadQueue.Turn.AT_ONCE).waitedMs();
+    }
+
+    /** Whether its sender brings more bodies than there is time to receive. */
+    public static boolean isOneOfTooMany(RoutingContext request) {
+        return request.get(TURN, UploadQueue.Turn.AT_ONCE).isCrowded();
     }
 
     /** From any thread: throws unless the request's token would still let it in. For after a wait. */

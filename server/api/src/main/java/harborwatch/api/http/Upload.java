@@ -126,9 +126,9 @@ final class Upload {
         return QUEUE.get();
     }
 
-    private void onTurn(long waitedMs) {
+    private void onTurn(UploadQueue.Turn turn) {
         if (!isOver) {
-            request.put(Routes.WAITED_MS, waitedMs);
+            request.put(Routes.TURN, turn);
             setWaiting(false);
         }
     }

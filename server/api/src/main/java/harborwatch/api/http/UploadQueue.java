@@ -5,7 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,7 +22,12 @@ final class UploadQueue {
     /** A turn that is longer than the last by more than this was mostly a pause of the process, which is no overload. */
     private static final long MOST_GROWTH_MS = 100;
 
-    private record Waiting(long sinceMs, LongConsumer begin, Runnable giveUp) {}
+    /** @param isCrowded whether others of its sender have waited too long to go in order */
+    record Turn(long waitedMs, boolean isCrowded) {
+        static final Turn AT_ONCE = new Turn(0, false);
+    }
+
+    private record Waiting(long sinceMs, Consumer<Turn> begin, Runnable giveUp) {}
 
     private final Executor afterTurn;
     private final LongSupplier monotonicMs;
@@ -38,8 +43,8 @@ final class UploadQueue {
         this.monotonicMs = monotonicMs;
     }
 
-    /** True if the body may come at once. Else one of the two is run later, the first with the milliseconds that it has waited. */
-    boolean tryBegin(int sender, LongConsumer begin, Runnable giveUp) {
+    /** True if the body may come at once. Else one of the two is run later. */
+    boolean tryBegin(int sender, Consumer<Turn> begin, Runnable giveUp) {
         if (begun == 0) {
             turnBeganAtMs = monotonicMs.getAsLong();
             afterTurn.execute(this::onTurnEnded);
@@ -65,9 +70,10 @@ final class UploadQueue {
         while (begun < BEGUN_IN_A_TURN && !bySender.isEmpty()) {
             Map.Entry<Integer, Deque<Waiting>> first = bySender.pollFirstEntry();
             Deque<Waiting> queue = first.getValue();
-            Waiting next = waitOf(queue.getFirst()) > IN_ORDER_MS ? queue.removeLast() : queue.removeFirst();
+            boolean isCrowded = waitOf(queue.getFirst()) > IN_ORDER_MS;
+            Waiting next = isCrowded ? queue.removeLast() : queue.removeFirst();
             begun++;
-            next.begin().accept(waitOf(next));
+            next.begin().accept(new Turn(waitOf(next), isCrowded));
             while (!queue.isEmpty() && waitOf(queue.getFirst()) > LONGEST_WAIT_MS) {
                 queue.removeFirst().giveUp().run();
             }

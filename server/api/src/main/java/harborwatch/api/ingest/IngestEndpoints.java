@@ -167,6 +167,9 @@ public final class IngestEndpoints implements Endpoints {
                     .onSuccess(json -> reply(verdicts.resultNow(), json))
                     .onFailure(request::fail);
             Runnable read = () -> turn.complete(true);
+            if (Routes.isOneOfTooMany(request)) {
+                unread.onFlood(sender);
+            }
             if (LOOP_LAG.get().refuses(sender, bodyBytes, Routes.waitedMs(request)) || memory.isOverBudget()) {
                 turn.complete(false);
             } else if (isResent) {

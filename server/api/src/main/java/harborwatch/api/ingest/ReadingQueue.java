@@ -97,6 +97,13 @@ final class ReadingQueue {
         dispatch(enqueue(~sender, true, read, refuse));
     }
 
+    /** For a sender that has too much waiting, here or before it gets here. */
+    synchronized void onFlood(int sender) {
+        long nowMs = nowMs();
+        floods.values().removeIf(flood -> nowMs - flood.refusedAtMs > STANDING_FOR_MS);
+        floods.computeIfAbsent(sender, _ -> new Flood()).refusedAtMs = nowMs;
+    }
+
     private void dispatch(List<Job> overdue) {
         overdue.forEach(job -> job.refuse().run());
         // One task is queued for each job that waits.
@@ -122,8 +129,7 @@ final class ReadingQueue {
             standingUntilMs = nowMs + STANDING_FOR_MS;
         }
         if (!areRepeats && !overdue.isEmpty()) {
-            floods.values().removeIf(flood -> nowMs - flood.refusedAtMs > STANDING_FOR_MS);
-            floods.computeIfAbsent(sender, _ -> new Flood()).refusedAtMs = nowMs;
+            onFlood(sender);
         }
         return overdue;
     }

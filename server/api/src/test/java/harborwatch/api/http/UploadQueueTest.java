@@ -53,7 +53,8 @@ class UploadQueueTest {
 
     private void offer(int sender) {
         long sinceMs = nowMs;
-        if (queue.tryBegin(sender, ms -> receive(sender, ms), () -> givenUpAfterMs.add(nowMs - sinceMs))) {
+        if (queue.tryBegin(
+                sender, turn -> receive(sender, turn.waitedMs()), () -> givenUpAfterMs.add(nowMs - sinceMs))) {
             receive(sender, 0);
         }
     }
