@@ -59,11 +59,15 @@ class FloodedGatewayTest {
             };
             String large = distress.replace("beacon", "r")
                     + " ".repeat(15_000).concat("\n").repeat(10);
-            var statuses = new ArrayList<Future<String>>();
+            assertThat(server.send(server.post(PATH, ADMIN, large)).statusCode())
+                    .isEqualTo(200);
+            var sockets = new ArrayList<Socket>();
             for (int body = 0; body < 480; body++) {
-                var socket = new Socket(InetAddress.getLoopbackAddress(), server.port);
-                statuses.add(senders.submit(() -> post(socket, large)));
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.port));
             }
+            List<Future<String>> statuses = sockets.stream()
+                    .map(socket -> senders.submit(() -> post(socket, large)))
+                    .toList();
 
             assertThat(post(new Socket(InetAddress.getLoopbackAddress(), server.port), distress))
                     .isEqualTo("200");
