@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 final class StateFile {
     private static final Logger log = LoggerFactory.getLogger(StateFile.class);
-    /** Raise this in any release whose data the one before it would misread. Up to 0.5.0 it is 1, then 2, and 3 in 0.7.0. */
-    private static final int FORMAT = 4;
+    /** Raise this in any release whose data the one before it would misread. It is 1 up to 0.5.0, and has risen in each since. */
+    private static final int FORMAT = 5;
 
     private final Path file;
     private final String owner;

@@ -37,19 +37,19 @@ final class StateFileTest {
     void aFolderIsClosedToEarlierReleasesAsSoonAsItIsOpened(@TempDir Path folder) throws IOException {
         Path path = folder.resolve("cluster.state");
         assertThat(new StateFile(folder, "node 1").open()).isEmpty();
-        assertThat(Files.readAllBytes(path)).startsWith(4);
+        assertThat(Files.readAllBytes(path)).startsWith(5);
 
         Files.write(path, sealed(new ByteWriter().putByte(1).putString("node 1").putBlob(STATE.toBytes())));
         for (int start = 0; start < 2; start++) {
             assertThat(new StateFile(folder, "node 1").open().orElseThrow().toBytes())
                     .isEqualTo(STATE.toBytes());
-            assertThat(Files.readAllBytes(path)).startsWith(4);
+            assertThat(Files.readAllBytes(path)).startsWith(5);
         }
     }
 
     @Test
     void aLaterReleasesFolderIsRefusedByNameAndLeftAlone(@TempDir Path folder) throws IOException {
-        byte[] later = sealed(new ByteWriter().putByte(5).putString("9.1.0").putLong(-1));
+        byte[] later = sealed(new ByteWriter().putByte(6).putString("9.1.0").putLong(-1));
         Path path = Files.write(folder.resolve("cluster.state"), later);
 
         assertThatThrownBy(new StateFile(folder, "node 1")::open).hasMessageContaining("written by Harbor Watch 9.1.0");

@@ -15,7 +15,7 @@ import java.util.Queue;
  */
 record Frame(int version, Kind kind, long request, String channel, List<ByteBuffer> parts) {
     /** Of all that nodes say to each other. Raise it when an older node would misread any message. */
-    static final int VERSION = 4;
+    static final int VERSION = 5;
 
     static final int MAX_BYTES = 128 << 20;
     static final Frame PING = new Frame(Kind.PING, 0, "");
