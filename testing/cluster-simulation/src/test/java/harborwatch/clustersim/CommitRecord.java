@@ -15,9 +15,11 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.Transfer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -56,6 +58,7 @@ final class CommitRecord {
     private final Map<Long, Long> lastVersionNotLive = new HashMap<>();
     private final PictureScorer scorer;
     private final WrongClocks clocks;
+    private final Map<Long, Deque<Long>> recentHandoffs = new HashMap<>();
     private final Set<Long> mayEndAgain = new HashSet<>();
     private final CellMap foundingCells;
     private CellMap cells;
@@ -215,6 +218,14 @@ final class CommitRecord {
         }
     }
 
+    /** A track that circled between shards would do so with every commit. Cells that move to and fro account for a few. */
+    private void checkSettles(long id, long logTime) {
+        Deque<Long> times = recentHandoffs.computeIfAbsent(id, _ -> new ArrayDeque<>());
+        times.removeIf(time -> Math.abs(logTime - time) > 5_000);
+        times.add(logTime);
+        require(times.size() <= 12, Promise.SETTLES, "track %x circles between shards", id);
+    }
+
     private void checkTracks(Commit commit) {
         TrackRows rows = commit.tracks();
         for (int row = 0; row < rows.size(); row++) {
@@ -247,6 +258,7 @@ final class CommitRecord {
             checkOwner(commit, id);
             owners.remove(id);
             everReleased.add(id);
+            checkSettles(id, commit.logTime());
             inTransit.put(id, new Release(commit.shard(), commit.position().sequence()));
         }
     }

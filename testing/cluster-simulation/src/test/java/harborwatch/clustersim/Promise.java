@@ -14,6 +14,7 @@ enum Promise {
     STAYS_LIVE,
     FRESH_READS,
     SHOWN_ONCE,
+    SETTLES,
     RECOVERS;
 
     @FormatMethod
