@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Datagrams {
     private static final int MAX_FLOWS = 4096;
     private static final Skip UNKNOWN_FORMAT = Skip.noPosition("a datagram in no known format");
+
+    /** How much of a flow is gathered to tell its format. */
+    private static final int MAX_HEAD_BYTES = 512;
 
     private static final class Flow {
         final Format format;
@@ -39,6 +43,8 @@ public final class Datagrams {
     private final @Nullable Format named;
     private final Consumer<Format> onFormat;
     private final Map<Long, Flow> flows = new Recent<>(MAX_FLOWS);
+    /** The last bytes of each flow whose format is not known yet. */
+    private final Map<Long, byte[]> heads = new Recent<>(MAX_FLOWS);
     // Flows share decoders, since a radar may send its site on one port and its plots on another.
     private final Map<Format, Decoder> decoders = new EnumMap<>(Format.class);
 
@@ -55,12 +61,11 @@ public final class Datagrams {
             throws IOException {
         Flow known = flows.get(flow);
         if (known == null) {
-            Format format = named != null ? named : Format.detect(Arrays.copyOfRange(bytes, from, to), to - from);
-            if (format == null || format == Format.PCAP) {
+            known = recognise(flow, sender, Arrays.copyOfRange(bytes, from, to));
+            if (known == null) {
                 out.skip(UNKNOWN_FORMAT, place);
                 return;
             }
-            known = new Flow(format, linkOf(sender.get()));
             flows.put(flow, known);
         }
         if (known.rest.length > 0 && Remainder.isAbandoned(known.format, known.rest, bytes, from, to)) {
@@ -70,6 +75,32 @@ public final class Datagrams {
         int whole = Remainder.start(known.format, joined, 0, joined.length);
         known.rest = Arrays.copyOfRange(joined, whole, joined.length);
         decode(known.format, known.link, joined, 0, whole, place);
+    }
+
+    /** A bridge from a serial line may send so little at a time that no one datagram tells the format. */
+    private @Nullable Flow recognise(long flow, Supplier<InetSocketAddress> sender, byte[] datagram) {
+        byte[] before = Objects.requireNonNullElse(heads.remove(flow), new byte[0]);
+        Format alone = named != null ? named : Format.detect(datagram, datagram.length);
+        if (alone != null && alone != Format.PCAP) {
+            var known = new Flow(alone, linkOf(sender.get()));
+            known.rest = Remainder.mayContinue(alone, datagram) ? before : known.rest;
+            return known;
+        }
+        byte[] head = Bytes.concat(before, datagram);
+        boolean isFull = head.length > MAX_HEAD_BYTES;
+        Format format = before.length == 0 ? null : Format.detect(head, head.length);
+        format = format == null && isFull ? Format.search(head, head.length) : format;
+        if (format != null && Remainder.spansDatagrams(format)) {
+            var known = new Flow(format, linkOf(sender.get()));
+            known.rest = before;
+            return known;
+        }
+        if (isFull) {
+            out.assume(
+                    "some datagrams are in no known format, and are left out; if they are a sensor's, give --format");
+        }
+        heads.put(flow, isFull ? Arrays.copyOfRange(head, head.length - MAX_HEAD_BYTES / 2, head.length) : head);
+        return null;
     }
 
     /** As {@link Decoding#link} gives it. */

@@ -39,7 +39,7 @@ public enum Format {
 
     private static final Pattern SBS_LINE = Pattern.compile("\\b(MSG|MLAT)\"?[,;\t|] ?\"?\\d\"? ?[,;\t|]");
     private static final Pattern MODE_S_LINE =
-            Pattern.compile("(\\b|@\\p{XDigit}{12})(8[89a-fA-F]|9[0-7])\\p{XDigit}{26}\\b");
+            Pattern.compile("(\\b|@\\p{XDigit}{12})(8[89a-fA-F]|9[0-7])\\p{XDigit}{26}\\b|\\*(\\p{XDigit}{14}){1,2};");
     private static final Pattern COT_LINE = Pattern.compile("<event(\\s|$)");
     private static final Pattern JSON_LINE = Pattern.compile("^[^\\w\"{]{0,8}\\{\\s*+\"");
     private static final Pattern OUR_FIELD = Pattern.compile("\"(sensor|seq|oldest)\"");

@@ -17,6 +17,15 @@ final class Remainder {
 
     private Remainder() {}
 
+    static boolean spansDatagrams(Format format) {
+        return format == Format.MAVLINK || format == Format.AIS || format == Format.MODE_S || format == Format.SBS;
+    }
+
+    /** True if a datagram, which alone tells its format, may begin with the end of a line. */
+    static boolean mayContinue(Format format, byte[] datagram) {
+        return spansDatagrams(format) && format != Format.MAVLINK && !startsMessage(datagram, 0, datagram.length);
+    }
+
     /** Where an unfinished last message begins, or {@code to}. A sender may leave the last line's end out. */
     static int start(Format format, byte[] bytes, int from, int to) {
         return switch (format) {
@@ -33,9 +42,13 @@ final class Remainder {
         if (format == Format.MAVLINK) {
             return MavlinkDecoder.startsWithFrame(bytes, from, to);
         }
-        return START.matcher(new String(bytes, from, Math.min(16, to - from), ISO_8859_1))
-                        .lookingAt()
+        return startsMessage(bytes, from, to)
                 && START.matcher(new String(rest, ISO_8859_1)).find();
+    }
+
+    private static boolean startsMessage(byte[] bytes, int from, int to) {
+        return START.matcher(new String(bytes, from, Math.min(16, to - from), ISO_8859_1))
+                .lookingAt();
     }
 
     /** Sentences may follow each other with no line ends, and only the last can be unfinished. */

@@ -133,7 +133,19 @@ final class AsSavedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, true", "33, true", "49, true", "64, true", "500, true", "33, false", "64, false", "500, false"})
+    @CsvSource({
+        "1, true",
+        "8, true",
+        "3, false",
+        "20, true",
+        "33, true",
+        "49, true",
+        "64, true",
+        "500, true",
+        "33, false",
+        "64, false",
+        "500, false"
+    })
     void datagramsMayEndAnywhere(int size, boolean endsLines) throws IOException {
         byte[] bytes = lines(50, second -> endsLines ? fix(second) : fix(second).strip())
                 .getBytes(UTF_8);
@@ -154,6 +166,70 @@ final class AsSavedTest {
 
         assertThat(heard.rows.size()).isEqualTo(50);
         assertThat(heard.damage()).isEmpty();
+    }
+
+    @Test
+    void aFlowInNoKnownFormatIsToldOf() throws IOException {
+        var heard = new Heard();
+        var datagrams = new Datagrams(heard.decoding(DecodeOptions.NONE), null, _ -> {});
+        for (int sent = 0; sent < 100; sent++) {
+            datagrams.decode(
+                    1,
+                    () -> new InetSocketAddress(InetAddress.getLoopbackAddress(), 1),
+                    "nonsense".getBytes(UTF_8),
+                    0,
+                    8,
+                    () -> "");
+        }
+
+        assertThat(heard.assumptions).singleElement().asString().contains("no known format");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Date,Time,Lat,Lon | 2024-03-15,15:15:20+02:00,39.5,-9.25",
+                "Date,Time,Lat,Lon | 2024-03-15,11.15.20-02:00,39.5,-9.25",
+                "Time,Lat (negative south),Lon (negative west) | 2024-03-15 13:15:20,39.5,-9.25",
+                "Time,Lat (+N -S),Lon (west positive) | 2024-03-15 13:15:20,39.5,9.25",
+                "Time,Lat,N/S,Lon,E/O | 2024-03-15 13:15:20,39.5,N,9.25,O",
+                "Time,Lat,N/S,Lon,side | 2024-03-15 13:15:20,39.5,N,9.25,W",
+                "Time,Lat,Lat min (decimal),Lon,Lon min (decimal) | 2024-03-15 13:15:20,39,30,-9,15",
+                "Time,Time zone,Lat,Lon | 2024-03-15 21:15:20,+08:00,39.5,-9.25",
+                "Time (yyyy-MM-dd HH:mm:ss),Lat (WGS-84),Lon (-180 to 180) | 2024-03-15 13:15:20,39.5,-9.25",
+                "Time,Lat,Lon | 15/3/2024 1:15:20 μ.μ.,39.5,-9.25",
+                "Time,Lat,Lon | 2024-03-15 오후 1:15:20,39.5,-9.25",
+                "Time,Lat,Lon | 2024年3月15日 13:15:20,39.5,-9.25",
+            })
+    void whatBearsOnATimeOrAPlaceIsHeeded(String headings, String cells) {
+        Heard heard = Heard.in("mmsi," + headings + "\n1," + cells + "\n");
+
+        assertThat(heard.times()).containsExactly(NOON + 4_520_000);
+        assertThat(List.of(heard.lat(0), heard.lon(0))).containsExactly(39.5, -9.25);
+        assertThat(heard.assumptions).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Time (SGT),Lat,Lon | 2024-03-15 13:15,39.5,9.25 | Time (SGT)",
+                "Time (UTC + 8),Lat,Lon | 2024-03-15 13:15,39.5,9.25 | Time (UTC + 8)",
+                "Local time,Time (local),Lat,Lon | ,2024-03-15 13:15,39.5,9.25 | Time (local)",
+                "Time,TZ,Lat,Lon | 2024-03-15 13:15,SGT,39.5,9.25 | under TZ",
+                "Time,AM/PM,Lat,Lon | 2024-03-15 1:15,PM,39.5,9.25 | AM/PM",
+                "Time,Lat,Lon (Oeste) | 2024-03-15 13:15,39.5,9.25 | Lon (Oeste)",
+                "Time,Lat,Lon,Lon dir | 2024-03-15 13:15,39.5,9.25,O | under Lon dir",
+                "Time,Lat,p,Lon,q | 2024-03-15 13:15,39.5,N,9.25,O | under q",
+                "Time,Lat,Minuten,Lon,Minuten | 2024-03-15 13:15,39,30,9,15 | minutes",
+                "Time,Lat,Lon | 2024-03-15 1:15 вечера,39.5,9.25 | the time is not",
+                "Time,Lat,Lon | 24/03/15 13:15,39.5,9.25 | end with the year",
+            })
+    void whatMayBearOnThemAndIsNotUnderstoodIsNamed(String headings, String cells, String cause) {
+        Heard heard = Heard.in("mmsi," + headings + "\n1," + cells + "\n");
+
+        assertThat(heard.assumptions + " " + heard.damage()).contains(cause);
     }
 
     @Test

@@ -26,6 +26,9 @@ public final class ModeSDecoder extends LineDecoder {
     private static final int SHORT_FRAME_DIGITS = 14;
     private static final int IDENTITY_REPLY = 5;
     private static final int LONG_IDENTITY_REPLY = 21;
+    private static final int ALL_CALL_REPLY = 11;
+    /** The code of the radar that asked is laid over the parity of an all-call reply. */
+    private static final int INTERROGATOR_CODES = 80;
     /** A receiver's own tick count, which it can put after an @ and before the frame. */
     private static final int COUNTER_DIGITS = 12;
     // Type codes with their subtypes.
@@ -98,6 +101,8 @@ public final class ModeSDecoder extends LineDecoder {
         int format = frame.unsigned(0, 5);
         if (format == (digits == FRAME_DIGITS ? LONG_IDENTITY_REPLY : IDENTITY_REPLY)) {
             onIdentityReply(time(bytes, from, start));
+        } else if (digits == SHORT_FRAME_DIGITS && format == ALL_CALL_REPLY) {
+            onAllCallReply();
         } else if (digits != FRAME_DIGITS || (format != 17 && format != 18)) {
             skip(OTHER_LINE);
         } else if (control() == 3 || control() == 4 || control() == 7) {
@@ -112,6 +117,11 @@ public final class ModeSDecoder extends LineDecoder {
                 onSquitter(timeMs);
             }
         }
+    }
+
+    @Override
+    protected boolean isWhole(byte[] bytes, int from, int to) {
+        return bytes[to - 1] == ';' && (bytes[from] == '*' || bytes[from] == '@');
     }
 
     @Override
@@ -142,14 +152,27 @@ public final class ModeSDecoder extends LineDecoder {
      * damaged reply names no aircraft that is known.
      */
     private void onIdentityReply(long timeMs) {
-        int payloadBits = frame.length() - 24;
-        Sender sender = senders.get(parity(frame, payloadBits) ^ frame.unsigned(payloadBits, 24));
+        Sender sender = senders.get(overlay());
         if (sender != null && timeMs != NO_TIME) {
             sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 19)));
             sender.aircraft.reportState(out, sensor, timeMs, OTHER_LINE, place);
         } else {
             skip(OTHER_LINE);
         }
+    }
+
+    /** In this alone a transponder without ADS-B states its address, so that its other replies can be believed. */
+    private void onAllCallReply() {
+        if (overlay() < INTERROGATOR_CODES && frame.unsigned(8, 24) != 0) {
+            senders.computeIfAbsent(frame.unsigned(8, 24), this::newSender);
+        }
+        skip(OTHER_LINE);
+    }
+
+    /** What was laid over the frame's parity, if it is undamaged. */
+    private int overlay() {
+        int payloadBits = frame.length() - 24;
+        return parity(frame, payloadBits) ^ frame.unsigned(payloadBits, 24);
     }
 
     private long time(byte[] bytes, int from, int frameStart) {

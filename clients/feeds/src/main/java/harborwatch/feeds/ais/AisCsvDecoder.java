@@ -20,7 +20,7 @@ import harborwatch.model.Name;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
 import java.io.ByteArrayOutputStream;
-import java.time.ZoneId;
+import java.util.Objects;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +48,7 @@ public final class AisCsvDecoder extends LineDecoder {
     private final CsvTimes times = new CsvTimes(out, timestamps);
     private final Sensor sensor = out.sensor("ais", "");
     private @Nullable CsvColumns columns;
+    private @Nullable CsvZones zones;
     // The lines so far of a row whose quoted field goes on.
     private final ByteArrayOutputStream unclosed = new ByteArrayOutputStream();
     private String unclosedPlace = "";
@@ -104,14 +105,16 @@ public final class AisCsvDecoder extends LineDecoder {
     }
 
     private void onFields(CsvColumns header, byte[] bytes, int from, int to) {
-        double lat = header.latitude().withMinutes(fields, number(header, Column.LAT));
-        double lon = header.longitude().withMinutes(fields, number(header, Column.LON));
+        double lat = header.latitude().of(fields, number(header, Column.LAT));
+        double lon = header.longitude().of(fields, number(header, Column.LON));
         int north = header.latitude().headedSign(fields);
         int east = header.longitude().headedSign(fields);
         // A lone letter under another heading may be anything, but a pair is the hemispheres.
-        if (north == 0 && east == 0 && header.latitude().nearbySign(fields) != 0) {
-            east = header.longitude().nearbySign(fields);
-            north = east == 0 ? 0 : header.latitude().nearbySign(fields);
+        int anyNorth = north == 0 ? header.latitude().nearbySign(fields) : north;
+        int anyEast = east == 0 ? header.longitude().nearbySign(fields) : east;
+        if (anyNorth != 0 && anyEast != 0) {
+            north = anyNorth;
+            east = anyEast;
         }
         lat = north < 0 ? -Math.abs(lat) : lat;
         lon = east < 0 ? -Math.abs(lon) : lon;
@@ -122,7 +125,28 @@ public final class AisCsvDecoder extends LineDecoder {
         } else if (!isLineEnded() && header.isCutInsideAValue(fields.count())) {
             skip(CUT_SHORT);
         } else {
+            noteSide(header, header.latitude().doubtfulSide(fields, north));
+            noteSide(header, header.longitude().doubtfulSide(fields, east));
+            if (header.latitude().mayGoOn(fields) && header.longitude().mayGoOn(fields)) {
+                out.assume(
+                        "the numbers after the latitude and the longitude are not read; if they are minutes or seconds,"
+                                + " head them as Lat min and Lat sec");
+            }
             onRow(header, bytes, lat, lon);
+        }
+    }
+
+    private void noteSide(CsvColumns header, int field) {
+        if (field >= 0) {
+            out.assume("some cells under " + shown(header.headings().get(field))
+                    + " are not taken as hemispheres; if they are, write N, S, E or W under N/S and E/W");
+        }
+    }
+
+    private void noteHeading(CsvAngle angle, String heading) {
+        if (!angle.isHeadingUnderstood()) {
+            out.assume("the heading " + shown(heading)
+                    + " is not understood, so it is taken as degrees, with north and east positive");
         }
     }
 
@@ -164,12 +188,10 @@ public final class AisCsvDecoder extends LineDecoder {
             timestamps.expect(DateOrder.DMY); // Only the Danish export has this column.
         }
         columns = header;
-        ZoneId zone = header.zone() == null ? out.options().zone() : header.zone();
-        timestamps.setZone(zone);
-        if (zone == null && header.saysLocalTime()) {
-            out.assume("times under " + shown(header.heading(Column.TIME))
-                    + " that name no zone are taken as UTC; give --zone");
-        }
+        zones = new CsvZones(out, header);
+        timestamps.beginTable();
+        noteHeading(header.latitude(), header.heading(Column.LAT));
+        noteHeading(header.longitude(), header.heading(Column.LON));
         for (String heading : header.notUnderstood()) {
             out.assume("the column " + shown(heading)
                     + " is not understood, and is left out; headings such as SOG (kn), Speed (m/s) and COG (deg) are");
@@ -180,6 +202,7 @@ public final class AisCsvDecoder extends LineDecoder {
     private void onRow(CsvColumns header, byte[] bytes, double lat, double lon) {
         String stationType = fields.text(header.field(Column.STATION_TYPE));
         double mmsi = fields.isEmpty(header.field(Column.MMSI)) ? 0 : fields.number(header.field(Column.MMSI));
+        timestamps.setZone(Objects.requireNonNull(zones).of(fields));
         long timeMs = times.of(header, fields, bytes);
         double messageType = fields.number(header.field(Column.MESSAGE_TYPE));
         Skip fixed = stationType.isEmpty()
@@ -321,7 +344,7 @@ public final class AisCsvDecoder extends LineDecoder {
         return value * header.factor(column);
     }
 
-    private static String shown(String heading) {
+    static String shown(String heading) {
         return String.valueOf(Decoding.printable(heading, Name.MAX_LENGTH));
     }
 }

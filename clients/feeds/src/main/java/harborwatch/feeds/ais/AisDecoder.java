@@ -69,6 +69,12 @@ public final class AisDecoder extends LineDecoder {
     }
 
     @Override
+    protected boolean isWhole(byte[] bytes, int from, int to) {
+        int start = sentenceStart(bytes, from, to);
+        return start < to && Nmea.isSound(bytes, start + 1, Ascii.find(bytes, start, to, '*'), to);
+    }
+
+    @Override
     public void finish() {
         fragments.finish();
         messages.finish();
@@ -121,7 +127,7 @@ public final class AisDecoder extends LineDecoder {
         if (call == null) {
             skip(OTHER_SENTENCE);
         } else {
-            messages.onCall(call, receivedMs());
+            messages.onCall(call, receivedMs(), envelope.timeMs() == NO_TIME);
         }
         envelope.clear();
     }

@@ -4,6 +4,7 @@ import static harborwatch.feeds.ais.AisClock.NO_SECOND;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.Bits;
+import harborwatch.feeds.decode.Calls;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
@@ -56,6 +57,9 @@ final class AisMessages {
     /** The middle of the minute in which the last waiting report is taken to lie, before the first date. */
     private static final long USUAL_WAIT_MS = 25_000;
 
+    /** How long a radio's alert was held up is only inferred, so it is never dated too far back to be raised. */
+    private static final long OLDEST_ALERT_MS = Calls.LIFE_MS - Units.MINUTE;
+
     private static final float DIFFERENTIAL_ERROR_M = 5;
     /** Seconds over 60 mean a position that was typed in or dead-reckoned. */
     private static final float ESTIMATED_ERROR_M = 50;
@@ -79,6 +83,8 @@ final class AisMessages {
     private final LinkClock link = new LinkClock(this::lastSighting);
     private final List<Undated> burst = new ArrayList<>();
     private final List<LinkClock.Arrival> arrivals = new ArrayList<>();
+    /** When each ship's last text or selective call on each link was dated. */
+    private final Map<String, Long> lastWordsMs = new Recent<>(10_000);
     /** Of the first call in a log that has no date yet, or -1. */
     private int firstMinuteOfDay = -1;
 
@@ -124,13 +130,17 @@ final class AisMessages {
         }
     }
 
-    void onCall(SelectiveCall call, long receivedMs) {
+    /** A call is dated as a text is, since either may cancel the other. */
+    void onCall(SelectiveCall call, long receivedMs, boolean byArrival) {
         dateWaitingReports(receivedMs);
         clock.onReception(receivedMs);
-        if (clock.isSet()) {
+        String where = place.get();
+        if (receivedMs != NO_TIME && byArrival) {
+            long oldestMs = call.emergency() == Emergency.NONE ? NO_TIME : receivedMs - OLDEST_ALERT_MS;
+            onWord(call.mmsi(), receivedMs, oldestMs, timeMs -> signals.onCall(call, timeMs, () -> where));
+        } else if (clock.isSet()) {
             signals.onCall(call, clock.nowMs(), place);
         } else {
-            String where = place.get();
             firstMinuteOfDay = firstMinuteOfDay < 0 ? call.minuteOfDay() : firstMinuteOfDay;
             await(new Undated(unplaced(call.mmsi()), timeMs -> signals.onCall(call, timeMs, () -> where)));
         }
@@ -190,7 +200,13 @@ final class AisMessages {
             return;
         }
         if (receivedMs != NO_TIME && byArrival) {
-            onArrival(bits, source, new LinkClock.Arrival(fix(bits), receivedMs));
+            if (isText(bits)) {
+                onWord(mmsi(bits), receivedMs, NO_TIME, undated(bits, source).onDated);
+            } else if (out.isInBurst()) {
+                hold(undated(bits, source), receivedMs);
+            } else {
+                onDated(bits, source, link.date(new LinkClock.Arrival(fix(bits), receivedMs)), place);
+            }
         } else if (receivedMs != NO_TIME) {
             onDated(bits, source, AisClock.timeOfFix(second(bits), receivedMs), place);
         } else if (clock.isSet()) {
@@ -200,16 +216,28 @@ final class AisMessages {
         }
     }
 
-    private void onArrival(Bits bits, String source, LinkClock.Arrival arrival) {
-        if (!out.isInBurst()) {
-            onDated(bits, source, link.date(arrival), place);
-            return;
+    /** A ship's calls and cancellations keep the order in which the link brought them, however its delay is judged. */
+    private void onWord(int mmsi, long arrivalMs, long oldestMs, LongConsumer onDated) {
+        String speaker = out.link() + " " + mmsi;
+        LongConsumer inOrder = timeMs -> {
+            long lastMs = Math.min(lastWordsMs.getOrDefault(speaker, NO_TIME), arrivalMs + Units.MAX_LEAD_MS);
+            long saidMs = Math.max(timeMs, Math.max(oldestMs, lastMs));
+            lastWordsMs.put(speaker, saidMs);
+            onDated.accept(saidMs);
+        };
+        if (out.isInBurst()) {
+            hold(new Undated(unplaced(mmsi), inOrder), arrivalMs);
+        } else {
+            inOrder.accept(link.date(new LinkClock.Arrival(unplaced(mmsi), arrivalMs)));
         }
+    }
+
+    private void hold(Undated message, long arrivalMs) {
         if (burst.isEmpty()) {
             out.atEndOfBurst(this::dateBurst);
         }
-        burst.add(undated(bits, source));
-        arrivals.add(arrival);
+        burst.add(message);
+        arrivals.add(new LinkClock.Arrival(message.fix, arrivalMs));
         if (burst.size() == MAX_BURST) {
             dateBurst();
         }

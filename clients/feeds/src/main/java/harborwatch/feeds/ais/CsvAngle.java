@@ -9,19 +9,20 @@ import java.util.stream.IntStream;
 
 /** The columns beside a latitude or a longitude that complete it: minutes, seconds and a hemisphere. */
 final class CsvAngle {
-    private static final String MINUTES = "(m|mm|mins?|minutes?|decimalminutes)";
-    private static final String SECONDS = "(s|ss|secs?|seconds?)";
+    private static final String MINUTES = "(dec|decimal)?(m|mm|mins?|minutes?)(dec|decimal)?";
+    private static final String SECONDS = "(dec|decimal)?(s|ss|secs?|seconds?)(dec|decimal)?";
     private static final String HEMISPHERE = "(h|hem|hemi|hemisphere|dir|direction|ref|sign|indicator|ns|ew)";
-    private static final Pattern NEGATIVE_HEADING = Pattern.compile("(?i)[(\\[°º_ ](S|W|south|west)[)\\]]?$");
     private static final int NEAR = 3;
 
     private final int degrees;
-    private final boolean isHeadedNegative;
+    private final CsvSign headed;
     private final int minutes;
     private final int seconds;
     private final int hemisphere;
     private final int[] neighbours;
     private final List<String> sides;
+    /** The field after the last part, or -1 if that has another meaning. */
+    private final int next;
 
     /**
      * @param heading that of the degrees
@@ -30,22 +31,63 @@ final class CsvAngle {
      */
     CsvAngle(boolean isLatitude, int degrees, String heading, List<String> names, IntPredicate isFree) {
         this.degrees = degrees;
-        isHeadedNegative = NEGATIVE_HEADING.matcher(heading).find();
-        sides = isLatitude ? List.of("N", "NORTH", "S", "SOUTH") : List.of("E", "EAST", "W", "WEST");
+        headed = CsvSign.of(heading);
         String stem = isLatitude ? ".*lat(itude)?" : ".*(lon|long|longitude|lng)";
         // Beside a maximum, "min" is a minimum.
         boolean isRange = find(names, isFree, stem + "max") >= 0;
         minutes = isRange ? -1 : part(names, isFree, stem, MINUTES, degrees + 1);
         seconds = minutes < 0 ? -1 : part(names, isFree, stem, SECONDS, minutes + 1);
-        hemisphere =
-                find(names, isFree, stem + HEMISPHERE + (isLatitude ? "|n(or)?s.*|northsouth" : "|e(or)?w.*|eastwest"));
+        hemisphere = find(
+                names,
+                isFree,
+                stem + HEMISPHERE + (isLatitude ? "|n(or)?s.*|northsouth" : "|e(or)?w.*|eastwest|eo|oe|ow|wo"));
+        // O is west in French and Spanish, and east in German and Dutch, so only the heading can tell.
+        String pair = hemisphere < 0 ? "" : names.get(hemisphere);
+        sides = isLatitude
+                ? List.of("N", "NORTH", "S", "SOUTH")
+                : List.of("E", pair.matches("ow|wo") ? "O" : "EAST", "W", pair.matches("eo|oe") ? "O" : "WEST");
+        int after = (seconds >= 0 ? seconds : minutes >= 0 ? minutes : degrees) + 1;
+        next = seconds < 0 && !isRange && after < names.size() && isFree.test(after) ? after : -1;
         neighbours = IntStream.rangeClosed(Math.max(0, degrees - 1), Math.min(names.size() - 1, degrees + NEAR))
                 .filter(isFree)
                 .toArray();
     }
 
+    boolean isHeadingUnderstood() {
+        return headed != CsvSign.NOT_UNDERSTOOD && (headed != CsvSign.REVERSED || hemisphere < 0);
+    }
+
     /** NaN if the minutes or the seconds are not such. */
-    double withMinutes(Fields row, double stated) {
+    double of(Fields row, double stated) {
+        return headed == CsvSign.REVERSED && hemisphere < 0 ? -withMinutes(row, stated) : withMinutes(row, stated);
+    }
+
+    /** True if the last part is whole, and a number that could be its sixtieths follows under a heading that is not known. */
+    boolean mayGoOn(Fields row) {
+        if (next < 0) {
+            return false;
+        }
+        double last = row.number(next - 1);
+        return last == Math.rint(last) && row.number(next) >= 0 && row.number(next) < 60;
+    }
+
+    /** The field of a hemisphere that is not understood, or of a lone letter that may be one; or -1. */
+    int doubtfulSide(Fields row, int signTaken) {
+        if (hemisphere >= 0) {
+            return row.isEmpty(hemisphere) || sign(row, hemisphere) != 0 ? -1 : hemisphere;
+        }
+        for (int field : neighbours) {
+            boolean isO = sides.contains("E")
+                    && row.end(field) - row.start(field) == 1
+                    && row.text(field).equalsIgnoreCase("O");
+            if (signTaken == 0 && (isO || sign(row, field) < 0)) {
+                return field;
+            }
+        }
+        return -1;
+    }
+
+    private double withMinutes(Fields row, double stated) {
         if (minutes < 0 || stated != Math.rint(stated)) {
             return stated;
         }
@@ -60,7 +102,7 @@ final class CsvAngle {
 
     /** By a heading such as "Lon (W)", or a column that is headed as the hemisphere: 1, -1, or 0 if it says nothing. */
     int headedSign(Fields row) {
-        return isHeadedNegative && hemisphere < 0 ? -1 : sign(row, hemisphere);
+        return headed == CsvSign.NEGATIVE && hemisphere < 0 ? -1 : sign(row, hemisphere);
     }
 
     /** The same, by a neighbouring cell under any heading. */

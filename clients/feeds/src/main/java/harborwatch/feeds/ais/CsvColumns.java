@@ -7,10 +7,6 @@ import static harborwatch.feeds.ais.CsvUnit.NONE;
 
 import com.google.common.base.Suppliers;
 import harborwatch.feeds.text.Fields;
-import harborwatch.model.FormatException;
-import java.time.DateTimeException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -64,9 +60,6 @@ final class CsvColumns {
     private static final Pattern OWNER = Pattern.compile("^(ais|vessel|ship|gps|position|properties|reported)");
     private static final Pattern TIME_UNIT =
             Pattern.compile("(iso|iso8601|unix|epoch)?(s|sec|seconds|ms|millis|us|ns)?(utc|gmt|z|local)?");
-    private static final Pattern ZONE = Pattern.compile(
-            "(?<![A-Za-z])(?:(?i:UTC|GMT) ?([-+]\\d\\d?(?::?\\d\\d)?)?|[A-Z][a-z]+/[A-Za-z_]+)(?![A-Za-z])");
-    private static final Pattern LOCAL = Pattern.compile("(?i:local)|\\b[A-Z]{1,3}[SDE]T\\b");
 
     private final int[] fieldOf = new int[Column.values().length];
     private final double[] factorOf = new double[Column.values().length];
@@ -213,27 +206,14 @@ final class CsvColumns {
         return has(Column.TO_BOW) && has(Column.TO_STERN) && has(Column.TO_PORT) && has(Column.TO_STARBOARD);
     }
 
-    /** The zone that the heading of the time names, as in "Time (UTC+2)". */
-    @Nullable
-    ZoneId zone() {
-        Matcher zone = ZONE.matcher(heading(Column.TIME) + " " + heading(Column.DATE));
-        if (!zone.find()) {
-            return null;
-        }
-        if (zone.group().contains("/")) {
-            return ZoneId.getAvailableZoneIds().contains(zone.group()) ? ZoneId.of(zone.group()) : null;
-        }
-        try {
-            return zone.group(1) == null
-                    ? ZoneOffset.UTC
-                    : ZoneOffset.of(zone.group(1).replaceFirst("(?<=[-+])(?=\\d:)", "0"));
-        } catch (DateTimeException e) {
-            throw new FormatException("the header's time zone " + zone.group() + " does not exist");
-        }
-    }
-
-    boolean saysLocalTime() {
-        return LOCAL.matcher(heading(Column.TIME).replace('_', ' ')).find();
+    /** The first field with no other meaning whose heading, in lower case and without punctuation or brackets, has that form; or -1. */
+    int freeField(String form) {
+        return IntStream.range(0, headings.size())
+                .filter(field -> isFree(field)
+                        && plain(BRACKETS.matcher(headings.get(field)).replaceAll(""))
+                                .matches(form))
+                .findFirst()
+                .orElse(-1);
     }
 
     /** The headings that seem to be of a value that is wanted, but whose name or unit is not understood. */

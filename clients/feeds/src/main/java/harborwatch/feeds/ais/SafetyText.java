@@ -12,15 +12,36 @@ import org.jspecify.annotations.Nullable;
 final class SafetyText {
     private static final String SIGNAL =
             "(MAY ?DAY|SOS|DISTRESS|MOB|SART|EPIRB|(MAN|PERSON) OVER ?BOARD|ABANDON(ING)? SHIP)";
-    private static final String PRACTICE = "(TEST\\w*|DRILL|EXERCISE)";
+    private static final String PRACTICE = "(TEST(S|ING|MSG|MESSAGE|CALL|(TEST)+|\\d+)?|DRILL|EXERCISE)";
+    private static final String KIND_OF_PRACTICE =
+            "( (FIRE|(LIFE ?|RESCUE )?BOAT|SAFETY|TRAINING|MUSTER|RADIO|ROUTINE|MOB))*";
+    private static final String CASUALTY =
+            "(SINK(ING|S)|SUNK|FIRE|BURNING|EXPLOSION|FLOOD\\w*|TAKING( ON| IN)? WATER|CAPSIZ\\w+|AGROUND"
+                    + "|COLLISION|LISTING|ADRIFT|DISABLED|OVER ?BOARD|MOB|ABANDON(ING)? SHIP|INJUR\\w+|PIRA\\w+|ATTACK\\w*)";
+    private static final Pattern SPELT_OUT = words("S O S|M A Y D A Y");
 
     /** As in "THIS IS NOT A DRILL", or "INJURED DURING LIFEBOAT DRILL". Such words are taken out first. */
-    private static final Pattern DENIED = words("(NOT|NO|NEVER|CANNOT|\\w+N ?T|TO)( AN?| IN| LONGER| YET| BEEN| BE)* ("
-            + "FALSE AL\\w+|RECOVERED|RESCUED|BACK ON ?BOARD)"
-            + "|(NOT|NO|NEVER|CANNOT|(DO|IS|ARE|CA)N ?T)( AN?| IN| LONGER| YET| BEEN| BE)* (" + PRACTICE
-            + "|CANCEL\\w*|SINKING|DISTRESS|RECEIVED)"
-            + "|(DURING|AFTER)( \\w+){0,2} " + PRACTICE + "|DRILL (SHIP|RIG|FLOOR)"
-            + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS|REQUESTED|NEEDED|REQUIRED)");
+    private static final Pattern DENIED =
+            words("(NOT|NO|NEVER|CANNOT|\\w+N ?T|TO)( AN?| IN| LONGER| YET| BEEN| BE| JUST)* ("
+                    + "FALSE AL\\w+|RECOVERED|RESCUED|BACK ON ?BOARD)"
+                    + "|(NOT|NO|(IS|AI)N ?T)( JUST| ONLY| MERELY| PART OF)*( AN?| THE| ANY)?" + KIND_OF_PRACTICE + " "
+                    + PRACTICE
+                    + "( N?OR( AN?)? " + PRACTICE + ")?"
+                    + "|(NOT|NO|NEVER|CANNOT|(DO|IS|ARE|CA)N ?T)( AN?| IN| LONGER| YET| BEEN| BE)* (" + PRACTICE
+                    + "|CANCEL\\w*|SINKING|DISTRESS|RECEIVED)"
+                    + "|(DURING|AFTER)( \\w+){0,2} " + PRACTICE
+                    + "|DRILL (SHIP|RIG|FLOOR|PLATFORM|BARGE|VESSEL|DECK|PIPE|STRING)"
+                    + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS|REQUESTED|NEEDED|REQUIRED)");
+
+    /** What follows such an opening tells of the casualty, and counts against the call only if it can mean nothing else. */
+    private static final Pattern OPENING = words("^(MAY ?DAY|SOS) (\\w+ )*?" + CASUALTY);
+
+    private static final Pattern GOES_ON = words("STILL( ON)? " + CASUALTY);
+    private static final Pattern CIRCUMSTANCE =
+            words("(IN|ON|AT|BY|WITH|FROM|WHILE( \\w+)?)( AN?| THE| OUR)?" + KIND_OF_PRACTICE + " " + PRACTICE);
+    private static final Pattern PLAINLY_CANCELS = Pattern.compile("\\b(CANCEL\\w*|FINI|FEENEE)\\b"
+            + "|(^( \\w+)?|(?<!(THOUGHT|BELIEVED)( IT)?) (IS|WAS))( AN?)? FALSE AL"
+            + "|(^|MAY ?DAY|SOS|DISTRESS)( ALERT| CALL| WAS| SENT| ACTIVATED)* (IN ERROR|BY (MISTAKE|ACCIDENT))");
 
     private static final Pattern CANCELS =
             words("CANCEL\\w*( MY| OUR| THE| OF| LAST| PREVIOUS| EARLIER| FALSE| ACCIDENTAL| DSC| VHF| AIS)* (" + SIGNAL
@@ -64,13 +85,23 @@ final class SafetyText {
 
     /** {@link Emergency#NONE} if the text cancels its sender's distress, and null if it says nothing of that. */
     static @Nullable Emergency signalOf(String text) {
-        String plain =
-                DENIED.matcher(text.replaceAll("[^A-Z0-9]+", " ").strip()).replaceAll("_");
-        if (CANCELS.matcher(plain).find() || ONLY_CANCELS.matcher(plain).matches()) {
+        String words = SPELT_OUT
+                .matcher(text.replaceAll("[^A-Z0-9]+", " ").strip())
+                .replaceAll(word -> word.group().replace(" ", ""));
+        String plain = DENIED.matcher(words).replaceAll("_");
+        Matcher opening = OPENING.matcher(plain);
+        boolean opens = opening.find();
+        String head = opens ? opening.group() : plain;
+        String tail = plain.substring(head.length());
+        boolean cancels = CANCELS.matcher(head).find()
+                || (CANCELS.matcher(plain).find()
+                        && PLAINLY_CANCELS.matcher(tail).find());
+        if ((cancels && !(opens && GOES_ON.matcher(plain).find()))
+                || ONLY_CANCELS.matcher(plain).matches()) {
             return Emergency.NONE;
         }
-        if (EXERCISE.matcher(plain).find()
-                || PASSED_ON.matcher(plain).find()
+        if (EXERCISE.matcher(head + CIRCUMSTANCE.matcher(tail).replaceAll("_")).find()
+                || PASSED_ON.matcher(head).find()
                 || ONLY_ANSWERS.matcher(plain).matches()) {
             return null;
         }

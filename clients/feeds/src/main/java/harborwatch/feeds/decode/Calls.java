@@ -39,6 +39,17 @@ public final class Calls {
     /** The time of each craft's last report that signalled distress by itself. */
     private final Map<Long, Long> ownSignalsMs = new Recent<>(10_000);
 
+    /** By the name of an alert, which may be all that its cancellation gives. */
+    private final Map<String, String> senderOfAlert = new Recent<>(10_000);
+
+    synchronized void noteSender(String alert, String sender) {
+        senderOfAlert.put(alert, sender);
+    }
+
+    synchronized String senderOf(String alert, String otherwise) {
+        return senderOfAlert.getOrDefault(alert, otherwise);
+    }
+
     /** Marks the craft's positions for a while, so that the alarm is raised even if the cluster misses the call itself. */
     synchronized void open(long identity, Emergency emergency, long timeMs, long untilMs) {
         note(identity, emergency, timeMs, timeMs, untilMs);

@@ -8,6 +8,7 @@ import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
 import harborwatch.model.UnplacedCall;
+import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +45,11 @@ public final class Decoding {
         }
     }
 
+    /** Waits a moment for more of a live stream. */
+    public interface Pause {
+        boolean passesInSilence() throws IOException;
+    }
+
     private final DecodeOptions options;
     private final LocalDate assumedDate;
     private final Sink sink;
@@ -56,6 +62,7 @@ public final class Decoding {
     private long arrivalMs = NO_TIME;
     private long burstSinceMs = NO_TIME;
     private String link = "";
+    private Pause pause = () -> false;
 
     /** {@code assumedDate} is the best guess at the day of a recording that has no dates. */
     public Decoding(DecodeOptions options, LocalDate assumedDate, Sink sink) {
@@ -86,6 +93,15 @@ public final class Decoding {
 
     public void setArrival(long timeMs) {
         arrivalMs = timeMs;
+    }
+
+    public void setPause(Pause ofStream) {
+        pause = ofStream;
+    }
+
+    /** True if the input is a live stream, and nothing more comes for a moment. */
+    public boolean fallsQuiet() throws IOException {
+        return pause.passesInSilence();
     }
 
     /** What is read from now on came after a silence on a live link, and may have been held up since that began. */

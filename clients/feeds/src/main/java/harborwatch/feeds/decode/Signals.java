@@ -53,6 +53,15 @@ public final class Signals {
         return calls.isCancelled(identity, timeMs);
     }
 
+    /** For an alert with a name of its own, which may be cancelled on another connection. */
+    public void noteSender(String alert, String sender) {
+        calls.noteSender(alert, sender);
+    }
+
+    public String senderOf(String alert, String otherwise) {
+        return calls.senderOf(alert, otherwise);
+    }
+
     public @Nullable Sighting lastSighting(String identity) {
         return calls.lastSighting(Identity.keyOf(identity));
     }

@@ -55,7 +55,6 @@ final class CotEvents {
     private final CotParser parser;
     private final Map<String, Event> previous = new Recent<>(50_000);
     private final Map<String, Alert> alerts = new Recent<>(10_000);
-    private final Map<String, String> senderOfAlert = new Recent<>(10_000);
 
     CotEvents(Decoding out, Supplier<String> place) {
         this.out = out;
@@ -120,7 +119,7 @@ final class CotEvents {
         String byUid = event.uid.endsWith(ALERT_SUFFIX)
                 ? event.uid.substring(0, event.uid.length() - ALERT_SUFFIX.length())
                 : event.uid;
-        String sender = event.linkedUid.isEmpty() ? senderOfAlert.getOrDefault(event.uid, byUid) : event.linkedUid;
+        String sender = event.linkedUid.isEmpty() ? out.signals().senderOf(event.uid, byUid) : event.linkedUid;
         if (sender.startsWith(CotIds.OWN_UID_PREFIX)) {
             out.skip(ALERT_ONLY, place);
             return;
@@ -132,11 +131,12 @@ final class CotEvents {
             cancel(sender, identity, event.timeMs);
             return;
         }
-        Alert before = alerts.get(sender);
+        // The last one may have been cancelled on another connection.
+        Alert before = out.signals().isCancelled(identity, event.timeMs) ? null : alerts.get(sender);
         boolean moved = before == null || before.lat != event.lat || before.lon != event.lon;
         var alert = new Alert(event.lat, event.lon, (before == null || moved) ? event.timeMs : before.movedMs);
         alerts.put(sender, alert);
-        senderOfAlert.put(event.uid, sender);
+        out.signals().noteSender(event.uid, sender);
         long untilMs = Math.max(event.timeMs, event.staleMs) + ALERT_LIFE_MS;
         out.signals().open(identity, Emergency.DISTRESS, event.timeMs, untilMs);
         // A server repeats an alert with its first position, which the sender may have left since.

@@ -38,6 +38,9 @@ final class Receiver implements Sink {
     /** A burst ends with a pause this long. */
     private static final int PAUSE_MS = 100;
 
+    /** Long enough for a lost packet, with the rest of a line, to be sent again. */
+    private static final int LINE_END_WAIT_MS = 300;
+
     private static final int POLL_MS = 5;
     private static final long LONGEST_BURST_MS = 1_000;
     /** How much a sender is taken to have kept from before it connected. */
@@ -68,12 +71,16 @@ final class Receiver implements Sink {
     /** {@code link} is as {@link Decoding#link} gives it. */
     void readStream(InputStream in, String link) throws IOException {
         decoding.setLink(link);
+        decoding.setPause(() -> {
+            passOn();
+            return pauses(in, LINE_END_WAIT_MS);
+        });
         var arriving = new FilterInputStream(in) {
             @Override
             public int read(byte[] into, int offset, int length) throws IOException {
                 // The read may wait for long, and what came before must not wait with it.
                 passOn();
-                if (decoding.isInBurst() && pauses(in)) {
+                if (decoding.isInBurst() && pauses(in, PAUSE_MS)) {
                     endBurst(true);
                 }
                 int read = super.read(into, offset, length);
@@ -205,9 +212,9 @@ final class Receiver implements Sink {
         feed.refuse("late", "it was held up on the way from " + origin + ", and has no time of its own", rows, row);
     }
 
-    private static boolean pauses(InputStream in) throws IOException {
+    private static boolean pauses(InputStream in, int forMs) throws IOException {
         try {
-            for (int waitedMs = 0; waitedMs < PAUSE_MS && in.available() == 0; waitedMs += POLL_MS) {
+            for (int waitedMs = 0; waitedMs < forMs && in.available() == 0; waitedMs += POLL_MS) {
                 Thread.sleep(POLL_MS);
             }
             return in.available() == 0;

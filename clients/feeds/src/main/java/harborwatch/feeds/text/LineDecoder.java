@@ -37,6 +37,11 @@ public abstract class LineDecoder implements Decoder {
         return false;
     }
 
+    /** True if these bytes of a line hold a whole message, which then need not wait for a line break on a quiet link. */
+    protected boolean isWhole(byte[] bytes, int from, int to) {
+        return false;
+    }
+
     @Override
     public final void read(InputStream in) throws IOException {
         window.open(in);
@@ -74,7 +79,7 @@ public abstract class LineDecoder implements Decoder {
         out.skip(skip, place);
     }
 
-    /** Stops at the line's end, the stream's end or once over the limit. */
+    /** Stops at the line's end, the stream's end, a pause after a whole message, or once over the limit. */
     private void measureLine() throws IOException {
         lineLength = 0;
         while (lineLength <= MAX_LINE_BYTES && window.require(lineLength + 1)) {
@@ -85,7 +90,7 @@ public abstract class LineDecoder implements Decoder {
                 at++;
             }
             lineLength = at - window.start();
-            if (at < end) {
+            if (at < end || (isWhole(bytes, window.start(), end) && out.fallsQuiet())) {
                 return;
             }
         }

@@ -15,7 +15,9 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,11 @@ public final class Timestamps {
     private static final int MAX_NUMBERS = 9;
     private static final long SPREADSHEET_EPOCH_DAY = LocalDate.of(1899, 12, 30).toEpochDay();
     private static final Month[] MONTHS = Month.values();
+
+    private static final Set<String> MORNING = Set.of("πμ", "오전", "上午", "午前", "ص");
+    private static final Set<String> AFTERNOON = Set.of("μμ", "오후", "下午", "午後", "م");
+    /** Words that only name the number before them, such as "year". */
+    private static final Pattern COUNTERS = Pattern.compile("^[年月日時时分秒년월일시분초г]");
 
     private final Decoding context;
     private final Supplier<String> place;
@@ -56,10 +63,13 @@ public final class Timestamps {
         order = order == null ? usual : order;
     }
 
-    /** Begins a table. Sets the zone of times that name none; null is UTC. */
+    public void beginTable() {
+        isYearFirst = false;
+    }
+
+    /** Sets the zone of times that name none; null is UTC. */
     public void setZone(@Nullable ZoneId stated) {
         zone = stated;
-        isYearFirst = false;
     }
 
     /**
@@ -149,6 +159,14 @@ public final class Timestamps {
                 values[numbers] = value;
                 widths[numbers] = at - start;
                 marks[numbers++] = start > from ? bytes[start - 1] : ' ';
+            } else if (bytes[at] < 0) {
+                while (at < to && (bytes[at] < 0 || bytes[at] == '.')) {
+                    at++;
+                }
+                // Before the first number it is a label.
+                if (!readForeignWord(new String(bytes, start, at - start, UTF_8)) && numbers > 0) {
+                    return false;
+                }
             } else if (isLetter(bytes[at++])) {
                 while (at < to && isLetter(bytes[at])) {
                     at++;
@@ -159,6 +177,15 @@ public final class Timestamps {
             }
         }
         return true;
+    }
+
+    /** A word that is not known may mean PM, or a zone, so it cannot be passed over. */
+    private boolean readForeignWord(String text) {
+        String word = COUNTERS.matcher(text.replaceAll("[\\p{Z}\\p{P}\\p{Cf}]", ""))
+                .replaceFirst("")
+                .toLowerCase(Locale.ROOT);
+        halfDay = MORNING.contains(word) ? 0 : AFTERNOON.contains(word) ? 12 : halfDay;
+        return word.isEmpty() || MORNING.contains(word) || AFTERNOON.contains(word);
     }
 
     private boolean readWord(byte[] bytes, int from, int to) {
@@ -233,6 +260,9 @@ public final class Timestamps {
         if (numbers < next + 2 || (marks[next] == ':' && marks[next - 1] == ' ' && widths[next - 1] <= 2)) {
             return NO_TIME;
         }
+        if (beginsWithTimeOfDay(next)) {
+            return NO_TIME;
+        }
         long hour = values[next++];
         long minute = values[next++];
         boolean hasSecond = next < numbers && (marks[next] == ':' || marks[next] == marks[next - 1]);
@@ -249,6 +279,12 @@ public final class Timestamps {
         long local = hour * Units.HOUR + minute * Units.MINUTE + second * 1000 + millis;
         long offset = next == numbers ? 0 : zoneOffsetMs(next);
         return offset == NO_TIME ? NO_TIME : date().toEpochDay() * Units.DAY + local - offset;
+    }
+
+    /** As in 09:15:20+02:00, whose offset would be taken for the time. */
+    private boolean beginsWithTimeOfDay(int hour) {
+        boolean endsInOffset = numbers == hour + 2 && (marks[hour] == '+' || marks[hour] == '-');
+        return widths[0] <= 2 && (marks[1] == ':' || (marks[1] == '.' && widths[hour - 1] == 2 && endsInOffset));
     }
 
     private long zoneOffsetMs(int first) {
@@ -275,9 +311,11 @@ public final class Timestamps {
         if (widths[0] > 2 || (mayBeCut && (isYearFirst || (order == null && widths[0] == 1 && marks[1] == '-')))) {
             throw new DateTimeException("the year has lost its first digits");
         }
-        if (mayBeCut && marks[1] == '-' && context.options().dateOrder() == null) {
+        boolean mayBeginWithYear = widths[0] == 2 && widths[2] == 2 && values[1] <= 12 && values[2] <= 31;
+        if ((mayBeginWithYear || (mayBeCut && marks[1] == '-'))
+                && context.options().dateOrder() == null) {
             context.assume(
-                    "dates such as 14-03-24 are taken to end with the year; if they begin with it, write it whole");
+                    "dates such as 14-03-24 or 14/03/24 are taken to end with the year; if they begin with it, write it whole");
         }
         return isDayFirst() ? date(2, values[1], values[0]) : date(2, values[0], values[1]);
     }

@@ -159,6 +159,20 @@ final class ModeSDecoderTest {
         assertThat(Float.valueOf(heard.rows.courseDeg[heard.rows.size() - 1])).isEqualTo(Float.valueOf(courseDeg));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true", "19, true", "4096, false"})
+    void aSoundAllCallReplyVouchesForAnAircraftWithoutAdsb(int overlay, boolean isBelieved) {
+        Heard heard = Heard.in(reply(0x5d << 24 | ADDRESS, overlay) + reply(5 << 27 | SQUAWK_7700, ADDRESS));
+
+        assertThat(heard.assumptions.toString().contains("icao:4ca001 signals distress"))
+                .isEqualTo(isBelieved);
+    }
+
+    private static String reply(int payload, int overlay) {
+        int parity = ModeSDecoder.parity(new Bits().append(0, 56).append(payload, 32));
+        return "1710504002 *%08X%06X;\n".formatted(payload, parity ^ overlay);
+    }
+
     private static Emergency after(String message) {
         return Heard.in(flight(0, 4, 54.2) + message + flight(4, 1, 54.2))
                 .emergencies()

@@ -125,6 +125,52 @@ final class BacklogTest {
         assertThat(node.timeByLatitude).containsEntry(Degrees.toE7(1), Heard.NOON + 50_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aTextAndASelectiveCallInOneBacklogKeepTheirOrder(boolean endsInMayday) throws Exception {
+        String call = "CDDSC,12,0000000010,12,06,00,9999999999,8888," + (endsInMayday ? "0000000010" : "") + ",,S,";
+        for (long at = 0; at <= 40_000; at += 1_000) {
+            String word = at == 12_000
+                    ? "$" + AisSentences.withChecksum(call) + "\r\n"
+                    : at == 20_000 ? text(endsInMayday ? "MAYDAY" : "CANCEL MAYDAY") : "";
+            link.add(at < STALL_FROM_MS ? at : Math.max(at, 32_000), ais(1, at, at) + word);
+        }
+        run();
+
+        assertThat(node.latitudesInDistress.stream().anyMatch(latE7 -> latE7 > Degrees.toE7(lat(1, 39_500))))
+                .isEqualTo(endsInMayday);
+    }
+
+    @Test
+    void aWholeSentenceWithNoLineEndDoesNotWaitForTheNext() throws Exception {
+        link.add(0, "$" + AisSentences.withChecksum("CDDSC,12,0000000010,12,06,00,0393002315,1200,,,S,"));
+        link.add(20_000, ais(2, 20_000, 20_000));
+        run();
+
+        assertThat(node.timeByLatitude).containsEntry(Degrees.toE7(39.5), Heard.NOON);
+    }
+
+    @Test
+    void anAlertIsCancelledByItsNameOnAnotherConnection() throws Exception {
+        link.add(0, cot("555-9-1-1", "b-a-o-tbl", 0, 1, "<link uid='P1' relation='p-p'/><emergency/>"));
+        link.add(1_000, "");
+        link.add(2_000, cot("555-9-1-1", "b-a-o-can", 2_000, 0, "<emergency cancel='true'/>"));
+        link.add(3_000, cot("P1", "a-f-S", 3_000, 2, ""));
+        run();
+
+        assertThat(node.timeByLatitude).containsKey(Degrees.toE7(2));
+        assertThat(node.latitudesInDistress).containsOnly(Degrees.toE7(1));
+    }
+
+    private static String cot(String uid, String type, long atMs, int place, String detail) {
+        return "<event uid='%s' type='%s' time='%s'><point lat='%d' lon='%4$d'/><detail>%s</detail></event>"
+                .formatted(uid, type, Instant.ofEpochMilli(Heard.NOON + atMs), place, detail);
+    }
+
+    private static String text(String text) {
+        return AisSentences.sentences(AisSentences.header(14, 1).append(0, 2).appendText(text, text.length()), 'A', 0);
+    }
+
     @Test
     void aBacklogWithNoTimesIsRefusedAloud() throws Exception {
         for (long at = 0; at < 70_000; at += 1_000) {
