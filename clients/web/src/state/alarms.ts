@@ -1,6 +1,7 @@
 /** Distress signals stay raised until the officer acknowledges them, even if they have stopped meanwhile. */
 import { computed, effect, signal } from '@preact/signals';
 import type { Emergency } from '../server/shapes';
+import { wentOn } from './missed-end';
 import { emergencies } from './remote';
 import { onChangeOfOfficer, token } from './session';
 
@@ -14,6 +15,10 @@ export interface Alarm extends Emergency {
   acknowledged: boolean;
   /** Undefined while the cluster cannot say. */
   signalling?: boolean;
+  /** When the page last saw it listed, by the browser's clock. */
+  listedMs: number;
+  /** The alarm as it was listed before a gap in the news, until it is known whether it ended in that gap. */
+  beforeGap?: Emergency;
 }
 
 /** Kept in the tab's storage, so that a reload neither drops an alarm nor raises it again. */
@@ -45,7 +50,9 @@ const same = (one: Emergency, other: Emergency) => keyOf(one) === keyOf(other);
 export function acknowledge(alarm: Alarm): void {
   alarms.value = alarms
     .peek()
-    .flatMap((each) => (!same(each, alarm) ? each : isOver(each) ? [] : { ...each, acknowledged: true }));
+    .flatMap((each) =>
+      !same(each, alarm) ? each : isOver(each) ? [] : { ...each, acknowledged: true, beforeGap: undefined },
+    );
 }
 
 /** After an outage, a beacon can come back under a new track. */
@@ -60,15 +67,47 @@ const follows = (alarm: Alarm, now: Emergency, current: Emergency[]) =>
 const staysAcknowledged = (alarm: Alarm, now: Emergency) =>
   alarm.acknowledged && !isOver(alarm) && now.time - alarm.time < NEW_CALL_AFTER_MS && !!alarm.track === !!now.track;
 
+function renewed(alarm: Alarm, now: Emergency): Alarm {
+  const acknowledged = staysAcknowledged(alarm, now);
+  const listedMs = Date.now();
+  const hadGap = alarm.signalling === undefined || Math.abs(listedMs - alarm.listedMs) > OVERDUE_MS;
+  const beforeGap = acknowledged ? (alarm.beforeGap ?? (hadGap ? alarm : undefined)) : undefined;
+  return { ...now, signalling: true, acknowledged, listedMs, beforeGap };
+}
+
+const beingChecked = new WeakSet<Emergency>();
+
+/** An acknowledgement does not hold for a call that was made after an end which the page missed. */
+async function checkGap(alarm: Alarm): Promise<void> {
+  const { beforeGap } = alarm;
+  if (!beforeGap || !alarm.signalling || beingChecked.has(beforeGap)) return;
+  beingChecked.add(beforeGap);
+  const acknowledged = await wentOn(beforeGap, alarm);
+  // The page may have had another gap while it asked.
+  const isStale = Date.now() - alarm.listedMs > OVERDUE_MS;
+  alarms.value = alarms.peek().map((each) =>
+    each.beforeGap === beforeGap
+      ? {
+          ...each,
+          acknowledged: each.acknowledged && acknowledged,
+          beforeGap: acknowledged && isStale ? { ...alarm, beforeGap: undefined } : undefined,
+        }
+      : each,
+  );
+}
+
 /** Rows keep their order, and new ones come last. */
 function merged(before: Alarm[], current: Emergency[], isWhole: boolean): Alarm[] {
   const unlisted = new Set(current);
   const kept = before.flatMap((alarm) => {
     const now = current.find((each) => follows(alarm, each, current));
     if (!now) return { ...alarm, signalling: isWhole || isOver(alarm) ? false : undefined };
-    return unlisted.delete(now) ? { ...now, signalling: true, acknowledged: staysAcknowledged(alarm, now) } : [];
+    return unlisted.delete(now) ? renewed(alarm, now) : [];
   });
-  return [...kept, ...[...unlisted].map((each) => ({ ...each, signalling: true, acknowledged: false }))];
+  return [
+    ...kept,
+    ...[...unlisted].map((each) => ({ ...each, signalling: true, acknowledged: false, listedMs: Date.now() })),
+  ];
 }
 
 export function watchEmergencies(): void {
@@ -86,6 +125,7 @@ export function watchEmergencies(): void {
     if (isWhole) expectNews();
     const current = reply && !problem ? reply.emergencies.concat(reply.unplaced) : [];
     alarms.value = merged(alarms.peek(), current, isWhole);
+    for (const alarm of alarms.peek()) void checkGap(alarm);
   });
   effect(() => sessionStorage.setItem(KEY, JSON.stringify(alarms.value)));
 }

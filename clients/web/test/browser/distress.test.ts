@@ -55,6 +55,32 @@ test('one call is still there for an officer who comes later, and its end is tol
   await soon(roleOf(page, 240000500)).toBe('alert');
 });
 
+test('a new call is raised though the page missed the end of the last, and one that went on stays acknowledged', async () => {
+  const again = { identity: 'mmsi:240000550', lat: 35, lon: 30 };
+  const steady = { identity: 'mmsi:240000551', lat: 35, lon: 31 };
+  const isListed = async () =>
+    (await desk.cluster.read<Emergencies>('/v1/emergencies')).emergencies.some(
+      ({ identity }) => identity === again.identity,
+    );
+  await desk.keepReporting(again, steady);
+  await desk.report({ ...again, emergency: 'distress' }, { ...steady, emergency: 'distress' });
+  const page = await desk.open(VIEW);
+  await acknowledge(page, 240000550);
+  await acknowledge(page, 240000551);
+
+  await page.route('**/v1/emergencies', (route) => route.abort());
+  await soon(() => rowOf(page, 240000550).innerText()).toContain('no news');
+  await desk.report({ ...again, nav_status: 'distress_cancelled' });
+  await soon(isListed).toBe(false);
+  await desk.report({ ...again, emergency: 'distress' });
+  await soon(isListed).toBe(true);
+  await page.unroute('**/v1/emergencies');
+
+  await soon(roleOf(page, 240000550)).toBe('alert');
+  await soon(() => page.evaluate(() => sessionStorage.getItem('harbor-watch-alarms'))).not.toContain('beforeGap');
+  expect(await roleOf(page, 240000551)()).toBeNull();
+});
+
 test('a call without a position is an alarm, which goes to its ship once that is heard', async () => {
   const ship = { identity: 'mmsi:240000507', lat: 32, lon: 30 };
   const call = (emergency: string) =>
