@@ -81,6 +81,20 @@ test('a new call is raised though the page missed the end of the last, and one t
   expect(await roleOf(page, 240000551)()).toBeNull();
 });
 
+// journal/bugs/new-call-between-two-polls.md
+test.fails('a call that follows a cancellation between two polls is raised', async () => {
+  const ship = { identity: 'mmsi:240000560', lat: 36, lon: 30 };
+  await desk.report({ ...ship, emergency: 'distress' });
+  const page = await desk.open(VIEW);
+  await acknowledge(page, 240000560);
+  const time = Date.now();
+  await desk.report(
+    { ...ship, time: time - 1, nav_status: 'distress_cancelled' },
+    { ...ship, time, emergency: 'distress' },
+  );
+  await expect.poll(roleOf(page, 240000560), { timeout: 6000 }).toBe('alert');
+});
+
 test('a call without a position is an alarm, which goes to its ship once that is heard', async () => {
   const ship = { identity: 'mmsi:240000507', lat: 32, lon: 30 };
   const call = (emergency: string) =>

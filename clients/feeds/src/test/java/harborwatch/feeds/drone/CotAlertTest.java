@@ -9,6 +9,7 @@ import harborwatch.feeds.Heard;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Name;
+import harborwatch.testing.KnownBug;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,15 @@ final class CotAlertTest {
 
         assertThat(heard.times()).containsExactly(NOON, NOON + 10_000, NOON + 3_600_000);
         assertThat(heard.emergencies()).containsExactly(DISTRESS, DISTRESS, NONE);
+    }
+
+    @Test
+    @KnownBug("atak-cancel-after-feed-restart")
+    void aCancellationFindsItsSenderThoughItsAlertWasNotHeard() {
+        Heard heard = Heard.in(
+                boat(0) + event("555-9-1-1", "b-a-o-can", 5, 54.2, "<emergency cancel='true'>ONE</emergency>"));
+
+        assertThat(heard.identities()).containsExactly("cot:P1", "cot:P1");
     }
 
     @Test
