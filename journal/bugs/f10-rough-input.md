@@ -9,5 +9,6 @@ In the heaviest rain a tenth of the ships were lost in a minute, and were slow t
 
 In rain, five seeds had no ship live twice for over 10 s. The doubles that were traced are of two kinds. A still, unconfirmed track of rain takes a plot of a ship that passes. Or a newcomer
 beside a named ship is proven by rain that falls in the same scans, and takes the ship's plots for up to 9 s. The test shows the first.
+Making an unconfirmed, nameless track pay more for a plot took three runs from 4 such spells to 3, but live ones of over 5 s from 1 to 3. It was not kept.
 
 With 80% of the packets lost, the long doubles were ids that [passed to a neighbour](ships-doubled-in-deep-overload.md) after a gap: one in three runs of 3,000 ships, before and after that fix.

@@ -13,3 +13,10 @@ In 0.6.0, 2 of 48 full storms had an object live twice for over 10 s, and each h
 
 Merging every unconfirmed track that takes turns with a live one was tried. It took two storms from 8 such spells to 6, but 24 of 27 such merges of nameless tracks in another joined two real ships.
 It is kept only where one of the two is a newcomer.
+
+In 0.9.0, 13 of the 41 such spells in ten storms of 8,000 objects were read. Six were a [wild first fix](wild-first-fix-shown.md), which no rule can mend. The rest were tracks in a crowd, or after a silence,
+each for its own reason, and none has had a fix. The spells of over 5 s with both tracks live were of the second kind above. [The count](../doubles-of-0.9.0.md) has hardly moved.
+
+On `real-coast`, a like double came from a ship at anchor that states no size. Its first fix, 20 to 50 m from its echo, was on the screen for three minutes. Where radars see nearly every ship, the two are
+now joined after twelve scans (`SizeTest.aShipAtAnchorThatStatesNoSizeIsShownOnceFromItsFirstFix`, which fails without that). All 13 such joins in five runs were right. The cost is that a boat which lies that close
+to a yacht that no radar sees gets the yacht's name until the next fix.

@@ -1,4 +1,4 @@
-# A hull of 200 m or more that turns, or that scans split several times in a row, can still be two live tracks for over 10 s
+# A long ship that states no size, or whose track has just begun, can still be two live tracks for over 10 s
 
 - State: open
 - Kind: picture
@@ -39,15 +39,37 @@ Those seeds were tuned on. The last step's merging was later narrowed, which gav
 - Fusing went on for good between two boats that had parted, so it now stops after eight scans with no plot in the middle.
 - A ship that states no size took a boat 190 m ahead for its echo. No other track may now lie at its antenna, or as near on its keel.
 
+## The causes that 0.8.0 left
+
+Every spell of over 6 s in 400,000 objects of `real-coast` was read, and those of over 8 s on a sea with ten times the share of long hulls. Each test named below was seen to fail without its fix.
+
+| cause | fix | test |
+| --- | --- | --- |
+| A ship that states no heading was taken to point along its course. A long hull lags a turn by up to 90°, so its echo was refused or dropped. This was the commonest. | The hull may point off the course by as much as that has lately turned (`Hull.noteTurn`). | `SizeTest.aShipWhoseHullLagsItsTurnIsLiveOnce` |
+| A ship took a boat on its keel line for its echo. The boat was hidden, and the true echo had a track. | A track whose ends scans have shown, and that reaches the antenna, comes first. A newcomer holds off an older track. | `SizeTest.aShipGivesUpABoatAsternForAHullWhoseEndsScansShow` |
+| In a crowd, two tracks each took one end of a hull, and its middle by turns. | `Turns` merges them, by the scans alone. | `SizeTest.twoTracksThatTakeTurnsAtAHullInACrowdBecomeOne` |
+| Two tracks settled where the wrong ranges of two far radars cross, and each lived on both boats. This was the double at anchor after radars had moved. | `CrossedPairs` sees that their plots lie towards each other, and moves them. | `CrossedPairsTest` |
+| A ship that dropped its echo forgot its scans, but not since when it had been watched. That looked like proof that it was one with any neighbour. | It forgets both, and looks for its echo at once. | None of its own. In 20 runs, this alone cut id switches from 0.95 to 0.89 an hour. |
+| A boat left its berth between two scans. Its fix only claimed the new track, and the old one stayed live for 30 s. | A fix that heads away from the berth moves the name at once. | `BrokenWorldsTest.aBoatThatLeavesItsBerthBetweenScansTakesItsNameAlong` |
+
+On 20 runs of that sea, which were tuned on, long doubles fell from 7 to 1, spells of over 5 s from 59 to 32, and those of over 10 s with unconfirmed tracks from 1,026 to 588.
+[Fresh seeds](../doubles-of-0.9.0.md) have the figures that count. `quality --scenario real-coast --objects 8000 --seed 9001` now has none.
+
+What failed this time:
+
+- One rule that two near tracks stay live only on evidence of two objects. `Turns` is as far as that goes. Most traced pairs had such evidence, since scans did see both: a wrong echo, crossed ranges, or a hull's two ends.
+  Asking it of tracks 30 m apart hid boats in company in five more small worlds.
+- Letting any long hull point off its course, turn or no turn, hid boats abeam of a ship and gave them its name.
+- Forgetting after 4 s that a boat had passed a ship under way hid passing boats.
+
 ## What is left, and what it costs
 
-A hull whose scans are split four or more times in a row, before any has shown its middle, gives the very reports of two boats in line. So does a ship that states no size, whose antenna is at one of its
-ends. Such hulls are half of the small worlds' doubles, where up to half of all scans are split. Which worlds those are has changed: the test's was whole in 0.7.0.
+- A ship that states no size, between two nameless tracks on its keel line, can take the wrong one until a scan splits its hull.
+- In a track's first seconds, a hull's ends can give it a false velocity. It then lives for some 10 s before scans have missed it often enough.
+- A hull that is split in up to half of all scans, as in the test. Where [every scan splits it](hull-split-in-every-scan.md), no fix is possible.
+- A lost track that one false plot revives, at the edge of a radar's cover, was live for 25 s once.
 
-`quality --scenario real-coast --objects 8000 --seed 9001 --seeds 1` still has two long doubles, as 0.6.0 had. Both were traced, and neither has had a fix. One is a ship of 376 m that states its size, whose
-echo `Hull.covers` refuses, most likely since its course is not its heading. The other is a track that lives on the plots of two slow boats, and that a ship passes.
+The way to the echo is not in a track's row. After a takeover the echo is a [hidden part](b9-echo-plots-on-hidden-track.md) for some seconds. A ship's last turns and the lean of a track's plots are learnt anew too.
+A boat that keeps station on the keel line of a ship that no radar sees is taken for its echo. So is one up to 35° off that line, in the ship's first minute or after a turn.
 
-The way to the echo is not in a track's row. After a takeover the echo is a [hidden part](b9-echo-plots-on-hidden-track.md) for some seconds, as it always was before.
-A boat that keeps station on the keel line of a ship that no radar sees is taken for its echo. If it then turns away, it is shown only after the next fix or two.
-
-Each unclaimed plot costs one more search of the index. A track's note to a neighbour has more bits, which 0.7.0 cannot read.
+Each unclaimed plot costs one more search of the index, and each rough plot a few multiplications. A long ship that states its size now costs a search at each fix.

@@ -18,3 +18,6 @@ At 90.6%, each second off the screen was traced in the three worst scenes, 93 in
 
 The test plays the second cause, and `aBoatThatIsSeenInBurstsIsNotTakenForAnEchoOfAnother` the third. No fix was tried. Each is the same evidence that a hull with two echoes or a wake gives,
 so showing such a track sooner would trade this bug for [doubles](f3-long-doubles-by-cause.md).
+
+0.9.0 has 90.7% on the screen and 87.3% live, where 0.8.0 has 90.6% and 88.1%. Long doubles fell from two to one, and the seconds shown twice from 43 to 18. Live time fell only in scene 6, which had those doubles.
+That came of the fixes for [long doubles](f3-long-doubles-by-cause.md), and was not traced.

@@ -9,6 +9,7 @@ The scorer counts such a drone as off the screen. The guess that ships beneath i
 which had coasted straight on through a silence, or had overshot on a far radar's plots, while the drone turned by 5 to 12° a second. Matched within 150 m, and not 50, 99.9% are on the screen, and not 98.8%.
 
 Nothing can place a drone that turns unseen. The overshoot might be cured by a filter with a turning model, which was not tried.
+Letting the agile model turn 60% harder was: drones went from 96.5% to 96.6% in two storms, and from 99.7% to 99.2% in `overflights`. It was not kept.
 
 They were also live for only 82 to 85% of the time, in part because `Suspicion` took a ship beneath for a rival. Two settled tracks that cross are no longer rivals, which gave 3 to 4 points on two sets of seeds, with no more
 doubles (`SmallCraftTest.dronesThatCrossAnchoragesAreMostlyLive`).

@@ -1,4 +1,4 @@
-# Ships in a crowd are not all on the screen, and those under 30 m apart are shown as one
+# Ships in a crowd, or under one far radar, are not all shown in their places
 
 - State: open
 - Kind: picture
@@ -10,3 +10,5 @@ so a new one is shown only after many scans. Showing them sooner doubles ships. 
 
 The shortfall in `one-radar`, which the test plays, is of another kind: the ships have tracks, but over 50 m off. On three seeds, 92.1% are matched within 50 m and 99.7% within 150 m. With no bias or
 other quirk in the sensor it is 96.9% within 50 m. One radar with no transponders has nothing to learn its bias from, so only the rest could be won.
+
+Ships that lie [within one resolution cell](ships-in-one-resolution-cell.md) are another matter.

@@ -18,3 +18,6 @@ The rest are the doubts that keep close tracks from being live twice. In three h
 | Not yet proven | 0.05 | 31% |
 
 Freezing the suspicion while a track and its rival are both silent won 0.23 points. But spells of over 5 s as two live tracks rose from 0 to 3, and live tracks on no object from 0.14% to 0.19%, so it was not kept.
+
+Trusting two tracks that one sensor has seen together in nine of its last twelve scans won 0.27 points in five storms of 8,000. But spells of over 5 s rose from 1 to 5. Asking for ten, and for the newest scans too,
+won 0.21 points in ten storms, and those spells rose from 3 to 9. Neither was kept.

@@ -1,9 +1,13 @@
-# A ship that vanishes from a crowded anchorage can stay on the screen for up to 30 s
+# One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s
 
 - State: open
 - Kind: picture
 - Found by: a review of the tests
-- Test: `CensusTest.aShipThatVanishesAlwaysLosesItsTrackWithinTenSeconds`
+- Test: `CensusTest.soDoesOneWhoseNeighboursPlotsHappenToFallOnItsBerth`
 
-In about one layout of four, its track lives on its neighbours' plots until the `Census` has counted one ship too few there. The test that passes allows that in 10 layouts of 24,
-and judges a cold start only by the mean. No fix has been tried.
+It was 19 layouts of 48. The `Census` knew after 4 to 6 s that the berth had been left, but a track with no berth was only marked as spare if its own plots looked poor. This one lived well on its neighbours'.
+
+A track now remembers its berth. If it still lies there when the census finds the berth left, it leaves the screen, unless its own transponder vouches for it. That left 3 layouts of 150.
+`aShipThatVanishesLosesItsTrackWithinTenSeconds` allows 2 of 24, and had 10 without the fix. In five runs each of `harbor` and of a storm, the shares on the screen and live did not fall. It was not run on a cluster.
+
+In the three that are left, the neighbours' plots happened to fall on the berth, and the census itself was unsure for 10 to over 20 s. Asking for less evidence of absence changed none of them.

@@ -25,3 +25,5 @@ The cost is in the last column: under a clear sky, a flight that has taken a fal
 
 What is left: one missed scan of a slow radar makes a flight unconfirmed, by design. A false plot that comes just before a flight's own can lead it off, which gave 2 long doubles in 180 on the seeds
 that were tuned on. And `Run` takes errors for round, so it is slow to part two flights whose plots are 9 m by 180 m. The test shows that.
+
+That last guess was tried, with a `Run` that filters along each axis of the plots' errors. The test still failed, and of 3,000 small worlds one was mended. It was not kept, and the cause is not known.
