@@ -172,16 +172,17 @@ final class BackupRun {
             if (item.kind().equals(BackupItem.TABLE)) {
                 // A token, a mute or a sensor that is gone may have been taken away on purpose.
                 Optional<BackupItem> former = item.id().equals(FormerNames.ID)
-                        ? FormerNames.write(folder, versions, item, parts)
+                        ? FormerNames.write(folder, versions, before.time(), item, parts)
                         : Optional.empty();
                 versions.clear();
+                versions.add(item);
                 former.ifPresent(versions::add);
-            } else {
-                versions.removeIf(earlier -> folder.read(earlier)
-                        .map(its -> ItemVersions.holdsAll(item, parts, its))
-                        .orElseGet(() -> reachesAsFar(item, earlier)));
-                outlived += versions.isEmpty() ? 0 : 1;
+                return;
             }
+            versions.removeIf(earlier -> folder.read(earlier)
+                    .map(its -> ItemVersions.holdsAll(item, parts, its))
+                    .orElseGet(() -> reachesAsFar(item, earlier)));
+            outlived += versions.isEmpty() ? 0 : 1;
         }
         versions.add(item);
     }

@@ -2,6 +2,7 @@ package harborwatch.cli.backup;
 
 import com.google.common.collect.Lists;
 import harborwatch.api.history.BackupEndpoints;
+import harborwatch.api.standards.LostNames;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
 import harborwatch.history.BackupItem;
@@ -9,7 +10,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,25 +27,29 @@ final class FormerNames {
     private FormerNames() {}
 
     /**
-     * Empty if there are none.
+     * Empty if there are none. It must be loaded after the current version, some of whose entries it may replace.
      *
-     * @param earlier the versions so far, the newest last
+     * @param earlier the versions as of the time {@code earlierAt}, in the order of loading
      */
     static Optional<BackupItem> write(
-            BackupFolder folder, List<BackupItem> earlier, BackupItem current, List<byte[]> currentParts)
+            BackupFolder folder,
+            List<BackupItem> earlier,
+            long earlierAt,
+            BackupItem current,
+            List<byte[]> currentParts)
             throws IOException {
-        var keys = new HashSet<String>();
-        long chars = 0;
-        for (Map.Entry<String, String> entry : entriesOf(currentParts.stream())) {
-            keys.add(entry.getKey());
-            chars += charsOf(entry);
-        }
+        Map<String, String> now = tableOf(currentParts.stream());
+        Map<String, String> held =
+                tableOf(earlier.stream().flatMap(folder::filesOf).flatMap(file -> folder.read(file).stream()));
+        long chars = now.entrySet().stream().mapToLong(FormerNames::charsOf).sum();
         var former = new ArrayList<Map.Entry<String, String>>();
-        for (Map.Entry<String, String> entry : entriesOf(
-                earlier.reversed().stream().flatMap(folder::filesOf).flatMap(file -> folder.read(file).stream()))) {
-            if (chars < MAX_CHARS && keys.add(entry.getKey())) {
+        for (Map.Entry<String, String> entry :
+                LostNames.between(held, earlierAt, now).entrySet()) {
+            String replaced = now.get(entry.getKey());
+            int more = replaced == null ? charsOf(entry) : entry.getValue().length() - replaced.length();
+            if (chars < MAX_CHARS || replaced != null) {
                 former.add(entry);
-                chars += charsOf(entry);
+                chars += more;
             }
         }
         List<List<Map.Entry<String, String>>> parts = Lists.partition(former, BackupEndpoints.ENTRIES_PER_PART);
@@ -57,9 +62,10 @@ final class FormerNames {
         return former.isEmpty() ? Optional.empty() : Optional.of(item);
     }
 
-    private static List<Map.Entry<String, String>> entriesOf(Stream<byte[]> parts) {
-        return parts.flatMap(part -> Change.readTable(new ByteReader(part)).entrySet().stream())
-                .toList();
+    private static Map<String, String> tableOf(Stream<byte[]> parts) {
+        var table = new LinkedHashMap<String, String>();
+        parts.forEachOrdered(part -> table.putAll(Change.readTable(new ByteReader(part))));
+        return table;
     }
 
     private static int charsOf(Map.Entry<String, String> entry) {

@@ -76,6 +76,41 @@ final class BackupRunTest {
     }
 
     @Test
+    void aNameThatTheClusterHasLostOutranksTheOneBeforeIt() throws Exception {
+        Map<String, String> renamed = Map.of(
+                "cX", stored(1, "NEW"), "pX", stored(1, past(minute(1) + 9, "OLD")), "hX", stored(2, "70 90 12"));
+        Map<String, String> rewound = Map.of("cX", stored(1, "OLD"), "hX", stored(1, "70 80 12"));
+        run(table("names", renamed));
+
+        assertThat(namesAfterRun(rewound)).isEqualTo(renamed);
+        assertThat(namesAfterRun(rewound)).isEqualTo(renamed);
+    }
+
+    @Test
+    void aLostNameStaysInThePastOnceTheClusterHearsAnother() throws Exception {
+        String first = past(minute(1), "OLD");
+        run(table("names", Map.of("cX", stored(1, "NEW"), "pX", stored(1, first), "cY", stored(1, "ONLY"))));
+        Map<String, String> since =
+                Map.of("cX", stored(5, "THIRD"), "pX", stored(5, past(minute(5), "OLD")), "cY", stored(6, "NEXT"));
+        Map<String, String> both = Map.of(
+                "cX", stored(5, "THIRD"),
+                "pX", stored(5, first + past(minute(5), "NEW")),
+                "cY", stored(6, "NEXT"),
+                "pY", stored(6, past(minute(6), "ONLY")));
+
+        assertThat(namesAfterRun(since)).isEqualTo(both);
+        assertThat(namesAfterRun(since)).isEqualTo(both);
+    }
+
+    @Test
+    void aNameFromAFastClockDoesNotOutrankTheOneThatReplacedIt() throws Exception {
+        run(table("names", Map.of("cX", stored(600, "OLD"))));
+        Map<String, String> renamed = Map.of("cX", stored(1, "NEW"), "pX", stored(1, past(minute(1), "OLD")));
+
+        assertThat(namesAfterRun(renamed)).isEqualTo(renamed);
+    }
+
+    @Test
     void whatExpiresWhileItRunsIsAGapForGood() throws Exception {
         BackupItem gone = segment(2, "b");
         contents.remove(gone);
@@ -157,6 +192,23 @@ final class BackupRunTest {
                 "coast", ++now - 1, expiry.before(), List.of(items), List.of(expiry), trailsFrom, Gaps.NONE);
         return new BackupRun(folder, folder.manifest(), listing, (item, _) -> contents.getOrDefault(item, new byte[0]))
                 .run();
+    }
+
+    /** As a restore loads them. */
+    private Map<String, String> namesAfterRun(Map<String, String> ofCluster) throws Exception {
+        var names = new HashMap<String, String>();
+        run(table("names", ofCluster)).manifest().items().stream()
+                .flatMap(item -> folder.read(item).orElseThrow().stream())
+                .forEach(part -> names.putAll(Change.readTable(new ByteReader(part))));
+        return names;
+    }
+
+    private static String stored(int minute, String text) {
+        return "2" + minute(minute) / 60_000 + "------" + text;
+    }
+
+    private static String past(long until, String callsign) {
+        return "c0" + Long.toString(until, 36) + "00" + callsign.length() + callsign;
     }
 
     private BackupItem segment(int number, String firstLane) {

@@ -24,7 +24,7 @@ final class NameChange {
     private static final Duration FLIGHT_HOLD = Duration.ofHours(1);
     private static final String FLIGHT_KEYS = NameDirectory.CALLSIGN + "icao:";
 
-    private static final String NOBODY = "-".repeat(StoredName.HOLDER_LENGTH);
+    static final String NOBODY = "-".repeat(StoredName.HOLDER_LENGTH);
 
     final Map<String, String> puts = new HashMap<>();
 
