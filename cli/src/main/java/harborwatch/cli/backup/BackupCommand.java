@@ -63,10 +63,10 @@ public final class BackupCommand implements Callable<Integer> {
         }
         try (HarborClient client = cluster.connect()) {
             BackupFolder folder = open();
-            try (var lock =
-                    FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            try (var lock = FileChannel.open(folder.lock(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 if (lock.tryLock() == null) {
-                    throw new UserError("another backup is writing to " + path);
+                    throw new UserError("another backup is writing to " + path
+                            + ", or a restore that cannot write there is reading it");
                 }
                 return update(folder, client);
             }
@@ -79,7 +79,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
         var folder = new BackupFolder(path, spec.commandLine().getOut()::println);
         if (Files.exists(path)
-                && !Files.exists(path.resolve("lock"))
+                && !Files.exists(folder.lock())
                 && folder.manifest().isEmpty()) {
             try (Stream<Path> files = Files.list(path)) {
                 if (files.anyMatch(file -> !file.endsWith("lost+found"))) {

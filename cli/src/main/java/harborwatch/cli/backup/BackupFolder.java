@@ -13,11 +13,14 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,10 +37,18 @@ record BackupFolder(Path path, Consumer<String> warnings) {
     private static final String MANIFEST = "manifest";
 
     private static final String MANIFEST_COPY = "manifest.copy";
+    /** A copy of the manifest that an unfinished restore is loading: its time, and a mark of the new cluster. */
+    private static final Pattern PIN = Pattern.compile("restoring-[0-9]+-[0-9a-f]+");
+
     private static final int CHECKSUM_BYTES = 66;
 
     Path parts() {
         return path.resolve("parts");
+    }
+
+    /** A backup holds this file's lock while it runs. */
+    Path lock() {
+        return path.resolve("lock");
     }
 
     /** Empty if no backup has been finished here. */
@@ -49,23 +60,58 @@ record BackupFolder(Path path, Consumer<String> warnings) {
         }
         byte[] json =
                 read(file).or(() -> read(copy)).orElseThrow(() -> new UserError(file + " and its copy are damaged"));
+        return Optional.of(parse(json));
+    }
+
+    private static Manifest parse(byte[] json) {
         int format = Replies.JSON.readTree(json).path("format").asInt(0);
         if (format < 1 || format > FORMAT) {
             throw new UserError("the backup has format %d; this program reads up to %d".formatted(format, FORMAT));
         }
-        return Optional.of(Replies.JSON.readValue(json, Manifest.class));
+        return Replies.JSON.readValue(json, Manifest.class);
     }
 
     Manifest requireManifest() {
         return manifest().orElseThrow(() -> new UserError(path + " holds no finished backup"));
     }
 
-    /** Then deletes the other versions of its items. Files of any other item may be a last copy, and stay. */
+    /** Keeps a manifest's files from later backups, until the file that is returned is deleted. */
+    Path pin(Manifest manifest, String mark) throws IOException {
+        Path file = path.resolve("restoring-" + manifest.time() + "-" + mark);
+        write(file, Replies.JSON.writeValueAsBytes(manifest));
+        return file;
+    }
+
+    /** The newest first. */
+    List<Path> pins() throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.filter(
+                            file -> PIN.matcher(file.getFileName().toString()).matches())
+                    .sorted(Comparator.reverseOrder())
+                    .toList();
+        }
+    }
+
+    Optional<Manifest> pinnedBy(Path pin) {
+        return read(pin).map(BackupFolder::parse);
+    }
+
+    /** Then deletes the other versions of its items, unless they are pinned. Files of any other item may be a last copy, and stay. */
     void save(Manifest manifest) throws IOException {
         byte[] json = Replies.JSON.writeValueAsBytes(manifest);
         write(path.resolve(MANIFEST_COPY), json);
         write(path.resolve(MANIFEST), json);
-        Set<Path> needed = manifest.items().stream().flatMap(this::filesOf).collect(Collectors.toSet());
+        var kept = new ArrayList<>(manifest.items());
+        for (Path pin : pins()) {
+            Optional<Manifest> pinned = pinnedBy(pin);
+            if (pinned.isEmpty() && Files.exists(pin)) {
+                warnings.accept(pin
+                        + " is damaged or unreadable, so old versions stay; delete it unless a restore is unfinished");
+                return;
+            }
+            pinned.ifPresent(each -> kept.addAll(each.items()));
+        }
+        Set<Path> needed = kept.stream().flatMap(this::filesOf).collect(Collectors.toSet());
         Set<String> ids = manifest.items().stream().map(BackupItem::id).collect(Collectors.toSet());
         try (Stream<Path> files = Files.list(parts())) {
             for (Path file : files.filter(file -> !needed.contains(file)).toList()) {

@@ -1,6 +1,5 @@
 package harborwatch.cli.backup;
 
-import harborwatch.api.http.Replies;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
@@ -15,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -51,13 +49,16 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         var folder = new BackupFolder(path, out::println);
-        Manifest manifest = folder.requireManifest();
-        try (HarborClient client = cluster.connect()) {
+        try (var source = new RestoreSource(folder, cluster.nodes());
+                HarborClient client = cluster.connect()) {
+            Manifest newest = source.newest();
             if (!skipsDamaged) {
-                requireIntact(manifest, folder, out);
+                requireIntact(newest, folder, out);
             }
-            byte[] name = Replies.JSON.writeValueAsBytes(Map.of("backup", manifest.cluster() + "/" + manifest.time()));
-            Retries.patiently(() -> client.post("/v1/restore", name));
+            Manifest manifest = source.begin(newest, client);
+            if (manifest.time() != newest.time()) {
+                out.println("Carrying on with the backup that this restore began with. The folder has a later one.");
+            }
             Gaps gaps = manifest.gaps();
             int whole = 0;
             for (BackupItem item : inOrder(manifest.items())) {
@@ -74,6 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
             byte[] origin = ByteWriter.bytesOf(new Origin(gaps, manifest.time())::write);
             Retries.patiently(() -> client.post("/v1/restore/gaps", origin));
             Retries.patiently(() -> client.delete("/v1/restore"));
+            source.onFinished();
             Manifest.describe(gaps).forEach(out::println);
             out.printf("Restored %,d items, as of %s.%n", whole, Instant.ofEpochMilli(manifest.time()));
             out.println("The backup's tokens do not work yet, since some may have been revoked after it was made.");
@@ -92,7 +94,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    /** By time within a kind, which is the order in which items expire. */
+    /** By time within a kind, which is the order in which items expire. Versions keep their order. */
     private static List<BackupItem> inOrder(List<BackupItem> items) {
         Comparator<BackupItem> tablesLast =
                 Comparator.comparing(item -> item.kind().equals(BackupItem.TABLE));

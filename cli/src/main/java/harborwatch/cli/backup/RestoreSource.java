@@ -1,0 +1,118 @@
+package harborwatch.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import harborwatch.api.http.Replies;
+import harborwatch.client.HarborClient;
+import harborwatch.client.RefusedException;
+import harborwatch.client.Retries;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Holds one state of a backup's folder still for a restore, also between its tries, while backups go on adding to it. */
+final class RestoreSource implements AutoCloseable {
+    private final BackupFolder folder;
+    /** Tells this restore's pins from those of restores into other clusters. */
+    private final String mark;
+    /** The pins that this run made, and no cluster depends on. */
+    private final List<Path> spare = new ArrayList<>();
+
+    private @Nullable Path inUse;
+    private @Nullable FileChannel lock;
+
+    RestoreSource(BackupFolder folder, List<URI> target) {
+        this.folder = folder;
+        mark = Hashing.sha256().hashString(target.toString(), UTF_8).toString().substring(0, 8);
+    }
+
+    /** The folder's last backup, whose files then stay. */
+    Manifest newest() throws IOException {
+        while (true) {
+            Manifest manifest = folder.requireManifest();
+            List<Path> earlier = folder.pins();
+            try {
+                inUse = folder.pin(manifest, mark);
+            } catch (IOException e) {
+                return withoutWriting();
+            }
+            if (!earlier.contains(inUse)) {
+                spare.add(inUse);
+            }
+            // A backup looks for pins after it has replaced the manifest, so one of the two sees the other.
+            if (folder.requireManifest().equals(manifest)) {
+                return manifest;
+            }
+        }
+    }
+
+    /** In a folder that takes no pin, backups are kept out instead. */
+    private Manifest withoutWriting() throws IOException {
+        if (Files.isReadable(folder.lock())) {
+            lock = FileChannel.open(folder.lock());
+            var _ = lock.lock(0, Long.MAX_VALUE, true);
+        }
+        return folder.requireManifest();
+    }
+
+    /** Begins with the newest backup, or carries on with the one that the cluster has begun. Returns which. */
+    Manifest begin(Manifest newest, HarborClient client) throws IOException, InterruptedException {
+        try {
+            offer(newest, client);
+            spare.remove(inUse);
+            return newest;
+        } catch (RefusedException refusal) {
+            for (Path pin : folder.pins()) {
+                Optional<Manifest> earlier = folder.pinnedBy(pin);
+                if (earlier.isPresent() && isTaken(earlier.get(), client)) {
+                    inUse = pin;
+                    return earlier.get();
+                }
+            }
+            throw refusal;
+        }
+    }
+
+    /** Lets the next backup delete what only this restore, or an earlier try at it, needed. */
+    void onFinished() throws IOException {
+        folder.pins().stream()
+                .filter(pin -> pin.equals(inUse) || pin.toString().endsWith("-" + mark))
+                .forEach(spare::add);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Path pin : spare) {
+            try {
+                Files.deleteIfExists(pin);
+            } catch (IOException e) {
+                folder.warnings().accept(pin + " is no longer needed, but cannot be deleted");
+            }
+        }
+        if (lock != null) {
+            lock.close();
+        }
+    }
+
+    private static boolean isTaken(Manifest manifest, HarborClient client) throws IOException, InterruptedException {
+        try {
+            offer(manifest, client);
+            return true;
+        } catch (RefusedException e) {
+            return false;
+        }
+    }
+
+    private static void offer(Manifest manifest, HarborClient client) throws IOException, InterruptedException {
+        byte[] name = Replies.JSON.writeValueAsBytes(Map.of("backup", manifest.cluster() + "/" + manifest.time()));
+        Retries.patiently(() -> client.post("/v1/restore", name));
+    }
+}

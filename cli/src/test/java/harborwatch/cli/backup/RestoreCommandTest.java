@@ -1,0 +1,120 @@
+package harborwatch.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import harborwatch.cli.Main;
+import harborwatch.history.BackupItem;
+import harborwatch.history.gaps.Gaps;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores into a server that, as a cluster does, carries on only with the backup that it has begun. */
+@Timeout(30)
+final class RestoreCommandTest {
+    private final BackupFolder folder;
+    private final Path token;
+    private final HttpServer cluster;
+    private final List<String> loaded = new CopyOnWriteArrayList<>();
+    private volatile String begun = "";
+    private volatile boolean backsUpAmidRestore;
+    private volatile boolean refusesTables;
+
+    RestoreCommandTest(@TempDir Path work) throws IOException {
+        folder = new BackupFolder(work.resolve("backup"), _ -> {});
+        Files.createDirectories(folder.parts());
+        token = Files.writeString(work.resolve("token"), "token");
+        cluster = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answer);
+        cluster.start();
+        backUp(1);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.stop(0);
+    }
+
+    @Test
+    void aBackupAmidARestoreLeavesItAllThatItNeeds() throws IOException {
+        backsUpAmidRestore = true;
+
+        assertThat(restore()).isZero();
+        assertThat(loaded).containsExactly("trails-1-0 at 1", "table-names at 1");
+        nothingIsKeptForIt();
+    }
+
+    @Test
+    void anInterruptedRestoreCarriesOnAfterMoreBackups() throws IOException {
+        refusesTables = true;
+        assertThat(restore()).isOne();
+        backUp(2);
+        backUp(3);
+        refusesTables = false;
+
+        assertThat(restore()).isZero();
+        assertThat(loaded).containsExactly("trails-1-0 at 1", "trails-1-0 at 1", "table-names at 1");
+        nothingIsKeptForIt();
+    }
+
+    @Test
+    void aRestoreThatIsRefusedKeepsNothing() throws IOException {
+        begun = "another backup";
+
+        assertThat(restore()).isOne();
+        assertThat(loaded).isEmpty();
+        nothingIsKeptForIt();
+    }
+
+    private void nothingIsKeptForIt() throws IOException {
+        backUp(9);
+        try (Stream<Path> files = Files.list(folder.parts())) {
+            assertThat(files).hasSize(2);
+        }
+    }
+
+    private int restore() {
+        String url = "--url=http://127.0.0.1:" + cluster.getAddress().getPort();
+        return Main.commandLine().execute("restore", url, "--token-file=" + token, "" + folder.path());
+    }
+
+    private void backUp(long time) throws IOException {
+        List<BackupItem> items = Stream.of("trails-1-0", "table-names")
+                .map(id -> new BackupItem(id, "at" + time, 1, 0))
+                .toList();
+        for (BackupItem item : items) {
+            BackupFolder.write(folder.fileOf(item, 0), (item.id() + " at " + time).getBytes(UTF_8));
+        }
+        folder.save(new Manifest(BackupFolder.FORMAT, "coast", time, 0, items, Gaps.NONE));
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        int status = 200;
+        if (path.equals("/v1/restore") && !body.isEmpty()) {
+            begun = begun.isEmpty() ? body : begun;
+            status = begun.equals(body) ? 200 : 409;
+        } else if (path.contains("table") && refusesTables) {
+            status = 401;
+        } else if (path.contains("-")) {
+            loaded.add(body);
+            if (backsUpAmidRestore) {
+                backUp(2);
+            }
+        }
+        exchange.sendResponseHeaders(status, -1);
+        exchange.close();
+    }
+}
