@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,9 +19,11 @@ import java.util.stream.Stream;
 /** An admin's calls on a cluster. Closing it closes the client. */
 public record Admin(HarborClient client) implements AutoCloseable {
     private static final Duration POLL_EVERY = Duration.ofMillis(250);
+    private static final String NO_CONTROLLER = "no node that answers hears the controller; if this lasts, they are"
+            + " cut off or most nodes are down. --url can name other nodes";
 
     public ClusterStatus status() throws IOException {
-        return Replies.JSON.readValue(client.get("/v1/cluster"), ClusterStatus.class);
+        return statusIn(client.get("/v1/cluster"));
     }
 
     public Storage storage() throws IOException {
@@ -63,16 +66,33 @@ public record Admin(HarborClient client) implements AutoCloseable {
         post("/v1/cells/" + token + "/move", Map.of("shard", shard));
     }
 
-    /** Waits for a node's copies to move, and says once of each thing that may keep them from it. */
-    void awaitDrain(int node, Predicate<ClusterStatus> isDone, PrintWriter out)
+    /** Waits for a node's copies to move, and says once of each thing that may keep them from it. Returns the last view. */
+    ClusterStatus awaitDrain(int node, Predicate<ClusterStatus> isDone, PrintWriter out)
             throws IOException, InterruptedException {
         out.println("draining node " + node + "; this goes on if you stop waiting");
         Set<String> said = new HashSet<>();
-        for (ClusterStatus status = status(); !isDone.test(status); status = status()) {
-            hindrances(status, node).filter(said::add).forEach(out::println);
+        while (true) {
             out.flush();
+            Optional<ClusterStatus> status = currentStatus();
+            if (status.filter(isDone).isPresent()) {
+                return status.get();
+            }
+            status.map(view -> hindrances(view, node))
+                    .orElseGet(() -> Stream.of(NO_CONTROLLER))
+                    .filter(said::add)
+                    .forEach(out::println);
             Thread.sleep(POLL_EVERY);
         }
+    }
+
+    /** From a node that hears the controller. One that is cut off goes on giving its last view. */
+    private Optional<ClusterStatus> currentStatus() throws IOException {
+        return client.getIf("/v1/cluster", reply -> statusIn(reply).controller().leader() != 0)
+                .map(Admin::statusIn);
+    }
+
+    private static ClusterStatus statusIn(byte[] reply) {
+        return Replies.JSON.readValue(reply, ClusterStatus.class);
     }
 
     static Stream<String> hindrances(ClusterStatus status, int draining) {

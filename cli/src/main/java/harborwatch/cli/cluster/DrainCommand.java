@@ -1,5 +1,6 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.api.cluster.ClusterStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
@@ -28,7 +29,11 @@ final class DrainCommand extends AdminCommand {
             return;
         }
         admin.drain(node);
-        admin.awaitDrain(node, status -> status.copiesOn(node) == 0, out);
+        admin.awaitDrain(node, this::isDrained, out);
         out.println("node " + node + " holds no copies");
+    }
+
+    private boolean isDrained(ClusterStatus status) {
+        return status.hasRemoved(node) || (status.member(node).isPresent() && status.copiesOn(node) == 0);
     }
 }

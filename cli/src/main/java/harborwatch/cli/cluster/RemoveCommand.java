@@ -1,8 +1,11 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -18,11 +21,13 @@ final class RemoveCommand extends AdminCommand {
     @Override
     void run(Admin admin, PrintWriter out) throws IOException, InterruptedException {
         admin.remove(node);
-        admin.awaitDrain(node, status -> status.nodes().stream().noneMatch(member -> member.id() == node), out);
+        ClusterStatus status = admin.awaitDrain(node, view -> view.hasRemoved(node), out);
         out.println("node " + node + " is removed");
         Optional<ClusterFolder> folder = folder().map(ClusterFolder::new);
         if (folder.isPresent()) {
-            folder.get().retire(node);
+            List<Integer> members =
+                    status.nodes().stream().map(ClusterStatus.Node::id).toList();
+            folder.get().retire(Objects.requireNonNullElse(status.removed(), List.of(node)), members);
             out.println(folder.get().authorityCertificate() + " now shuts out its key; give that file to every client");
         } else {
             out.println("clients trust its key until you run this again with --data, and give them the new ca.pem");

@@ -18,6 +18,7 @@ class AdminTest {
                         node(3, false, null),
                         node(4, false, null)),
                 List.of(),
+                List.of(),
                 new ClusterStatus.Controller(1, true, List.of(), null));
 
         assertThat(Admin.hindrances(status, 4))

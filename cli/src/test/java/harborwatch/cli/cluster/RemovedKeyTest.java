@@ -47,9 +47,9 @@ final class RemovedKeyTest {
     @Test
     void aCommandGivesItsTokenToNoServerThatHasARemovedNodesKey() throws IOException {
         var urls = new ArrayList<>(List.of(serveAs(1), serveAs(3), serveAs(4)));
-        folder.retire(4);
+        folder.retire(List.of(4), List.of(1, 2, 3));
         urls.add(serveAs(folder.add(ClusterFolder.Host.LOCAL, 0)));
-        folder.retire(1);
+        folder.retire(List.of(1, 4), List.of(2, 3, 5));
 
         for (URI url : urls) {
             Main.commandLine().execute("token", "list", "--data=" + folder.path(), "--url=" + url);
@@ -62,7 +62,7 @@ final class RemovedKeyTest {
     void norDoesAClientThatWasRunningWhenTheNodeWasRemoved() throws IOException {
         SSLContext tls = HarborClient.trusting(folder.authorityCertificate());
         try (var client = new HarborClient(List.of(serveAs(4), serveAs(2)), "token", tls)) {
-            folder.retire(4);
+            folder.retire(List.of(4), List.of(1, 2, 3));
             assertThatThrownBy(() -> client.get("/v1/whoami")).isInstanceOf(RefusedException.class);
         }
         assertThat(collected).containsExactly("node 2");

@@ -3,6 +3,7 @@ package harborwatch.client;
 import harborwatch.model.Bbox;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -12,7 +13,10 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 
@@ -83,6 +87,28 @@ public final class HarborClient implements AutoCloseable {
      */
     public byte[] get(String pathAndQuery) throws IOException {
         return call("GET", pathAndQuery, BodyPublishers.noBody());
+    }
+
+    /** Like {@link #get}, but passes over nodes whose replies fail a test. Empty if all that answer do. */
+    public Optional<byte[]> getIf(String pathAndQuery, Predicate<byte[]> test) throws IOException {
+        var anyAnswered = new AtomicBoolean();
+        try {
+            return Optional.of(nodes.firstToAnswer(node -> {
+                byte[] reply = nodes.call(node, nodes.request(node, pathAndQuery), CALL_TIMEOUT);
+                if (!test.test(reply)) {
+                    anyAnswered.set(true);
+                    throw new IOException("its reply is of no use");
+                }
+                return reply;
+            }));
+        } catch (RefusedException | InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            if (!anyAnswered.get()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /** Like {@link #get}, for an endless reply. A read fails when the reply ends, or after 15 s of silence. */

@@ -4,6 +4,7 @@ import harborwatch.control.Cluster;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
+import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import java.util.List;
 import java.util.Locale;
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * The reply to {@code GET /v1/cluster}.
  *
  * @param node the one that answers
+ * @param removed the ids of all former members, which 0.8.0 and earlier do not give
  */
-public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Controller controller) {
+public record ClusterStatus(
+        int node, List<Node> nodes, @Nullable List<Integer> removed, List<Shard> shards, Controller controller) {
     /**
      * One node.
      *
@@ -63,6 +66,15 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
             List<Integer> replicas,
             @Nullable List<Integer> movingTo) {}
 
+    public Optional<Node> member(int id) {
+        return nodes.stream().filter(each -> each.id() == id).findAny();
+    }
+
+    /** A view from before a node joined does not list it either. */
+    public boolean hasRemoved(int id) {
+        return removed == null ? member(id).isEmpty() : removed.contains(id);
+    }
+
     /** How many logs a node holds or is being given, the controller's included. */
     public long copiesOn(int id) {
         return Stream.concat(
@@ -84,6 +96,7 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
                 topology.members().values().stream()
                         .map(member -> node(cluster, topology, member))
                         .toList(),
+                topology.nodesThatAre(Standing.REMOVED),
                 IntStream.range(0, topology.shardCount())
                         .mapToObj(shard -> shard(cluster, shard, topology.placement(shard)))
                         .toList(),

@@ -268,6 +268,7 @@ components:
               waiting: {type: string, description: Why some of its replicas may not vote yet.}
               standing_by: {type: boolean, description: 'Present, and true, while it is warming up or stopping.'}
               version: {type: string, description: 'Its release, if it is up and runs 0.4.0 or later.'}
+        removed: {type: array, items: {type: integer}, description: The ids of the nodes that have been removed.}
         shards:
           type: array
           items:

@@ -113,19 +113,26 @@ public record ClusterFolder(Path path) {
         return id;
     }
 
-    /** Sets a removed node's file aside, and has {@code ca.pem} shut out its key. Its id stays taken. */
-    public void retire(int node) throws IOException {
-        Path setAside = path.resolve("node-" + node + ".yaml.removed");
-        if (Files.exists(nodeFile(node))) {
-            Files.move(nodeFile(node), setAside);
-        } else if (Files.notExists(setAside)) {
-            Files.createFile(setAside);
+    /**
+     * Sets the removed nodes' files aside, and has {@code ca.pem} shut out their keys. Their ids stay taken. Both lists
+     * are the cluster's, since this folder may be an old copy, in which a file is also set aside to skip a member's id.
+     */
+    public void retire(List<Integer> removed, List<Integer> members) throws IOException {
+        Authority authority = authority();
+        for (int node : removed) {
+            Path setAside = path.resolve("node-" + node + ".yaml.removed");
+            if (Files.exists(nodeFile(node))) {
+                Files.move(nodeFile(node), setAside, StandardCopyOption.REPLACE_EXISTING);
+            } else if (Files.notExists(setAside)) {
+                Files.createFile(setAside);
+            }
         }
-        var removed = new ArrayList<>(ids(true));
-        removed.removeAll(nodes());
+        var shutOut = new ArrayList<>(ids(true));
+        shutOut.removeAll(nodes());
+        shutOut.removeAll(members);
         DurableFiles.write(
                 authorityCertificate(),
-                Pem.of(authority().shuttingOut(removed, Instant.now())).getBytes(US_ASCII));
+                Pem.of(authority.shuttingOut(shutOut, Instant.now())).getBytes(US_ASCII));
     }
 
     /** Deletes a stopped cluster: this folder, and what its nodes on this machine kept in memory. */

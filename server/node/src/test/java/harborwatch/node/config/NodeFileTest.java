@@ -51,7 +51,7 @@ final class NodeFileTest {
         assertThatThrownBy(() -> ClusterFolder.create(folder.path(), List.of(Host.LOCAL), 8400, Map.of()))
                 .hasMessageContaining("already holds a cluster");
 
-        folder.retire(3);
+        folder.retire(List.of(3), List.of(1, 2));
         assertThat(folder.add(Host.LOCAL, 2)).isEqualTo(4);
         assertThat(folder.config(4).replaces()).isEqualTo(2);
         assertThat(folder.config(4).clusterId()).isEqualTo(folder.config(1).clusterId());
