@@ -27,7 +27,6 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - `add` copies settings and addresses from the folder's files, which may be older than the nodes' own.
 - While one shard's disks are full, every node's `/readyz` gives 503, so a load balancer may turn away distress that another shard could save.
 - After all nodes boot from old disks with clocks that are behind, a newer disk can still outrank them.
-- An old copy of the cluster's folder writes a `ca.pem` that trusts a node that was removed since.
 - A returning node's old list of keys or removals could stop a rightful node.
 - A reader that takes under about 4 KB a second may be cut off as if it took nothing.
 - A radar's site and its plots are not joined if they come on two UDP sources.

@@ -8,9 +8,11 @@ import com.sun.net.httpserver.HttpServer;
 import harborwatch.cli.Main;
 import harborwatch.history.BackupItem;
 import harborwatch.history.gaps.Gaps;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,12 +71,40 @@ final class RestoreCommandTest {
     }
 
     @Test
+    @KnownBug("read-only-restore-cannot-resume")
+    void soDoesOneThatCannotWriteToTheFolder() throws IOException {
+        blockThePin();
+        anInterruptedRestoreCarriesOnAfterMoreBackups();
+    }
+
+    @Test
+    void aFolderThatCannotBeWrittenToIsRestored() throws IOException {
+        blockThePin();
+        Files.createFile(folder.lock());
+
+        assertThat(restore()).isZero();
+        assertThat(loaded).hasSize(2);
+    }
+
+    @Test
     void aRestoreThatIsRefusedKeepsNothing() throws IOException {
         begun = "another backup";
 
         assertThat(restore()).isOne();
         assertThat(loaded).isEmpty();
         nothingIsKeptForIt();
+    }
+
+    /** Permissions would not stop root, so a folder takes the place of the pin's draft. */
+    private void blockThePin() throws IOException {
+        try (var source = new RestoreSource(folder, List.of(url()))) {
+            source.newest();
+            Files.createDirectories(Path.of(folder.pins().getFirst() + ".draft", "taken"));
+        }
+    }
+
+    private URI url() {
+        return URI.create("http://127.0.0.1:" + cluster.getAddress().getPort());
     }
 
     private void nothingIsKeptForIt() throws IOException {
@@ -85,8 +115,7 @@ final class RestoreCommandTest {
     }
 
     private int restore() {
-        String url = "--url=http://127.0.0.1:" + cluster.getAddress().getPort();
-        return Main.commandLine().execute("restore", url, "--token-file=" + token, "" + folder.path());
+        return Main.commandLine().execute("restore", "--url=" + url(), "--token-file=" + token, "" + folder.path());
     }
 
     private void backUp(long time) throws IOException {
