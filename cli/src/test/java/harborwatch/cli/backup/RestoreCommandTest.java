@@ -59,6 +59,10 @@ final class RestoreCommandTest {
 
     @Test
     void anInterruptedRestoreCarriesOnAfterMoreBackups() throws IOException {
+        carriesOnAfterMoreBackups();
+    }
+
+    private void carriesOnAfterMoreBackups() throws IOException {
         refusesTables = true;
         assertThat(restore()).isOne();
         backUp(2);
@@ -74,7 +78,7 @@ final class RestoreCommandTest {
     @KnownBug("read-only-restore-cannot-resume")
     void soDoesOneThatCannotWriteToTheFolder() throws IOException {
         blockThePin();
-        anInterruptedRestoreCarriesOnAfterMoreBackups();
+        carriesOnAfterMoreBackups();
     }
 
     @Test
@@ -98,7 +102,7 @@ final class RestoreCommandTest {
     /** Permissions would not stop root, so a folder takes the place of the pin's draft. */
     private void blockThePin() throws IOException {
         try (var source = new RestoreSource(folder, List.of(url()))) {
-            source.newest();
+            var _ = source.newest();
             Files.createDirectories(Path.of(folder.pins().getFirst() + ".draft", "taken"));
         }
     }
