@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.picture.CallEndpoint;
 import harborwatch.api.picture.CallList;
 import harborwatch.api.picture.EmergencyEndpoint;
+import harborwatch.api.picture.ReportedCancellations;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
@@ -31,6 +32,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -40,11 +43,14 @@ final class CallsTest {
     private final TrackRows picture = new TrackRows();
     private final List<Observations> saved = new CopyOnWriteArrayList<>();
     private final AtomicLong nowMs = new AtomicLong(1_800_000_000_000L);
+    private final List<Integer> missingShards = new CopyOnWriteArrayList<>();
+    private final ReportedCancellations ingest;
     private final TestServer server;
 
     CallsTest() throws IOException {
         InstantSource clock = () -> Instant.ofEpochMilli(nowMs.get());
         var list = new CallList(new FakeNode(), clock);
+        ingest = new ReportedCancellations((_, rows, _, _) -> save(rows), list, clock);
         server = new TestServer(
                 TestServer.ROOMY,
                 new CallEndpoint((_, _) -> listOf(picture), this::save, list, "muted"::equals, clock),
@@ -174,6 +180,32 @@ final class CallsTest {
     }
 
     @Test
+    void aCancellationIsNotConfirmedWhileItsTrackMayBeOnAShardThatIsDown() {
+        missingShards.add(3);
+        assertThat(post("dsc", "cancelled", 0).statusCode()).isEqualTo(503);
+
+        addTrack();
+        assertThat(call("dsc", "cancelled", 0)).isEqualTo("over");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancellationThatIsSavedAsAnObservationEndsAListedCall(boolean comesFirst) {
+        if (!comesFirst) {
+            assertThat(call("dsc", "distress", 9_000)).isEqualTo("listed");
+        }
+        var report = new Observations();
+        int row = report.add("dsc", 1, nowMs.get(), 391_000_000, 230_000_000);
+        report.setIdentity(row, SHIP);
+        report.condition[row] = Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
+        ingest.submit(1, report, 0, false).join();
+
+        assertThat(unplaced()).isEmpty();
+        assertThat(call("dsc", "distress", 9_000)).isEqualTo("over");
+        assertThat(call("dsc", "distress", 0)).isEqualTo("listed");
+    }
+
+    @Test
     void aMutedSensorAndAnOddCallRaiseNothing() {
         addTrack();
 
@@ -198,8 +230,8 @@ final class CallsTest {
 
     private CompletableFuture<TrackList> listOf(TrackRows rows) {
         int size = rows.size();
-        return CompletableFuture.completedFuture(
-                new TrackList(rows, new int[size], new long[size], new Name[size], nowMs.get(), List.of()));
+        return CompletableFuture.completedFuture(new TrackList(
+                rows, new int[size], new long[size], new Name[size], nowMs.get(), List.copyOf(missingShards)));
     }
 
     private HttpResponse<String> post(String sensor, String emergency, int ageMs) {

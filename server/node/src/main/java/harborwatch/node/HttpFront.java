@@ -23,6 +23,7 @@ import harborwatch.api.picture.CallList;
 import harborwatch.api.picture.CorrectionEndpoint;
 import harborwatch.api.picture.EmergencyEndpoint;
 import harborwatch.api.picture.PictureEndpoints;
+import harborwatch.api.picture.ReportedCancellations;
 import harborwatch.api.picture.SearchEndpoint;
 import harborwatch.api.sensors.SensorEndpoints;
 import harborwatch.api.sensors.SensorLedger;
@@ -91,7 +92,12 @@ final class HttpFront implements AutoCloseable {
         NodeConfig.Chart chart = config.chart();
         var calls = new CallList(cluster.controller(), clock);
         endpoints = List.of(
-                new IngestEndpoints(data.router()::submit, data.router()::savedAmong, ledger, limits, metrics),
+                new IngestEndpoints(
+                        new ReportedCancellations(data.router()::submit, calls, clock),
+                        data.router()::savedAmong,
+                        ledger,
+                        limits,
+                        metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(

@@ -130,6 +130,30 @@ class AlarmLifeTest {
         assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 0, 0) < 20);
     }
 
+    /** Borders run about 850 m east and 1,100 m north of the ship. */
+    @ParameterizedTest
+    @CsvSource({"1000,0,900", "1200,0,1852", "1000,800,900", "-200,1300,900"})
+    void aRoughCancellationAcrossAnEdgeReachesItsShip(double eastM, double northM, float errorM) {
+        desk = new Desk(
+                391_000_000, 232_000_000, 3, (latE7, lonE7) -> latE7 > 391_100_000 ? 2 : lonE7 > 232_100_000 ? 1 : 0);
+        desk.play(0, 70, second -> {
+            if (second % 6 == 0) {
+                desk.fix("ais", SHIP, 0, 0, 0, 0);
+                desk.stateError(5);
+                desk.signal(second == 30 ? Emergency.DISTRESS : Emergency.NONE);
+            }
+            if (second == 63) {
+                desk.report("dsc", eastM, northM);
+                desk.name(SHIP);
+                desk.stateError(errorM);
+                desk.cancel();
+            }
+        });
+
+        assertThat(desk.alarms()).isEmpty();
+        desk.assertAllApplied();
+    }
+
     @Test
     void aShipCancelsACallThatWasRepeatedWithAWrongPlace() {
         desk.play(0, 600, second -> {

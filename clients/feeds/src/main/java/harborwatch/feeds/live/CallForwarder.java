@@ -22,6 +22,7 @@ final class CallForwarder {
     private static final Logger log = LoggerFactory.getLogger(CallForwarder.class);
     private static final int CALLS_PER_REQUEST = 50;
     private static final long OFFER_EVERY_MS = 2_000;
+    private static final long RETRY_MS = 1_000;
     private static final long CANCEL_EVERY_MS = 4_000;
 
     private enum Stage {
@@ -84,7 +85,7 @@ final class CallForwarder {
 
     /** Calls that the cluster has no room for must not hold up the others. */
     private synchronized void putLast(Offer sent) {
-        offers.replace(sent.call.identity(), sent, new Offer(sent.call, sent.stage, clock.millis()));
+        offers.replace(sent.call.identity(), sent, new Offer(sent.call, sent.stage, clock.millis() + RETRY_MS));
     }
 
     private synchronized List<Offer> due() {

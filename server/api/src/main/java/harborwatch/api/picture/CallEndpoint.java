@@ -62,7 +62,8 @@ public final class CallEndpoint implements Endpoints {
     /** A cancellation at one track. */
     private record Delivery(long track, boolean isInDistress, long saidMs) {}
 
-    private record Placing(Observations signals, List<Delivery> deliveries) {}
+    /** {@code mayLackItsTrack} if none was found, and a shard did not answer. */
+    private record Placing(Observations signals, List<Delivery> deliveries, boolean mayLackItsTrack) {}
 
     /** When each was saved. A sender offers a cancellation again and again, and a track needs it once. */
     private final Cache<Delivery, Long> delivered =
@@ -121,6 +122,7 @@ public final class CallEndpoint implements Endpoints {
         var deliveries = new ArrayList<Delivery>();
         var listed = new ArrayList<UnplacedCall>();
         var placed = new HashSet<String>();
+        var undelivered = new ArrayList<UnplacedCall>();
         for (int i = 0; i < calls.size(); i++) {
             UnplacedCall call = calls.get(i);
             Placing placing = placings.get(i);
@@ -131,6 +133,9 @@ public final class CallEndpoint implements Endpoints {
             } else if (list.isOver(call)) {
                 outcomes.add("over");
             } else {
+                if (call.cancels() && placing.mayLackItsTrack) {
+                    undelivered.add(call);
+                }
                 signals.addAll(placing.signals);
                 deliveries.addAll(placing.deliveries);
                 boolean isPlaced = placing.signals.size() > 0 && !call.cancels();
@@ -144,7 +149,13 @@ public final class CallEndpoint implements Endpoints {
         });
         Replies.when(
                 request,
-                unlisted.thenApply(refused -> withFull(outcomes, calls, refused)),
+                unlisted.thenApply(refused -> {
+                    if (!undelivered.isEmpty()) {
+                        throw new ApiException(
+                                503, "a shard that may have a cancelled alarm is down; send these again");
+                    }
+                    return withFull(outcomes, calls, refused);
+                }),
                 answers -> Replies.json(request, Map.of("outcomes", answers)));
     }
 
@@ -173,7 +184,9 @@ public final class CallEndpoint implements Endpoints {
         TrackRows rows = tracks.rows();
         long identity = Identity.keyOf(call.identity());
         long nowMs = clock.millis();
-        var placing = new Placing(new Observations(1), new ArrayList<>());
+        boolean mayLackItsTrack = !tracks.missingShards().isEmpty()
+                && IntStream.range(0, rows.size()).noneMatch(row -> rows.answersTo(row, identity));
+        var placing = new Placing(new Observations(1), new ArrayList<>(), mayLackItsTrack);
         for (int row = 0; row < rows.size(); row++) {
             if (rows.identity(row) == identity) {
                 var delivery = new Delivery(

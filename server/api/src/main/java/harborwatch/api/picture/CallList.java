@@ -70,6 +70,13 @@ public final class CallList {
                         .anyMatch(other -> other.cancels() != call.cancels() && other.timeMs() > call.timeMs());
     }
 
+    /** Whether an open call is older than this cancellation of it. */
+    boolean isEndedBy(UnplacedCall cancellation) {
+        String stored = registry.table(CALLS).get(cancellation.identity());
+        UnplacedCall call = stored == null ? null : Entry.decode(Map.entry(cancellation.identity(), stored)).call;
+        return call != null && !call.cancels() && call.timeMs() < cancellation.timeMs() && !isOver(call);
+    }
+
     /** Lists these, and takes off the calls that a track has taken over. Gives the calls that the token had no room for. */
     CompletableFuture<Set<UnplacedCall>> update(String token, List<UnplacedCall> words, Set<String> placed) {
         Map<String, String> oldCancellations = registry.table(CANCELLATIONS);

@@ -69,6 +69,10 @@ public final class FixAssociator {
         } else if (track != null && fix.signals()) {
             track = endIfARelays(track, fix);
         }
+        // Its ship may lie too far from an edge to have a ghost here.
+        if (track == null && fix.cancels() && edges.passAround(fix)) {
+            return;
+        }
         Track casualty =
                 fix.cancels() && track != null && !track.hasCalledLately(fix.timeMs) ? casualtyOf(fix, fitted) : null;
         if (track != null && casualty != null) {
