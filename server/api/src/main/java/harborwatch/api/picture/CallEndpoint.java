@@ -185,7 +185,7 @@ public final class CallEndpoint implements Endpoints {
         long identity = Identity.keyOf(call.identity());
         long nowMs = clock.millis();
         boolean mayLackItsTrack = !tracks.missingShards().isEmpty()
-                && IntStream.range(0, rows.size()).noneMatch(row -> rows.answersTo(row, identity));
+                && IntStream.range(0, rows.size()).noneMatch(row -> rows.identity(row) == identity);
         var placing = new Placing(new Observations(1), new ArrayList<>(), mayLackItsTrack);
         for (int row = 0; row < rows.size(); row++) {
             if (rows.identity(row) == identity) {
