@@ -18,6 +18,7 @@ import java.util.Map;
  * @param holes what it lacks since it was restored from a backup
  * @param coveredTo the last time that the answer covers: less than was asked if it was cut short
  * @param presences by track, for a playback
+ * @param newestRestored see {@link AreaScan#newestRestoredTime}
  */
 record Answer(
         long oldest,
@@ -27,15 +28,16 @@ record Answer(
         long coveredTo,
         List<Chunk> chunks,
         LongList merged,
-        Map<Long, Presence> presences) {
-    private static final int VERSION = 1;
+        Map<Long, Presence> presences,
+        long newestRestored) {
+    private static final int VERSION = 2;
 
     ByteBuffer encode() {
         var out = new ByteWriter().putByte(VERSION).putLong(oldest).putLong(droppedBefore);
         holes.write(out);
         out.putLong(logTime).putLong(coveredTo);
         Chunk.write(out, chunks);
-        out.putVarint(presences.size());
+        out.putLong(newestRestored).putVarint(presences.size());
         presences.forEach((id, presence) -> presence.write(out.putLong(id)));
         out.putVarint(merged.size()).putLongs(merged.toLongArray(), merged.size());
         return out.view();
@@ -51,7 +53,8 @@ record Answer(
                 in.getLong(),
                 Chunk.read(in, id -> true),
                 new LongArrayList(),
-                new HashMap<>());
+                new HashMap<>(),
+                in.getLong());
         for (int left = in.getCount(); left > 0; left--) {
             answer.presences.put(in.getLong(), Presence.read(in));
         }

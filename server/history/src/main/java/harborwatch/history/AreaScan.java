@@ -1,5 +1,7 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
@@ -52,10 +54,39 @@ final class AreaScan {
     long run() {
         long first = Minute.of(question.from()) - Presence.SILENT_MINUTES;
         followEmergencies(Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS, first - 1);
-        long coveredTo = read(first, Minute.of(question.to()) + MINUTES_AFTER_A_SPAN);
-        history.endOfRestoredTracks()
-                .ifPresent(end -> restored.forEach(id -> presenceOf(id).add(end)));
+        // Only a later update shows that a silent track did not end in a gap.
+        int after = gapsBefore(history.gaps(), question.from(), question.to()).isEmpty()
+                ? MINUTES_AFTER_A_SPAN
+                : Presence.SILENT_MINUTES_IN_DISTRESS;
+        long coveredTo = read(first, Minute.of(question.to()) + after);
+        Phase end = history.endOfRestoredTracks().orElse(Presence.UNDATED_END);
+        restored.forEach(id -> presenceOf(id).add(end));
         return coveredTo;
+    }
+
+    /** Those in which a track that the span would show may have ended. */
+    static List<Period> gapsBefore(Gaps holes, long from, long to) {
+        long earliest = from - Presence.SILENT_MINUTES_IN_DISTRESS * Minute.LENGTH_MS;
+        return holes.trails().stream()
+                .filter(gap -> gap.from() > 0 && gap.from() <= to && gap.to() >= earliest)
+                .toList();
+    }
+
+    /** Releases before 0.7.0 kept no time of a restored backup, so its newest update stands for that. Or 0, if it is not needed. */
+    long newestRestoredTime() {
+        long minute = view.lastRestoredMinute();
+        if (history.endOfRestoredTracks().isPresent()
+                || minute < Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS) {
+            return 0;
+        }
+        return history.archive
+                .blocksIn(minute, Bbox.WORLD)
+                .longStream()
+                .filter(Archive::isRestored)
+                .flatMap(block -> history.archive.block(minute, block, _ -> true).stream()
+                        .mapToLong(chunk -> chunk.last().time(0)))
+                .max()
+                .orElse(0);
     }
 
     /** Only a track in distress stays on the screens for so long after its last report. */

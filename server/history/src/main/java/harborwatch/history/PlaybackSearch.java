@@ -52,6 +52,13 @@ final class PlaybackSearch {
             answer.chunks().forEach(paths::add);
             answer.presences().forEach((id, presence) -> presences.merge(id, presence, Presence::and));
         }
+        long newestRestored =
+                answers.stream().mapToLong(Answer::newestRestored).max().orElseThrow();
+        List<Period> gaps = AreaScan.gapsBefore(holesOf(answers), from, to);
+        for (Presence presence : presences.values()) {
+            presence.dateEndAfterBackup(newestRestored);
+            gaps.forEach(presence::endIfLostIn);
+        }
         long newest = answers.stream().mapToLong(Answer::logTime).max().orElseThrow();
         var playback =
                 new Playback(gapsOf(answers), newest, from, to, new ArrayList<>(), new HashMap<>(), new HashMap<>());
@@ -97,6 +104,10 @@ final class PlaybackSearch {
 
     private static Gaps.Missing gapsOf(List<Answer> answers) {
         long start = Math.max(answers.stream().mapToLong(Answer::oldest).min().orElseThrow(), droppedBefore(answers));
-        return answers.stream().map(Answer::holes).reduce(Gaps.NONE, Gaps::and).ofTrails(start);
+        return holesOf(answers).ofTrails(start);
+    }
+
+    private static Gaps holesOf(List<Answer> answers) {
+        return answers.stream().map(Answer::holes).reduce(Gaps.NONE, Gaps::and);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** When one track was on the screens, and when in an area, as far as some minutes and shards tell. */
@@ -18,6 +19,9 @@ final class Presence {
     static final int SILENT_MINUTES_IN_DISTRESS = 32;
     private static final int SILENT_MINUTES_IN_FLIGHT = 3;
     private static final double FLIGHT_MPS = 40;
+
+    /** For a restored track, on a shard that does not know the time of its backup. */
+    static final Phase UNDATED_END = Phase.endAfterBackup(0);
 
     /** In a longer gap, the track may have been on another shard. */
     private static final long UNBROKEN_MS = 35_000;
@@ -84,6 +88,26 @@ final class Presence {
 
     private boolean goesOnAt(long time) {
         return !stays.isEmpty() && time >= stays.getLast().last && time - stays.getLast().last <= UNBROKEN_MS;
+    }
+
+    /** A track of which nothing is known after a gap ended in it, since every track gets an update that ends its silence. */
+    void endIfLostIn(Period gap) {
+        long lastKnown = LongStream.concat(
+                        stays.stream().mapToLong(Stay::last),
+                        phases.stream()
+                                .filter(phase -> !phase.isEndAfterBackup())
+                                .mapToLong(Phase::since))
+                .max()
+                .orElse(0);
+        if (Minute.of(lastKnown) < Minute.of(gap.to())) {
+            phases.add(Phase.endAfterBackup(Math.max(lastKnown, gap.from() - 1)));
+        }
+    }
+
+    /** Gives its time to an {@link #UNDATED_END}. */
+    void dateEndAfterBackup(long asOf) {
+        phases.replaceAll(phase ->
+                phase.isEndAfterBackup() && phase.since() == UNDATED_END.since() ? Phase.endAfterBackup(asOf) : phase);
     }
 
     /** Adds another shard's. */

@@ -160,7 +160,7 @@ final class ShardReader {
 
     private Answer area(Question.Area question) {
         var scan = new AreaScan(history, view, question);
-        return answer(scan.run(), scan.paths, scan.presences);
+        return answer(scan.run(), scan.paths, scan.presences, scan.newestRestoredTime());
     }
 
     private static long[] keysOf(List<String> identities) {
@@ -168,10 +168,10 @@ final class ShardReader {
     }
 
     private Answer answer(long coveredTo, Paths paths) {
-        return answer(coveredTo, paths, Map.of());
+        return answer(coveredTo, paths, Map.of(), 0);
     }
 
-    private Answer answer(long coveredTo, Paths paths, Map<Long, Presence> presences) {
+    private Answer answer(long coveredTo, Paths paths, Map<Long, Presence> presences, long newestRestored) {
         long oldest = Math.min(history.archive.oldestMinute(), view.lastArchivedMinute() + 1) * Minute.LENGTH_MS;
         return new Answer(
                 oldest,
@@ -181,6 +181,7 @@ final class ShardReader {
                 coveredTo,
                 paths.joined(),
                 merged,
-                presences);
+                presences,
+                newestRestored);
     }
 }

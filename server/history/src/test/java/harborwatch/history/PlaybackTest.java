@@ -270,23 +270,81 @@ final class PlaybackTest {
     @Test
     void afterASecondRestoreTheFirstBackupsTracksStayEndedAndBothOutagesAreListed() {
         new Ship(1).report();
-        Stream.of(0, 1, 2, 3).forEach(_ -> tick());
-        for (int restoredAt : new int[] {20, 60}) {
+        IntStream.rangeClosed(0, 50).forEach(_ -> tick());
+        for (int restoredAt : new int[] {120, 260}) {
             try (OneNode old = node) {
                 node = new OneNode(Retention.DEFAULT);
                 node.commit(at(restoredAt));
                 old.copyTo(node);
             }
-            node.commit(at(restoredAt + 10));
+            node.commit(at(restoredAt + 50));
             node.shards.forEach(shard -> shard.restartFrom(shard.machine.checkpoint()));
         }
 
-        Playback all = play(Bbox.WORLD, 0, 70, 1);
-        assertThat(all.shown().get(1L)).containsExactly(new Period(START, at(3)));
+        Playback all = play(Bbox.WORLD, 0, 310, 1);
+        assertThat(all.shown().get(1L)).containsExactly(new Period(START, at(50)));
         assertThat(all.oldest()).isEqualTo(START);
         assertThat(all.gaps())
                 .containsExactly(
-                        Period.before(START), new Period(at(3) + 1, at(20) - 1), new Period(at(30) + 1, at(60) - 1));
+                        Period.before(START),
+                        new Period(at(15) + 1, at(120) - 1),
+                        new Period(at(170 - 35) + 1, at(260) - 1));
+    }
+
+    @Test
+    void aShipThatEndedInAMinuteThatARestoreLacksIsNotShownAfterItButASilentOneIs() {
+        var ended = new Ship(1);
+        var silent = new Ship(2);
+        while (second < 600) {
+            if (second < 30) {
+                ended.report();
+            } else if (second == 100) {
+                ended.become(Status.ENDED);
+            }
+            if (second % 500 == 0) {
+                silent.report();
+            }
+            tick();
+        }
+        restoreAllBut(at(60));
+        node.backups
+                .restoreGaps(Gaps.inTrails(new Period(at(60), at(120) - 1)), at(600))
+                .join();
+
+        assertThat(play(Bbox.WORLD, 130, 150, 1).shown()).isEqualTo(Map.of(2L, List.of(new Period(at(130), at(150)))));
+        assertThat(play(Bbox.WORLD, 0, 150, 1).shown().get(1L)).containsExactly(new Period(START, at(60) - 1));
+    }
+
+    /** Releases before 0.7.0 did not note it. */
+    @Test
+    void withoutTheTimeOfABackupItsTracksEndWithItsNewestUpdate() {
+        var silent = new Ship(1);
+        var busy = new Ship(2);
+        silent.report();
+        while (second <= 200) {
+            busy.report();
+            tick();
+        }
+        restoreAllBut(0);
+
+        assertThat(play(Bbox.WORLD, 0, 400, 1).shown().values())
+                .hasSize(2)
+                .containsOnly(List.of(new Period(START, at(200))));
+        assertThat(play(Bbox.WORLD, 201, 400, 1).tracks()).isEmpty();
+    }
+
+    private void restoreAllBut(long minute) {
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(at(700));
+            for (BackupItem item : old.backups.list().join().items()) {
+                if (item.start() != minute) {
+                    node.backups
+                            .restore(item.id(), old.backups.read(item, 0).join(), 0, 0)
+                            .join();
+                }
+            }
+        }
     }
 
     private static Map<Long, List<Object>> described(Playback playback) {

@@ -344,8 +344,19 @@ class UpdateStreamTest {
         cluster.run(400);
         List.of(1, 2, 3, 4).forEach(node -> cluster.node(node).stuck.add(2));
         cluster.run(400);
-        cluster.world.shards.get(2).hasQuorum = false;
+        World.Shard down = cluster.world.shards.get(2);
+        int inFlight = seed % 2 == 0 ? 1 : Commit.MOST_IN_FLIGHT;
+        down.hasQuorum = false;
+        cluster.world.handsOver = false;
         long published = cluster.world.observations();
+        // These are cut now, and committed when the shard returns.
+        for (int record = 0; record < inFlight; record++) {
+            down.overlaps = record > 0;
+            cluster.world.commit(2, cluster.nowMs);
+        }
+        long cut = cluster.world.observations();
+        down.overlaps = false;
+        cluster.world.handsOver = true;
         FakeSubscriber first = client.open(cluster.node(1));
         cluster.run(4_000);
         long from = cluster.world.observations();
@@ -363,6 +374,7 @@ class UpdateStreamTest {
         assertThat(resumed.endedFor).isNull();
         assertThat(client.shardsSeen).containsExactly(0, 1, 2, 3);
         assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
+        assertThat(client.applied.nextClearBit((int) published)).isGreaterThanOrEqualTo((int) cut);
         client.assertHasAll(from, cluster.world.observations());
         assertThat(Objects.requireNonNull(client.cursor).joinTimes()).isEmpty();
     }

@@ -48,6 +48,7 @@ final class World {
         final List<Parcel> inbox = new ArrayList<>();
         ShardCounters dependencies = ShardCounters.ZERO;
         boolean hasQuorum = true;
+        boolean overlaps;
         /** Its own cell map, where that differs from the founding one. */
         @Nullable
         CellMap ownership;
@@ -221,7 +222,8 @@ final class World {
                 shard.ownership,
                 new byte[0],
                 null,
-                Relays.NONE);
+                Relays.NONE,
+                shard.overlaps);
         return new Commit.Draft(
                 1,
                 sequence - 1,

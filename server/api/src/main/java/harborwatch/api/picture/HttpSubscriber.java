@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -46,7 +47,7 @@ final class HttpSubscriber implements Subscriber {
     public void send(List<byte[]> pieces) {
         unsentBytes.addAndGet(bytesOf(pieces));
         reply.prepare(pieces);
-        eventLoop.runOnContext(_ -> {
+        onEventLoop(() -> {
             if (!closed && !isEnding) {
                 pieces.forEach(piece -> client.hold(piece, PIECE_BYTES + piece.length));
                 outlet.pass(() -> {
@@ -61,7 +62,7 @@ final class HttpSubscriber implements Subscriber {
 
     @Override
     public void onKept(long bytes) {
-        eventLoop.runOnContext(_ -> {
+        onEventLoop(() -> {
             if (closed) {
                 return;
             }
@@ -91,7 +92,7 @@ final class HttpSubscriber implements Subscriber {
 
     @Override
     public void end(PictureException reason) {
-        eventLoop.runOnContext(_ -> {
+        onEventLoop(() -> {
             isEnding = true;
             if (writingBytes > 0 || request.response().headWritten()) {
                 writeNext();
@@ -99,6 +100,15 @@ final class HttpSubscriber implements Subscriber {
                 request.fail(reason);
             }
         });
+    }
+
+    /** A node that is stopping can end its event loops amid the picture's round. */
+    private void onEventLoop(Runnable task) {
+        try {
+            eventLoop.runOnContext(_ -> task.run());
+        } catch (RejectedExecutionException stopped) {
+            closed = true;
+        }
     }
 
     private void writeNext() {

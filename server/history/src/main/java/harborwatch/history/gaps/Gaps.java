@@ -2,6 +2,7 @@ package harborwatch.history.gaps;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Verdict;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
  */
 public record Gaps(List<Period> observations, List<Period> trails, List<Period> outages) {
     public static final Gaps NONE = new Gaps(List.of(), List.of());
+
+    /** What is saved is dated at most this long before, if it is forwarded across a takeover. */
+    public static final long LATEST_MS = Verdict.LATE_AFTER_MS + 5_000;
 
     public Gaps {
         observations = Period.union(observations.stream());
@@ -62,8 +66,15 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
         List<Period> others = both(List.of(Period.before(keptFrom)), holes);
         long end = Period.after(others);
         List<Period> all = both(others, outages);
+        // A report that was saved after the backup can be dated before it. The first period stays apart from the rest.
+        List<Period> unkept = all.stream().filter(gap -> gap.from() == 0).toList();
+        List<Period> later = Period.union(Stream.concat(
+                        all.stream(),
+                        outages.stream().map(outage -> new Period(outage.from() - LATEST_MS, outage.to())))
+                .map(gap -> new Period(Math.max(gap.from(), Period.after(unkept)), gap.to())));
         return new Missing(
-                all, Period.after(all.stream().filter(gap -> gap.from() < end).toList()));
+                Stream.concat(unkept.stream(), later.stream()).toList(),
+                Period.after(all.stream().filter(gap -> gap.from() < end).toList()));
     }
 
     private static List<Period> both(List<Period> some, List<Period> more) {

@@ -6,7 +6,12 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +26,9 @@ final class Merge {
     private final Int2ObjectLinkedOpenHashMap<CommitReader> readers = new Int2ObjectLinkedOpenHashMap<>();
 
     private final SortedMap<Integer, Long> joinTimes;
+    /** For those shards, the places before the old records that may have been in flight. */
+    private final Map<Integer, Deque<LogPosition>> beforeDoubtful = new HashMap<>();
+
     private long logTime;
 
     Merge(Feeds feeds, Cursor after) {
@@ -52,10 +60,10 @@ final class Merge {
     /** The oldest commit that may be published now, if any. */
     @Nullable
     Commit next() {
-        Commit commit = take();
-        while (commit != null && precedesStream(commit)) {
-            commit = take();
+        if (!joinTimes.isEmpty()) {
+            List.copyOf(joinTimes.keySet()).forEach(this::passOverOldCommits);
         }
+        Commit commit = take();
         if (commit != null) {
             logTime = commit.logTime();
         }
@@ -65,29 +73,51 @@ final class Merge {
     /** Covers all that {@link #next} has returned. */
     Cursor cursor() {
         var positions = new TreeMap<Integer, LogPosition>();
-        readers.values().forEach(reader -> positions.put(reader.shard(), reader.position()));
+        readers.values().forEach(reader -> positions.put(reader.shard(), positionOf(reader)));
         return new Cursor(isWhole, positions, logTime, new TreeMap<>(joinTimes));
     }
 
-    /** Others may have seen it before the stream began. What follows an outage is new, even if the clocks have gone back. */
-    private boolean precedesStream(Commit commit) {
-        Long joinTime = joinTimes.get(commit.shard());
-        if (joinTime == null) {
-            return false;
+    /**
+     * Others may have seen a silent shard's commits from before the stream began. But a record is dated when it is cut, and the
+     * last can have waited out the silence. So one is passed over only if a later old one shows that it was committed by then.
+     */
+    private void passOverOldCommits(int shard) {
+        CommitReader reader = readers.get(shard);
+        Deque<LogPosition> places = beforeDoubtful.computeIfAbsent(shard, _ -> new ArrayDeque<>());
+        for (Commit commit; reader != null && (commit = reader.peek()) != null; reader.take(commit)) {
+            if (!precedesStream(commit)) {
+                if (!places.isEmpty()) {
+                    readers.put(shard, new CommitReader(feeds, shard, places.getFirst()));
+                }
+                joinTimes.remove(shard);
+                beforeDoubtful.remove(shard);
+                return;
+            }
+            int inFlight = commit.ledger().overlaps() ? Commit.MOST_IN_FLIGHT : 1;
+            while (places.size() >= inFlight) {
+                places.removeFirst();
+            }
+            places.add(reader.position());
         }
-        boolean precedes = commit.logTime() < joinTime
+    }
+
+    private LogPosition positionOf(CommitReader reader) {
+        Deque<LogPosition> places = beforeDoubtful.get(reader.shard());
+        return places == null || places.isEmpty() ? reader.position() : places.getFirst();
+    }
+
+    /** What follows an outage is new, even if the clocks have gone back. */
+    private boolean precedesStream(Commit commit) {
+        long joinTime = joinTimes.getOrDefault(commit.shard(), 0L);
+        return commit.logTime() < joinTime
                 && commit.position().sequence() == commit.previous() + 1
                 && feeds.loop().context().wallTimeMs().getAsLong() >= joinTime;
-        if (!precedes) {
-            joinTimes.remove(commit.shard());
-        }
-        return precedes;
     }
 
     private @Nullable Commit take() {
         Commit oldest = null;
         for (CommitReader reader : readers.values()) {
-            Commit commit = reader.peek();
+            Commit commit = joinTimes.containsKey(reader.shard()) ? null : reader.peek();
             if (commit != null && (oldest == null || commit.logTime() < oldest.logTime()) && isDue(commit)) {
                 oldest = commit;
             }
@@ -106,7 +136,7 @@ final class Merge {
                 continue;
             }
             if (dependencies.get(shard)
-                    > (reader == null ? 0 : reader.position().sequence())) {
+                    > (reader == null ? 0 : positionOf(reader).sequence())) {
                 return false;
             }
         }

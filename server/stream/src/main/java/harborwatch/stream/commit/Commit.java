@@ -37,6 +37,9 @@ public record Commit(
         ByteBuffer summaryPiece,
         ByteBuffer encodedLedger,
         ByteBuffer entry) {
+    /** A worker appends no more records than this before the first of them is committed. */
+    public static final int MOST_IN_FLIGHT = 3;
+
     /** Versions 3 and 4 have the same layout. History tells them apart. */
     private static final int VERSION = 5;
 

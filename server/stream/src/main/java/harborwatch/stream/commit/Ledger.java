@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownership the shard's cell map, if this record changes it
  * @param sensorModels what the tracker has learnt about its sensors, or nothing if this record leaves that as it was
  * @param relays those that this record adds
+ * @param overlaps it was cut before the record before it was committed
  */
 public record Ledger(
         long tracksBorn,
@@ -28,13 +29,29 @@ public record Ledger(
         @Nullable CellMap ownership,
         byte[] sensorModels,
         @Nullable Doubt doubt,
-        Relays relays) {
+        Relays relays,
+        boolean overlaps) {
     private static final int HAS_OWNERSHIP = 1;
     private static final int HAS_DOUBT = 2;
     private static final int HAS_RELAYS = 4;
+    private static final int OVERLAPS = 8;
+
+    public Ledger(
+            long tracksBorn,
+            IdSet savedIds,
+            List<Transfer> transfers,
+            ShardCounters received,
+            ShardCounters delivered,
+            @Nullable CellMap ownership,
+            byte[] sensorModels,
+            @Nullable Doubt doubt,
+            Relays relays) {
+        this(tracksBorn, savedIds, transfers, received, delivered, ownership, sensorModels, doubt, relays, false);
+    }
 
     public Ledger with(IdSet ids) {
-        return new Ledger(tracksBorn, ids, transfers, received, delivered, ownership, sensorModels, doubt, relays);
+        return new Ledger(
+                tracksBorn, ids, transfers, received, delivered, ownership, sensorModels, doubt, relays, overlaps);
     }
 
     public void write(ByteWriter out) {
@@ -46,7 +63,8 @@ public record Ledger(
         delivered.write(out);
         out.putByte((ownership == null ? 0 : HAS_OWNERSHIP)
                 | (doubt == null ? 0 : HAS_DOUBT)
-                | (relays.isEmpty() ? 0 : HAS_RELAYS));
+                | (relays.isEmpty() ? 0 : HAS_RELAYS)
+                | (overlaps ? OVERLAPS : 0));
         if (ownership != null) {
             ownership.write(out);
         }
@@ -73,6 +91,15 @@ public record Ledger(
         Doubt doubt = (parts & HAS_DOUBT) == 0 ? null : Doubt.read(in);
         Relays relays = (parts & HAS_RELAYS) == 0 ? Relays.NONE : Relays.read(in);
         return new Ledger(
-                tracksBorn, savedIds, transfers, received, delivered, ownership, in.getLastBlob(), doubt, relays);
+                tracksBorn,
+                savedIds,
+                transfers,
+                received,
+                delivered,
+                ownership,
+                in.getLastBlob(),
+                doubt,
+                relays,
+                (parts & OVERLAPS) != 0);
     }
 }

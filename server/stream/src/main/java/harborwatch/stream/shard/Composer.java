@@ -270,7 +270,8 @@ final class Composer {
                 ownership,
                 step.sensorModels(),
                 record.doubt,
-                record.relays);
+                record.relays,
+                record.overlaps);
         return new Commit.Draft(
                         epoch,
                         record.previous,

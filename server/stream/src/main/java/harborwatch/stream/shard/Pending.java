@@ -50,6 +50,7 @@ final class Pending {
     Doubt doubt;
 
     long cutAtMs;
+    boolean overlaps;
     ByteBuffer summaryPiece = ByteBuffer.allocate(0);
 
     @Nullable

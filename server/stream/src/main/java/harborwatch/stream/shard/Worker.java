@@ -45,7 +45,6 @@ final class Worker {
     // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
     private static final long RESTING_TICK_MS = 2_000;
     private static final long REST_AFTER_MS = 10_000;
-    private static final int MAX_PENDING_RECORDS = 3;
     private static final long HARMLESS_PUBLISHING_LAG_MS = 200;
     private static final long HARMLESS_DELIVERY_LAG_MS = 500;
     private static final long HOPELESS_PUBLISHING_LAG_MS = 2_000;
@@ -296,7 +295,7 @@ final class Worker {
     /** Group commit: a slow log gets fewer records, unless there is a full one to be made. */
     private boolean hasRoomInFlight() {
         return pending.isEmpty()
-                || (pending.size() < MAX_PENDING_RECORDS && stepper.composer().hasTracker() && queue.hasFullStep());
+                || (pending.size() < Commit.MOST_IN_FLIGHT && stepper.composer().hasTracker() && queue.hasFullStep());
     }
 
     private Stream<Batch> unanswered() {
@@ -318,6 +317,7 @@ final class Worker {
         record.restored = restored;
         record.summaryPiece = summaries.next();
         record.cutAtMs = lastRecordAtMs;
+        record.overlaps = !pending.isEmpty();
         if (queue.isStrained()) {
             stepper.composer().noteOverload();
         }
