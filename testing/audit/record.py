@@ -283,7 +283,10 @@ def load(folder: Path) -> Record:
                 _add_labels(record, event, reply["tracks"])
             case "playback":
                 record.playbacks.append(Playback(Box(*event["box"]), event["span"], event["asked"], event["lines"][0]))
-                _add_labels(record, event, event["lines"][0]["tracks"])
+                # Playback gives the names that held at its end.
+                end = event["span"][1] / 1000
+                then = {"asked": min(event["asked"], end), "at": min(event["at"], end + CLOCK_SLACK_S)}
+                _add_labels(record, event | then, event["lines"][0]["tracks"])
             case "cluster":
                 record.workers |= {(s["id"], s["epoch"], s["worker"]) for s in event["lines"][0] if s.get("worker")}
             case "outage":
