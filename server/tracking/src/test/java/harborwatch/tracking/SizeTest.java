@@ -192,6 +192,21 @@ class SizeTest {
         });
     }
 
+    @Test
+    void aShipGivesUpEvenAHullWithEndsOnceScansSeeSomethingAtItsAntenna() {
+        desk.play(0, 110, second -> {
+            if (second % 10 == 0) {
+                ship(6 * second - 140, 6, Outline.NONE);
+            }
+            hull(second, second > 20 && second % 12 == 0);
+            if (second >= 60) {
+                plot(second, 6 * second - 140, 0);
+            }
+        });
+
+        assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, 6 * 108, 0) < 25);
+    }
+
     /** Each end's track takes the middle's plots when they fall nearer to it. */
     @Test
     void twoTracksThatTakeTurnsAtAHullInACrowdBecomeOne() {

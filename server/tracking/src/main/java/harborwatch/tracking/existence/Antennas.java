@@ -118,7 +118,8 @@ public final class Antennas {
      * a ship that states no size, one at the antenna, or on the keel and as near to it as the echo is.
      */
     boolean isOnlyEcho(Position antenna, long timeMs, double echoM, Track ship, Track echo) {
-        if (Hull.isSeenToReach(echo, echoM, timeMs - Hull.ENDS_PLAIN_MS)) {
+        boolean isSeenToReach = Hull.isSeenToReach(echo, echoM, timeMs - Hull.ENDS_PLAIN_MS);
+        if (isSeenToReach && Hull.isStatedLong(ship)) {
             return true;
         }
         IntArrayList slots = room.around(antenna, timeMs, Hull.HALF_LONGEST_M);
@@ -128,8 +129,12 @@ public final class Antennas {
                 other.positionAt(timeMs, place);
                 offset.between(antenna.latE7, antenna.lonE7, place.latE7, place.lonE7);
                 toOther.at(offset.east, offset.north);
-                if (reachesTheAntenna(other, ship, echo, timeMs)
-                        || (!Hull.isStatedLong(ship) && isAsNear(other, ship, echo, echoM, timeMs))) {
+                // Ships in line can pass for a hull's ends, so nothing outweighs a track at the antenna itself.
+                boolean isRival = isSeenToReach
+                        ? isSteadilySeen(other) && toOther.length() < VACANT_M / 2
+                        : reachesTheAntenna(other, ship, echo, timeMs)
+                                || (!Hull.isStatedLong(ship) && isAsNear(other, ship, echo, echoM, timeMs));
+                if (isRival) {
                     return false;
                 }
             }
