@@ -3,7 +3,7 @@
 There is a file for each decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so each one's figures are those of its time.
 [Performance](../docs/performance.md) has today's.
 
-[Bugs](bugs/README.md) have an index of their own, and [cost-of-0.7.0](cost-of-0.7.0.md), [cost-of-0.8.0](cost-of-0.8.0.md) and [cost-of-0.9.0](cost-of-0.9.0.md) have what their fixes cost. [doubles-of-0.8.0](doubles-of-0.8.0.md) counts the long doubles that are left. [leads](leads.md) has the suspicions that are not yet bugs.
+[Bugs](bugs/README.md) have an index of their own, and [cost-of-0.7.0](cost-of-0.7.0.md), [cost-of-0.8.0](cost-of-0.8.0.md) and [cost-of-0.9.0](cost-of-0.9.0.md) have what their fixes cost. [doubles-of-0.8.0](doubles-of-0.8.0.md) and [doubles-of-0.9.0](doubles-of-0.9.0.md) count the long doubles that are left. [leads](leads.md) has the suspicions that are not yet bugs.
 [weaker-promises](weaker-promises.md) follows up each place where the manual promised less than the brief.
 
 Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): that the tracker mostly waits for memory, and that a used cluster collapses.
