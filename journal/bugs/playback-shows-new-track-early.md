@@ -13,3 +13,5 @@ first update that was shown.
 
 When a revised trail begins before the plain one, `Minute` now dates the first phase by the plain one. The earlier points stay in the trail.
 It costs such a track about 12 bytes in that minute. Minutes that 0.8.0 or an earlier release recorded stay as they were, since they do not say which points were revised.
+
+The audit passed with a backup, a restore and cell moves, and no storm. Its whole suite of crashes was not judged: on two cores its last backup timed out.

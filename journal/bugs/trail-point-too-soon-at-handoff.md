@@ -16,3 +16,5 @@ Fixing it as the minute is written was thought through again. It needs a change 
 
 **The cost.** A trail can end under 2 s before the track's newest position, which the same reply gives. A gap at a seam can be up to 2 s longer than it was.
 Playback of a box sees no point outside it. So where a track crosses the box's edge and a seam within the same 2 s, it can differ from the trail by a point.
+
+After the fix, none of 20,594 points in a shorter run came too soon.
