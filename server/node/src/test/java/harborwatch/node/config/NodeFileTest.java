@@ -59,6 +59,17 @@ final class NodeFileTest {
     }
 
     @Test
+    void aCrowdedNodeCommitsLessOften() throws IOException {
+        assertThat(folder.config(1).tuning().tickMs()).isEqualTo(25);
+        System.setProperty(NodeFile.CROWDED_PROPERTY, "true");
+        try {
+            assertThat(folder.config(1).tuning().tickMs()).isEqualTo(100);
+        } finally {
+            System.clearProperty(NodeFile.CROWDED_PROPERTY);
+        }
+    }
+
+    @Test
     void aHostWithAPortIsNotTakenForAnIpv6Address() {
         assertThatThrownBy(() -> folder.add(new Host("cafe:8401", "a"), 0)).hasMessageContaining("without a port");
     }
