@@ -141,10 +141,39 @@ The second row has the fewest slow answers. It may have met a quiet spell, but a
 
 The floods of reports that the nodes survived also had 1 to 9 long doubles, as [before](bugs/ships-doubled-in-deep-overload.md).
 
+## The gateway takes turns
+
+These runs came after 0.8.0. The nodes and the sender had cores of their own, but the rest of the machine was full for most runs, and not for those of 0.8.0. Each figure is one run of `harbor-watch flood --plain`, with a flood
+of 15 or 20 s. Most clusters had more cores until they were ready. [C4](bugs/c4-json-swamps-event-loops.md), [E7](bugs/e7-cold-cluster-is-late.md) and [F8](bugs/f8-ships-leave-screen-in-flood.md) explain the changes.
+
+| `--objects 3000 --times 95`, one core, 540,000 a second | saved a second, thousands | p99 on the stream, s | distress unconfirmed, of about 550 | least on screen, % |
+| --- | --- | --- | --- | --- |
+| 0.8.0; the first two void, the second with a profiler attaching | 5.5, 0.3, 4.2 | 4.5, 40, 4.8 | 2, 244, 0 | 97, no view, 95 |
+| A tick of 100 ms, paced reading and usual rates | 0.9 | 46 | 320 | no view |
+| A cheaper skim, with four loops and with eight | 0.9, 1.2 | 45, 30 | 276, 189 | no view |
+| Bodies wait in their sockets | 3.5 | 18 | 36 | 86 |
+| No usual rate for a sensor that floods; the second void | 22, 3.4, 5.5, 26 | 2.6, 7.7, 19, 2.4 | 0, 24, 42, 0 | 99.4, 92, 96, 99.5 |
+| **A wait in the sockets also paces reading (kept)** | 18, 20, 17 | 2.4, 2.2, 3.2 | 0, 0, 2 | 99.5, 98.2, 99.5 |
+| The same with a tick of 50 ms (dropped) | 8.8, 3.8, 4.3 | 2.5, 19, 19 | 0, 75, 49 | 91, 94, 88 |
+
+A p99 near 19 s is probably the checker's. It dates a report of unknown outcome from its first sending, and the simulated sensors send some again much later.
+
+| other floods | cores | build | saved a second, thousands | p99 on the stream, s | distress unconfirmed | least on screen, % | refused afterwards |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--objects 3000 --times 45` | 1 | kept | 9.3, 22 | 2.9, 2.2 | 14, 0 | 97.8, 99.6 | 62, 0 |
+| `--objects 6000 --times 40 --more-objects` | 2 | 0.8.0 | 13 | 2.1 | 6 | 88.9 | 50,026 |
+| | | earlier steps | 23, 18, 36 | 1.5, 1.6, 1.3 | 0, 0, 0 | 99.3, 98.3, 99.6 | 1,347, 2,095, 141 |
+| `--objects 6000 --times 12 --more-objects` | 2 | 0.8.0 | 26 | 1.3 | 0 | 99.2 | 0 |
+| | | kept | 43, 51, 81 | 1.7, 1.4, 1.3 | 0, 0, 0 | 99.5, 99.5, 99.7 | 818, 31, 443 |
+| | | a tick of 50 ms; the first void | 15, 32, 34 | 9.5, 1.5, 1.4 | 0, 0, 0 | 97.0, 99.3, 99.7 | 94, 0, 0 |
+
+So the longer tick seems to cost something: under 1% of an ordinary load is still refused for up to ten seconds after a flood of objects. We guess that these are late reports, which a strained worker refuses after half a second.
+
+An ordinary load and a storm of 2.7 times that were refused nothing, on one core and on two, as on 0.8.0. On one core the storm's p99 fell from 473 to 259 ms, and on two it rose from 140 to 191 ms.
+
 ## Not cured
 
-- **Plain JSON can still swamp the event loops,** at some rate. Every body is received and searched for distress, and streams share the loops
-  with uploads. At 450,000 a second on two cores, the audit still has 2% unanswered.
+- **At some rate, plain JSON cannot even be received.** Large bodies then get 503, with any distress that is in them.
 - A flood's first seconds, and a handover during one, take longer than 1.5 s on starved nodes. The compilers are then at work on code that has never run.
 - Refused JSON is still parsed, unless the gateway is behind. So what a plain sender gets saved falls as it offers more.
 - A report in doubt is sent until it is saved or late. After a pause in a flood, some are saved 10 s after they were first sent.

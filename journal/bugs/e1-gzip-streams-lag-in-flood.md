@@ -1,15 +1,22 @@
 # When a flood meets a storm's flush, compressed streams can fall 11 s behind
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: the outside audit
-- Test: `ShortOfTimeTest.aWorkerWithTimeToSpareAcceptsLessWhileCompressionIsFarBehind`
+- Test: `ShortOfTimeTest.aWorkerAcceptsNoMoreThanAnotherNodeCanPublish`, `UpdateStreamTest.aLiveStreamThatCannotSendIsSeenToFallBehind`
 
-On three machines of 4 cores, offered 850,000 reports a second, 10.7% took over 3 s to reach a gzip reader, in 6 runs of 6. The nodes were 16 to 38% idle and the
-client's machine was busy, so the cause is not known. Admission heeded the encoding of updates, but not their compression.
+On three machines of 4 cores, offered 850,000 reports a second, 10.7% took over 3 s to reach a gzip reader, in 6 runs of 6. A first fix had strained workers heed the wait in compression's queue, and was not enough.
 
-A strained worker now gives way while its node's compression or views are over 700 ms behind (`OverloadTest.lateViewsAndCompressionHoldBackAFloodButNoUsualLoad`).
-One that is not strained does not, since any reader could then close ingest by asking for old updates. Telling a live reader's work from that would close the gap.
+**The cause.** A stream with a few megabytes unsent is given no more. So that queue stays short however far the stream falls behind. Workers on other nodes did not hear of it at all.
 
-Whether this cures it is not known. On one machine, a gzip reader beside a flood was at most 1.4 s behind, both before and after. The run that shows it needs separate machines:
-`PYTHONPATH=testing python3 -m audit remote DIR --storm 60000 --flood-at 55 --seconds 380`.
+It showed on one machine with three nodes on four cores, one compressing thread each (`-XX:ActiveProcessorCount=3`), and two gzip readers on one node, with and without lineage. The flood was
+`harbor-watch flood --objects 12000 --times N --seconds 20`. With two compressing threads, nothing lagged.
+
+| N | worst lag of a gzip reader before, s | after, s | saved a second before, after |
+| --- | --- | --- | --- |
+| 10 | 4.5 | 2.0 | 205,000; 203,000 |
+| 14 | 6.2 | 2.5, 2.8 | 221,000; 223,000, 213,000 |
+
+**The fix.** A node measures how far its once-live streams are behind. That counts only while compression has had no rest, since otherwise the reader itself is slow. [All workers hear of it](e11-large-cluster-late-in-overload.md).
+
+The audit's run on separate machines was not repeated, so it is not shown that this was its only cause.

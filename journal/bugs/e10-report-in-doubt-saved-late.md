@@ -12,3 +12,6 @@ With one node of three paused for 3 s, in `harbor-watch flood --objects 3000 --t
 
 They are still refused once they have waited too long, and a pause can put more in doubt than the workers serve in 3 s. Ending the doubt without saving needs a refusal that also binds the earlier attempt,
 such as a deadline in each request. That was not tried.
+
+Letting resent rows wait 2.6 s, and not 1.2 s, was tried and dropped. The test then saved 8,175 of its 20,000, and a real run gained nothing. On two cores of their own, with `--times 40` and the same pause, the bug did not show:
+the flood's p99 was 1.9 s on 0.8.0, 1.7 s today and 2.2 s with that change, in one run each. So the test's model is not confirmed on real processes.

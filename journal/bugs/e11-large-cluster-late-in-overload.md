@@ -1,11 +1,18 @@
 # A large cluster that is overloaded can take up to 10 s to publish accepted reports
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `ShortOfTimeTest.aWorkerAcceptsNoMoreThanAnotherNodeCanPublish`
+- Test: `ShortOfTimeTest.aWorkerAcceptsNoMoreThanAnotherNodeCanPublish`, `GossipTest.everyNodeHearsOfALastingLagOfAHealthyNodesReaders`
 
-On 0.5.0, 48 nodes at 8 million reports a second were late on 9 of 18 coasts, and five busy nodes of 2 cores had a reader 40 s behind. Admission has been rebuilt since, but has not run on over six machines.
+On 0.5.0, 48 nodes at 8 million reports a second were late on 9 of 18 coasts, and five busy nodes of 2 cores had a reader 40 s behind.
 
-The test is a model of one cause, found by reading: a worker heeds only its own node's publishing, and a reader's node must publish every shard. Gossiping that lag would let one slow node
-close the whole cluster, so it was not done. The real case, `harbor-watch check --data DIR --coasts 18 --rate 450000`, against 48 nodes, was not run again.
+**The cause,** as far as it is known: a worker heeded only its own node's publishing, and a reader's node must publish every shard.
+
+**The fix.** Each heartbeat says how far its node is behind with streams, views and compression, once that has been over a second for two beats. Workers heed the worst node that is up, ready and not slow.
+We had feared that one node could then close the cluster. So a worker heeds it only while it admits a quarter more than it did while readers kept up (`ShortOfTimeTest.readersThatStayBehindCostTheUsualLoadNothing`).
+
+**What it costs.** A node whose readers stay behind keeps the cluster near its usual load, so a storm is then refused in part. A new worker takes its first 5 s as usual, so a takeover in a flood weakens the limit.
+Heartbeats have a new field.
+
+It was run on [three real nodes](e1-gzip-streams-lag-in-flood.md), one of which had the lagging readers. The case of 48 nodes was not run again.

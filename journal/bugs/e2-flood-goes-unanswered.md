@@ -21,3 +21,6 @@ On two busy cores, a sample put 9% of one flood's requests over 3 s, though none
 does in one step, so that refusals need not wait for it.
 
 To see it alone, run `PYTHONPATH=testing python3 -m audit local DIR --storm 3000 --node-cores 0-1 --faults calm flood`. That was not run again.
+
+[Pacing the gateway](c4-json-swamps-event-loops.md) helped, and did not cure it. On one core, 12 to 18% of a flood of 540,000 a second had no answer in 2 s, against 39 and 63% before. Nearly all were sent in its first five
+seconds. The first second's 25,000 to 45,000 rows are accepted before anything has queued. Pacing from the first body was not tried, since it would also refuse storms on busy machines. [The runs](../overload.md#the-gateway-takes-turns) have more.

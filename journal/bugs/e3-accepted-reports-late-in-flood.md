@@ -15,3 +15,6 @@ On two busy cores the stream's p99 in a flood of objects is now about 2 s, and t
 Why views are a second or two behind the stream was not traced.
 
 To see it alone, run `harbor-watch flood --data DIR --objects 3000 --times 95 --plain`, with three nodes on one core.
+
+Since the [gateway takes turns](c4-json-swamps-event-loops.md), five floods on one core had a p99 of 2.2 to 3.2 s on the stream, and 1.4 to 6.8 s in views. [The runs](../overload.md#the-gateway-takes-turns) have each.
+`harbor-watch faults overload-both` still fails: in one run on six cores of its own, p99 was 3.6 s, and 5.0 s in the worst ten seconds. That was not traced.

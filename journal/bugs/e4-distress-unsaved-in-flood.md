@@ -18,3 +18,7 @@ The three floods were run again on a busy machine. With `--objects 6000 --more-o
 **It stays open for one core.** There `--objects 3000 --times 95 --plain` left 241 of 481 unconfirmed, against 439 of 453 on 0.7.0, and `--times 45` left 1 of 511. The nodes can then hardly
 [receive the bytes](c4-json-swamps-event-loops.md), and distress lies among them. It was not traced how many of those were saved all the same. A reply confirms all lines or none, so distress in a
 request of its own is confirmed more surely.
+
+**Since the [gateway takes turns](c4-json-swamps-event-loops.md),** `--times 95` on one core left 0, 0 and 2 of about 560 unconfirmed, and `--times 45` left 14 and 0. Three runs of `--times 12` on two cores left none.
+[The runs](../overload.md#the-gateway-takes-turns) have the builds that did worse. The losses come in a flood's first seconds. In the run that lost 14, hardly any request got a verdict for five seconds, and then the harbor's shard changed worker.
+We guess that its step was that long, and that every shed body waited for it to tell its repeats. That was not traced. Past the rate at which a node can receive the bytes, distress inside large bodies cannot be found at all.

@@ -18,3 +18,7 @@ On two cores the first ten seconds now refuse nothing, and their worst second ha
 Heartbeats, views and the logs' writers alone take a third of that core. [The runs](../overload.md#on-starved-nodes) have more.
 
 The views and the sending of streams are still not rehearsed. A node that is started by `harbor-watch node` keeps the optimising compiler. A new cluster at 400,000 a second was not run again.
+
+At an ordinary 6,000 reports a second, three such nodes took 84% of their core, much of it for the fixed cost of 240 commits a second. Crowded nodes now commit every 100 ms (`NodeFileTest.aCrowdedNodeCommitsLessOften`), which adds about 50 ms
+to p99 on two cores. With 50 ms, floods on one core did much worse. In six runs on a core of their own, the first ten seconds then refused nothing, at a p99 of 0.35 s at worst. But those nodes had more cores until they were ready,
+and 0.8.0 also refused nothing on a core of its own. A busy core was not tried again, so this stays open.

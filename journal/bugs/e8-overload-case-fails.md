@@ -1,4 +1,4 @@
-# `harbor-watch faults overload` fails, with 3 to 5% of the first coast's timely reports refused where it allows 1%
+# On cores that other work shares, `harbor-watch faults overload` refuses 3 to 5% of the first coast's timely reports where it allows 1%
 
 - State: open
 - Kind: tests
@@ -19,4 +19,7 @@ A second, at the defaults on twelve cores that other tests also used, refused 2.
 An independent test of the fixes checked the change of load. It judged the case less strict than before, with good reason, and noted that the capacity is an estimate.
 
 The test is a model of the likely cause. Shares are of what the worker serves, and the CPU that receiving a flood takes is charged to nobody. In the seeded rig, a sender that needs a fifth of the core
-loses nothing while the flood takes 55% of it, and 19% of its rows at 60%. The real case, `harbor-watch faults overload overload-both`, was not run again.
+loses nothing while the flood takes 55% of it, and 19% of its rows at 60%.
+
+On six cores of its own, `harbor-watch faults overload` then passed with seeds 1, 2 and 3, and refused nothing of the first coast. The [gateway had changed](c4-json-swamps-event-loops.md), but 0.8.0 was not run there,
+so the quiet cores may be the whole reason. The model still fails, and no run has confirmed its cause. `overload-both` [still fails](e3-accepted-reports-late-in-flood.md).

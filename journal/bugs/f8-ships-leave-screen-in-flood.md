@@ -1,4 +1,4 @@
-# In a large flood, up to a fifth of the known ships can leave the screen
+# In a large flood, 2% of the known ships can leave the screen
 
 - State: open
 - Kind: overload
@@ -13,3 +13,7 @@ refused whatever water they lie in. With slow start, four such floods left 89 to
 Serving known water first within a sender's queue was not tried.
 
 To see it alone, run `harbor-watch flood --data DIR --objects 3000 --times 95 --plain`, with three nodes on one core.
+
+A gateway now learns each sensor's usual rate, and reads so much out of the bodies that it sheds (`FloodedGatewayTest.aSensorThatKeepsItsPaceIsStillSavedOutOfABodyThatIsShed`). With `--objects 6000 --times 40 --more-objects` on two cores,
+99.3, 98.3 and 99.6% stayed on the screen, against 88.9% before. On one core, floods of reports left 97.8 to 99.6%. So 99% is still missed in some runs. Giving a flooding sensor its usual rate too was tried and dropped: nearly every
+body then needs a reply that lists its lines. [The runs](../overload.md#the-gateway-takes-turns) have more.
