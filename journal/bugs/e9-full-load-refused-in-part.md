@@ -1,4 +1,4 @@
-# With a storm, 200 officers and a killed node, up to 0.6% of timely reports are refused
+# With a storm, 200 officers and a killed node, some timely reports are refused: 0.6% on quiet cores, and 4% on a full machine
 
 - State: open
 - Kind: overload
@@ -8,4 +8,6 @@
 Three runs left 0.59, 0 and 0.21% unsaved, where the aim is 0.1. The node is killed as the storm's flush begins, so the two that are left are probably short of time for some seconds. It was not traced.
 
 The test is a model of that guess: a successor that is three times slower at first refuses 0.6%. Nodes no longer throw away rehearsed code, which a standby could have lost before it took over.
-The real case, `harbor-watch faults whole-brief`, on 12 cores of its own, was not run again.
+
+The real case, `harbor-watch faults whole-brief`, was run on ten cores of a machine that was otherwise full. It left 0.9 and 4.3% unsaved, and 0.8.0 left 5.9% there. The last two fail its bound of 1%.
+Those cores seemed much slower than usual. No fix was tried, and the model's cause is not confirmed.
