@@ -80,6 +80,25 @@ final class CallsTest {
     }
 
     @Test
+    void aCallFindsATrackByWhatItSendsThoughASupervisorHasRenamedOrRemovedIt() {
+        int removed = addTrack();
+        picture.setHead(removed, 1, Status.TENTATIVE, Kind.VESSEL, TrackRows.FLAG_SUPPRESSED);
+        assertThat(call("dsc", "distress", 0)).isEqualTo("placed");
+
+        int renamed = addTrack();
+        picture.setPosition(renamed, nowMs.get(), 392_000_000, 230_000_000, 10, Float.NaN);
+        picture.setHead(renamed, 1, Status.LIVE, Kind.VESSEL, TrackRows.FLAG_IDENTITY_CORRECTED);
+        picture.setIdentity(renamed, Identity.mmsi(240_000_456), null);
+        picture.setMemo(renamed, 0, Identity.keyOf(SHIP));
+        picture.setMemo(renamed, 3, TrackRows.CORRECTED_MEMO);
+        nowMs.addAndGet(1_000);
+        assertThat(call("dsc", "cancelled", 0)).isEqualTo("over");
+
+        assertThat(saved.getLast().size()).isOne();
+        assertThat(saved.getLast().latE7[0]).isEqualTo(392_000_000);
+    }
+
+    @Test
     void aCancellationEndsACallThatAnotherFeedStillOffersButNotANewOne() {
         call("north", "distress", 0);
         nowMs.addAndGet(10_000);

@@ -40,6 +40,8 @@ public final class TrackRows {
     public static final int FLAG_HANDED_OVER = 128;
     /** From this format on, the memo of a suppressed track begins with the id that was removed. */
     public static final int CORRECTED_MEMO = 2;
+    /** The format of a suppressed track that is only kept for an undo. */
+    public static final int RELIC_MEMO = 4;
 
     static final int ID = 0;
     static final int HEAD = 1;
@@ -283,6 +285,18 @@ public final class TrackRows {
     /** The id of the track whose reports a suppressed one has taken over, and else zero. */
     public long suppressedFor(int row) {
         return (flags(row) & FLAG_SUPPRESSED) != 0 && (memo(row, 3) & 0xf) >= CORRECTED_MEMO ? memo(row, 0) : 0;
+    }
+
+    /** True if the track shows an identity, or if its transponder sends that one while a supervisor has set another. */
+    public boolean answersTo(int row, long key) {
+        boolean keepsSent = (flags(row) & (FLAG_IDENTITY_CORRECTED | FLAG_SUPPRESSED)) == FLAG_IDENTITY_CORRECTED
+                && (memo(row, 3) & 0xf) == CORRECTED_MEMO;
+        return identity(row) == key || (keepsSent && memo(row, 0) == key);
+    }
+
+    /** True if the track still takes the reports of an object that a supervisor has removed. */
+    public boolean followsRemoved(int row) {
+        return (flags(row) & FLAG_SUPPRESSED) != 0 && (memo(row, 3) & 0xf) != RELIC_MEMO;
     }
 
     /** A copy under other ids, in which a suppressed track names the new id of the track that it was merged into. */

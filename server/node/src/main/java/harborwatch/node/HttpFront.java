@@ -109,7 +109,7 @@ final class HttpFront implements AutoCloseable {
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
                 new EmergencyEndpoint(data.picture()::emergencies, calls, data.names()::find),
                 new CallEndpoint(
-                        data.picture()::tracksWithUnconfirmed,
+                        (_, _) -> data.picture().possibleCallers(),
                         signals -> data.router().submit(Submit.UNKNOWN_SENDER, signals),
                         calls,
                         ledger::isMuted,

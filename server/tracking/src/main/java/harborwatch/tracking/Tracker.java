@@ -122,6 +122,11 @@ public final class Tracker implements Tracking {
     }
 
     @Override
+    public void noteNewId(long oldId, long newId) {
+        tracks.heirs.noteNewId(oldId, newId);
+    }
+
+    @Override
     public void observe(Observations batch, long nowMs) {
         enter(nowMs);
         queue.add(batch);

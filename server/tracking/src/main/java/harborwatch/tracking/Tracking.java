@@ -21,6 +21,9 @@ public interface Tracking {
      */
     void restore(TrackRows tracks, byte[] sensorModels, long stoppedMs, long nowMs);
 
+    /** Says that a track goes on under a new id, for the sake of those that a supervisor has merged into it. */
+    default void noteNewId(long oldId, long newId) {}
+
     /** Applies or forwards each observation by the end of the step. The batch is not kept. */
     void observe(Observations batch, long nowMs);
 

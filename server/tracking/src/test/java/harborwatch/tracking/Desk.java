@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -185,6 +186,24 @@ final class Desk {
             trackers.get(number)
                     .restore(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
         }
+    }
+
+    /** Gives every track a new id, as a repair does in each shard alone. */
+    void renumber() {
+        TrackRows old = picture.rows().copy();
+        var newIds = new HashMap<Long, Long>();
+        IntStream.range(0, old.size()).forEach(row -> newIds.put(old.id(row), ++lastId));
+        for (int row = 0; row < old.size(); row++) {
+            Integer holder = holders.get(old.id(row));
+            picture.remove(old.id(row));
+            picture.put(
+                    old.renumbered(id -> Objects.equals(holders.get(id), holder) ? newIds.getOrDefault(id, id) : id),
+                    row);
+        }
+        newIds.forEach((id, newId) -> holders.put(newId, holders.getOrDefault(id, 0)));
+        inTransit.clear();
+        failOver(0);
+        newIds.forEach((id, newId) -> trackers.get(holders.getOrDefault(id, 0)).noteNewId(id, newId));
     }
 
     List<Integer> liveRows() {

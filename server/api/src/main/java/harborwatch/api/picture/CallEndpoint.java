@@ -184,11 +184,13 @@ public final class CallEndpoint implements Endpoints {
         TrackRows rows = tracks.rows();
         long identity = Identity.keyOf(call.identity());
         long nowMs = clock.millis();
-        boolean mayLackItsTrack = !tracks.missingShards().isEmpty()
-                && IntStream.range(0, rows.size()).noneMatch(row -> rows.identity(row) == identity);
+        // A track that a supervisor has ended or merged counts only if no other shows the craft.
+        boolean isShown =
+                IntStream.range(0, rows.size()).anyMatch(row -> rows.answersTo(row, identity) && rows.isOnScreen(row));
+        boolean mayLackItsTrack = !tracks.missingShards().isEmpty() && !isShown;
         var placing = new Placing(new Observations(1), new ArrayList<>(), mayLackItsTrack);
         for (int row = 0; row < rows.size(); row++) {
-            if (rows.identity(row) == identity) {
+            if (rows.answersTo(row, identity) && rows.isOnScreen(row) == isShown) {
                 var delivery = new Delivery(
                         rows.id(row), Condition.emergency(rows.condition(row)) != Emergency.NONE, call.timeMs());
                 if (!call.cancels()) {

@@ -146,7 +146,9 @@ public final class CorrectionEndpoint implements Endpoints {
                 fate.last() == Status.MERGED
                         && fate.survivor() == correction.into().id();
             case END -> fate.last() == Status.ENDED;
-            case UNDO -> rows.size() > 0 && (rows.flags(0) & TrackRows.FLAG_SUPPRESSED) == 0;
+            // One whose object is not being reported just ends.
+            case UNDO ->
+                rows.size() > 0 ? (rows.flags(0) & TrackRows.FLAG_SUPPRESSED) == 0 : fate.last() == Status.ENDED;
             case IDENTIFY ->
                 rows.size() > 0
                         && (rows.flags(0) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0

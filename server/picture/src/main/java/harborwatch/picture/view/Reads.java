@@ -51,7 +51,7 @@ public final class Reads {
         }
     }
 
-    private record CopyKey(Bbox box, boolean unconfirmed, List<Integer> missingShards) {}
+    private record CopyKey(Bbox box, boolean unconfirmed, boolean removed, List<Integer> missingShards) {}
 
     private final TileTable table;
     private final Mirror mirror;
@@ -72,8 +72,21 @@ public final class Reads {
                 box,
                 scope -> mayBePartial && hasWaitedForTheRest(scope),
                 scope -> copies.computeIfAbsent(
-                        new CopyKey(box, unconfirmed, scope.unconfirmed()),
+                        new CopyKey(box, unconfirmed, false, scope.unconfirmed()),
                         _ -> copy(find(box, unconfirmed, scope), scope)));
+    }
+
+    public CompletableFuture<TrackList> possibleCallers() {
+        return read(
+                Bbox.WORLD,
+                this::hasWaitedForTheRest,
+                scope -> copies.computeIfAbsent(new CopyKey(Bbox.WORLD, true, true, scope.unconfirmed()), _ -> {
+                    List<Entry> found = find(Bbox.WORLD, true, scope);
+                    table.entries().stream()
+                            .filter(entry -> entry.tile.rows.followsRemoved(entry.slot) && !scope.withholds(entry))
+                            .forEach(found::add);
+                    return copy(found, scope);
+                }));
     }
 
     public CompletableFuture<Fate> fate(long id) {

@@ -22,6 +22,8 @@ import harborwatch.tracking.Parcel;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -61,6 +63,9 @@ final class Composer {
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
+    /** What a repair has renumbered, until the tracker is told. */
+    private Long2LongMap newIds = new Long2LongOpenHashMap(0);
+
     private @Nullable Tracking tracker;
     private @Nullable TrackRows onTrial;
     private ShardCounters received;
@@ -104,6 +109,7 @@ final class Composer {
         Repair.Part repair = record.repair.new Part(this::newTrackId);
         Step step = Step.of(rewrite.renumbers() ? repair.renumber(rewrite.rows()) : rewrite.rows());
         repair.finish(step);
+        repair.listNewIds(newIds);
         return encode(record, step, rewrite.released().toLongArray());
     }
 
@@ -121,6 +127,10 @@ final class Composer {
             Pending record, long clusterTimeMs, StepInput input, List<IdSet> earlierIds, @Nullable Parcel faulty) {
         begin(record, clusterTimeMs);
         Tracking tracking = tracker();
+        if (!newIds.isEmpty()) {
+            newIds.forEach(tracking::noteNewId);
+            newIds = new Long2LongOpenHashMap(0);
+        }
         territory.useHint(context.directory().cells());
         for (Ghosts update : input.ghosts()) {
             tracking.acceptGhosts(update.fromShard(), update.ghosts(), logTime);
@@ -144,6 +154,7 @@ final class Composer {
             Salvage.add(faulty, step, this::newTrackId);
         }
         repair.finish(step);
+        repair.listNewIds(newIds);
         long[] released = writeToNeighbours(record, step);
         releasing.forEach(move -> record.transfers.add(move.release(outgoing, logTime)));
         published = step.changes().size() > 0;

@@ -100,6 +100,13 @@ record Repair(
             return raised.renumbered(id -> newIds.getOrDefault(id, id));
         }
 
+        /** Adds each new id, by the old one. */
+        void listNewIds(Long2LongMap newIds) {
+            for (int row = 0; row < merged.size(); row++) {
+                newIds.put(merged.id(row), merged.mergedInto(row));
+            }
+        }
+
         /** Adds the old ids' last rows. */
         void finish(Step step) {
             for (int row = 0; row < merged.size(); row++) {

@@ -5,6 +5,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.existence.Casualties;
+import harborwatch.tracking.existence.Dormancy;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
@@ -112,6 +113,7 @@ final class Recovery {
                 && gapMs < Math.max(LEAST_WAIT_MS, (MOST_GAPS + 0.5) * periodMs)
                 && !track.isGhost()
                 && !track.isBeacon()
+                && !Dormancy.holds(track)
                 && !Casualties.excludes(track, plot)
                 && (!track.isInDistress() || plot.signals())
                 && !Identities.hadAFixLast(track)

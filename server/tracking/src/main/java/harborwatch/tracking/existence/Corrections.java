@@ -61,6 +61,7 @@ public final class Corrections {
             return;
         }
         if (hasRunOut(track)) {
+            var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
             track.removal = null;
             changes.touch(track);
         } else if (removal.survivorId != 0 && !track.isOverdue(clock.awakeMs())) {
@@ -210,7 +211,7 @@ public final class Corrections {
             case IDENTIFY -> {
                 String text = correction.identity();
                 long identity = text == null ? Identity.NONE : Identity.keyOf(text);
-                track.label = new Track.Label(identity, Identity.needsText(identity) ? text : null);
+                tracks.labels.set(track, new Track.Label(identity, Identity.needsText(identity) ? text : null));
             }
         }
     }
@@ -240,7 +241,8 @@ public final class Corrections {
             return;
         }
         if (survivor.label == null && !survivor.hasIdentity()) {
-            survivor.label = merged.label == null && merged.hasIdentity() ? merged.ownLabel() : merged.label;
+            tracks.labels.set(
+                    survivor, merged.label == null && merged.hasIdentity() ? merged.ownLabel() : merged.label);
         }
         changes.touch(survivor);
         var _ = partedM(merged, suppress(merged, Status.MERGED, survivor.id), survivor);
@@ -264,7 +266,11 @@ public final class Corrections {
     }
 
     private void undo(Track track, @Nullable Track survivor) {
-        if (!track.isRelic()) {
+        if (Dormancy.holds(track) && !sharesAlarm(track, survivor)) {
+            // It does not know where its object is. Reports of that will start a track.
+            takeBackName(track, survivor);
+            changes.finish(track, Status.ENDED, 0);
+        } else if (!track.isRelic()) {
             restore(track, survivor);
         } else if (survivor != null && !survivor.isSuppressed()) {
             relics.undo(track, survivor);
@@ -272,14 +278,20 @@ public final class Corrections {
         }
     }
 
-    /** Shows a suppressed track again, and takes back the name that the merge lent to the survivor. */
-    private void restore(Track track, @Nullable Track survivor) {
+    private void takeBackName(Track track, @Nullable Track survivor) {
         if (survivor != null
                 && !survivor.isGhost()
                 && track.hasIdentity()
                 && track.ownLabel().equals(survivor.label)) {
-            survivor.label = null;
+            tracks.labels.set(survivor, null);
             changes.touch(survivor);
+        }
+    }
+
+    /** Shows a suppressed track again, and takes back the name that the merge lent to the survivor. */
+    private void restore(Track track, @Nullable Track survivor) {
+        if (!sharesAlarm(track, survivor)) {
+            takeBackName(track, survivor);
         }
         track.removal = null;
         track.status = Status.LIVE;
@@ -287,6 +299,21 @@ public final class Corrections {
         track.score = (float) Math.max(track.score, Score.TO_SHOW);
         changes.touch(track);
         edges.ghosts.announce(track);
+    }
+
+    /**
+     * As a merge ends, an alarm that came by the name that it lent may be either's. Both then have it, and the name, by
+     * which it is cancelled.
+     */
+    private boolean sharesAlarm(Track track, @Nullable Track survivor) {
+        if (survivor == null
+                || !survivor.isInDistress()
+                || !track.hasIdentity()
+                || !survivor.isLabelled(track.identity)) {
+            return false;
+        }
+        changes.passAlarm(survivor, track);
+        return true;
     }
 
     private @Nullable Track ours(Correction.Target target) {

@@ -89,6 +89,9 @@ final class Duplicates {
     boolean admit(Track track) {
         boolean isNew = !track.wasEverLive;
         IntArrayList around = neighbours(track, isNew ? LOST_SEARCH_M + 8 * track.speedMps() : Hull.HALF_LONGEST_M);
+        if (resumesDormant(track, around)) {
+            return false;
+        }
         Track lost = isNew ? successions.lostPredecessor(track, around) : null;
         if (lost != null && !leavesItToTheFix(lost, track)) {
             merge(track, lost);
@@ -109,6 +112,26 @@ final class Duplicates {
             }
         }
         return true;
+    }
+
+    /** True while a new track is kept off the screen, to see whether it carries on a dormant one. */
+    boolean mayResumeDormant(Track track) {
+        return !track.wasEverShown && Dormancy.predecessorOf(track, neighbours(track, 0), tracks) != null;
+    }
+
+    /** True if a new track has been merged into a dormant one, or must wait for that to be decided. */
+    private boolean resumesDormant(Track track, IntArrayList around) {
+        Track dormant = track.wasEverLive ? null : Dormancy.predecessorOf(track, around, tracks);
+        if (track.hits < Dormancy.HITS_TO_RESUME) {
+            return dormant != null;
+        }
+        if (dormant != null && dormant.isGhost()) {
+            edges.sendToMerge(track, dormant);
+        } else if (dormant != null) {
+            dormant.wasGivenUp = false;
+            changes.mergeInto(track, dormant, true);
+        }
+        return dormant != null;
     }
 
     /**
@@ -219,7 +242,10 @@ final class Duplicates {
     void reviewUnproven(Track track) {
         boolean overdue = isOverdue(track);
         IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
-        if (parts.joinsEcho(track, around) || track.mooring != null || turns.join(track, around)) {
+        if (resumesDormant(track, around)
+                || parts.joinsEcho(track, around)
+                || track.mooring != null
+                || turns.join(track, around)) {
             return;
         }
         for (int i = 0; i < around.size(); i++) {

@@ -90,6 +90,8 @@ public final class Lifecycle {
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
     private final Queue<Track> ready = new ArrayDeque<>();
+    /** Until when one of our tracks may be dormant. Each review of one puts this off. */
+    private long dormantUntilAwakeMs = Long.MIN_VALUE;
 
     public Lifecycle(
             Tracks tracks,
@@ -129,6 +131,7 @@ public final class Lifecycle {
     public void countHit(Track track, Report report) {
         track.hits = Math.min(track.hits + 1, 255);
         track.missesInARow = 0;
+        track.wasGivenUp = false;
         track.heardAwakeMs = Math.max(track.heardAwakeMs, report.dueAwakeMs);
         track.flags &= ~TrackRows.FLAG_COASTING;
         vigilance.noteReport(track);
@@ -216,7 +219,7 @@ public final class Lifecycle {
             if (!track.wasEverLive && !track.isBehind && track.patch != null) {
                 track.patch.countStray();
             }
-            changes.finish(track, Status.ENDED, 0);
+            giveUp(track);
         } else if (track.isLive()) {
             reviewLive(track, quietMs, supportedByFixes);
         } else if (track.isLoneFix() && isAnswered(track)) {
@@ -232,6 +235,21 @@ public final class Lifecycle {
         if (tracks.holds(track) && !track.isGhost() && !track.isCandidate()) {
             classify(track);
         }
+    }
+
+    /** Ends a track, unless it holds a correction. */
+    private void giveUp(Track track) {
+        if (!track.isSuppressed() || track.isInDistress() || isStranded(track) || Namesakes.isOutlived(track, tracks)) {
+            changes.finish(track, Status.ENDED, 0);
+            return;
+        }
+        // Misses may have made it dormant since its last row.
+        if (!track.wasGivenUp) {
+            changes.touch(track);
+        }
+        track.wasGivenUp = true;
+        dormantUntilAwakeMs = clock.awakeMs() + QUIET_TO_END_MS;
+        Score.giveUp(track);
     }
 
     /** True for a moment, once the neighbours have had time to say whether they have a lone fix's identity. */
@@ -339,7 +357,8 @@ public final class Lifecycle {
                     || duplicates.fellSilentWithBeacon(track);
         } else {
             unconfirmed = (isSteady(track) || (!track.isWithheld() && isProbablyReal(track, quietMs)))
-                    && !duplicates.isBarredByAGhost(track);
+                    && !duplicates.isBarredByAGhost(track)
+                    && !(clock.awakeMs() < dormantUntilAwakeMs && duplicates.mayResumeDormant(track));
         }
         if (unconfirmed != track.isUnconfirmed) {
             track.isUnconfirmed = unconfirmed;
@@ -359,7 +378,7 @@ public final class Lifecycle {
             track.distinctUntilMs = tracing.distinctUntilMs(track);
         });
         tracing.inDoubt().forEach(changes::doubtId);
-        lost.forEach(track -> changes.finish(track, Status.ENDED, 0));
+        lost.forEach(this::giveUp);
     }
 
     /** Downtime is not silence, so it ends no track. But the object has gone on, unwatched. */

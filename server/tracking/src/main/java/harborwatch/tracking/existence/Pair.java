@@ -98,6 +98,8 @@ final class Pair {
                 || (track.isInDistress() && other.isInDistress() && Identities.conflict(track, other))
                 || Casualties.areApart(track, other)
                 || (track.label != null && other.label != null && !track.label.equals(other.label))
+                || Dormancy.holds(track)
+                || Dormancy.holds(other)
                 || track.isFarCoarserThan(other)
                 || other.isFarCoarserThan(track)
                 || wereTwoBeforeAnOutage(track, other)

@@ -32,14 +32,14 @@ final class Relics {
         relic.birthMs = mergedMs;
         relic.identity = survivor.identity;
         relic.identityText = survivor.identityText;
-        relic.label = survivor.label;
+        tracks.labels.set(relic, survivor.label);
         changes.touch(relic);
 
         if (Identities.conflict(merged, survivor)) {
-            survivor.label = survivor.label == null ? survivor.ownLabel() : survivor.label;
+            tracks.labels.set(survivor, survivor.label == null ? survivor.ownLabel() : survivor.label);
             tracks.holders.unbind(survivor);
         } else if (survivor.label == null && !survivor.hasIdentity()) {
-            survivor.label = merged.label;
+            tracks.labels.set(survivor, merged.label);
         }
         changes.mergeInto(merged, survivor, true);
     }
@@ -66,7 +66,7 @@ final class Relics {
             Track former = tracks.add();
             copy(relic, former);
             tracks.holders.bind(former, relic.identity, relic.identityText);
-            former.label = relic.label;
+            tracks.labels.set(former, relic.label);
             former.heardAwakeMs = clock.awakeMs() - (clock.nowMs() - former.timeMs);
             former.status = Status.LIVE;
             former.wasEverLive = true;
@@ -80,7 +80,7 @@ final class Relics {
         copy(survivor, relic);
         tracks.detections.copy(survivor, relic);
         tracks.holders.bind(relic, heard.identity(), heard.text());
-        relic.label = wasLent ? null : survivor.label;
+        tracks.labels.set(relic, wasLent ? null : survivor.label);
         changes.passAlarm(survivor, relic);
         changes.finish(survivor, Status.ENDED, 0);
         tracks.index.follow(relic);

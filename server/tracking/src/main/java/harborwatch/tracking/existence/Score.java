@@ -61,6 +61,11 @@ public final class Score {
         track.vouchedUntilAwakeMs = track.hasIdentity() ? track.vouchedUntilAwakeMs : 0;
     }
 
+    /** Makes a track that was once live just hopeless, so that one fix gives it hope again. */
+    static void giveUp(Track track) {
+        track.score = (float) (TO_END - 1);
+    }
+
     /** What a track that may not be real pays extra for a report. */
     public static double doubt(Track track) {
         return track.score < BEYOND_DOUBT ? (BEYOND_DOUBT - track.score) * DOUBT_PER_POINT : 0;

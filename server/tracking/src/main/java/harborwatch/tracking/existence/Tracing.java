@@ -83,7 +83,12 @@ final class Tracing {
                 track.positionAt(nowMs, place), nowMs, reach.spread(square(radiusM), 0, square(radiusM)), 1);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            if (other != null && other != track && other.wasEverLive && other.birthMs < track.timeMs) {
+            if (other != null
+                    && other != track
+                    && other.wasEverLive
+                    && other.birthMs < track.timeMs
+                    && !isMergedInto(track, other)
+                    && !isMergedInto(other, track)) {
                 other.positionAt(nowMs, otherPlace);
                 gap.between(place.latE7, place.lonE7, otherPlace.latE7, otherPlace.lonE7);
                 // A ship that has steered off its course keeps clear of one that lies still.
@@ -110,6 +115,11 @@ final class Tracing {
     /** A downtime leaves no scans that saw two ships together. For a while, their having been live stands in for those. */
     long distinctUntilMs(Track track) {
         return track.isPublishedLive() && wasDown(track) ? clock.nowMs() + DISTINCT_MS : track.distinctUntilMs;
+    }
+
+    /** The two are then one object, and no doubt to each other. */
+    private static boolean isMergedInto(Track track, Track survivor) {
+        return track.removal != null && track.removal.survivorId == survivor.id;
     }
 
     private boolean wasDown(Track track) {

@@ -4,6 +4,7 @@ import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.existence.Blindness;
 import harborwatch.tracking.existence.Casualties;
+import harborwatch.tracking.existence.Dormancy;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.geometry.Measurement;
@@ -86,6 +87,9 @@ public final class Gate {
 
     public double cost(Track track, Report report, double widestSquared) {
         if (track.identity != report.identity && (track.isBeacon() || report.isBeacon())) {
+            return NO_FIT;
+        }
+        if (Dormancy.holds(track) && !(report.hasIdentity() && report.identity == track.identity)) {
             return NO_FIT;
         }
         if (Casualties.excludes(track, report)) {

@@ -43,6 +43,7 @@ public final class FixAssociator {
     private final Gate gate;
     private final Antennas antennas;
     private final LastWord lastWord;
+    private final CorrectedCallers correctedCallers;
     private final Contest contest = new Contest();
     private boolean isRelayed;
     /** The fix in hand is one that its track took long ago, and so says nothing of where the ship is. */
@@ -56,10 +57,17 @@ public final class FixAssociator {
         this.births = births;
         gate = new Gate(tracks);
         antennas = new Antennas(tracks);
+        correctedCallers = new CorrectedCallers(tracks, changes, edges);
         lastWord = new LastWord(tracks, changes, updater);
     }
 
     public void associate(Report fix, double newTrackCost) {
+        Track corrected = correctedCallers.find(fix);
+        if (corrected != null) {
+            updater.list(corrected, fix);
+            correctedCallers.cancelStrayCalls(fix);
+            return;
+        }
         isRelayed = isSurelyOld = false;
         Track fitted = bestTrack(fix, newTrackCost);
         Track track = fitted;

@@ -27,7 +27,7 @@ public final class Relays {
     /** A tenth of a minute, as long-range AIS gives it, or three decimals of a degree. */
     static final double ROUNDED_M = 200;
     /** A minute of latitude. */
-    private static final double CALL_M = 1_852;
+    static final double CALL_M = 1_852;
 
     /** A hash of a fix and its track's id, above 16 bits of its fingerprint. */
     private long[] fixes = {};

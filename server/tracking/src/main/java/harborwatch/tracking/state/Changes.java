@@ -256,7 +256,7 @@ public final class Changes {
             heir.version = holder.version;
             heir.birthMs = holder.birthMs;
             heir.wasEverLive = true;
-            heir.label = holder.label;
+            tracks.labels.set(heir, holder.label);
             heir.identityIntervalS = holder.identityIntervalS;
             if (!heir.hasIdentity()) {
                 copyFixes(holder, heir);
@@ -278,7 +278,7 @@ public final class Changes {
             passAlarm(holder, heir);
         }
         tracks.holders.unbind(holder);
-        holder.label = null;
+        tracks.labels.set(holder, null);
         holder.fixCourse = null;
         holder.outline = Outline.NONE;
         if (holder.hasEcho()) {
@@ -341,7 +341,7 @@ public final class Changes {
         closeId(track, last, survivor);
         track.status = Status.TENTATIVE;
         track.isUnconfirmed = track.wasEverLive = track.wasEverShown = false;
-        track.label = null;
+        tracks.labels.set(track, null);
         track.version = 0;
         track.birthMs = track.timeMs;
         touch(track);

@@ -35,7 +35,7 @@ final class Distress {
 
     /** Call it for every report that is listed on the track. Returns true if that concerns its alarm. */
     static boolean hear(Track track, Report report) {
-        if (report.hasIdentity() && !report.cancels()) {
+        if (report.hasIdentity() && !report.cancels() && !track.isLabelled(report.identity)) {
             track.isOnlyCalled =
                     report.signals() && (!track.hasIdentity() || (track.isOnlyCalled && !report.hasVelocity()));
         }

@@ -1,6 +1,7 @@
 package harborwatch.tracking.state;
 
 import harborwatch.model.Correction.Target;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /** Remembers under which id the object of a track went on, when that track was lately merged or suppressed. */
@@ -12,6 +13,9 @@ public final class Heirs {
 
     private final Tracks tracks;
     private final Long2ObjectLinkedOpenHashMap<Target> byId = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** A repair renumbers all of a shard's tracks at once, and the shard that asks for one may be down for long. */
+    private final Long2LongOpenHashMap newIds = new Long2LongOpenHashMap(0);
 
     Heirs(Tracks tracks) {
         this.tracks = tracks;
@@ -25,6 +29,10 @@ public final class Heirs {
         }
     }
 
+    public void noteNewId(long id, long newId) {
+        newIds.put(id, newId);
+    }
+
     /** The newest id and shard that are known here for a track's object. */
     public Target follow(Target from, int self) {
         Target target = from;
@@ -33,7 +41,8 @@ public final class Heirs {
             if (track != null) {
                 return new Target(track.id, track.isGhost() ? track.ghostOf : self);
             }
-            Target heir = byId.get(target.id());
+            long newId = newIds.get(target.id());
+            Target heir = newId == 0 ? byId.get(target.id()) : new Target(newId, Track.NONE);
             if (heir == null) {
                 break;
             }

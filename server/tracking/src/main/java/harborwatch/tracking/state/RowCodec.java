@@ -48,7 +48,7 @@ public final class RowCodec {
     private static final int FORMAT = 1;
     private static final int CORRECTED_FORMAT = TrackRows.CORRECTED_MEMO;
     private static final int MERGED_FORMAT = 3;
-    private static final int RELIC_FORMAT = 4;
+    private static final int RELIC_FORMAT = TrackRows.RELIC_MEMO;
     private static final int FIELD_BITS = 12;
     private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
     private static final int GAP_UNIT_M = Removal.GAP_WRAP_M >> FIELD_BITS;
@@ -313,7 +313,7 @@ public final class RowCodec {
         }
         track.removal = !isSuppressed ? null : hasMemo ? readRemoval(rows, row, format) : new Removal(0, 0, 0, false);
         if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) == 0) {
-            track.label = null;
+            tracks.labels.set(track, null);
             if (track.isRelic()) {
                 track.identity = rows.identity(row);
                 track.identityText = rows.identityText(row);
@@ -321,7 +321,7 @@ public final class RowCodec {
                 tracks.holders.bind(track, rows.identity(row), rows.identityText(row));
             }
         } else {
-            track.label = new Track.Label(rows.identity(row), rows.identityText(row));
+            tracks.labels.set(track, new Track.Label(rows.identity(row), rows.identityText(row)));
             long heard = hasMemo && !isSuppressed ? rows.memo(row, 0) : Identity.NONE;
             tracks.holders.bind(track, Identity.isPacked(heard) ? heard : Identity.NONE, null);
         }

@@ -115,6 +115,9 @@ public final class Track extends Vitals {
     /** Set while its transponder's fixes lie elsewhere. */
     public @Nullable Dissent dissent;
 
+    /** Its row says that it is dormant; see {@code Dormancy}. */
+    public boolean wasGivenUp;
+
     /** Until when it is not handed on. */
     public long stayAwakeMs;
 
@@ -254,6 +257,11 @@ public final class Track extends Vitals {
     /** The identity that its transponder sends. */
     public Label ownLabel() {
         return new Label(identity, identityText);
+    }
+
+    /** True if a supervisor has given it an identity that its transponder does not send. */
+    public boolean isLabelled(long given) {
+        return label != null && label.identity() == given && identity != given;
     }
 
     /** True if this track is suppressed, and another has begun since. That one must not bring the object back. */

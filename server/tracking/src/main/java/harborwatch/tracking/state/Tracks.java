@@ -8,6 +8,7 @@ import harborwatch.tracking.filtering.Tallies;
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.identity.Holders;
+import harborwatch.tracking.identity.Labels;
 import harborwatch.tracking.identity.Relays;
 import harborwatch.tracking.sensor.RadarCover;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -25,6 +26,7 @@ public final class Tracks {
     public final Trails trails = new Trails(filters);
     public final TrackIndex index;
     public final Holders holders = new Holders();
+    public final Labels labels = new Labels();
     public final Relays relays = new Relays();
     public final Heirs heirs = new Heirs(this);
 
@@ -105,6 +107,7 @@ public final class Tracks {
         ghosts -= track.isGhost() ? 1 : 0;
         byId.remove(track.id);
         holders.unbind(track);
+        labels.set(track, null);
         index.remove(track);
         bySlot[track.slot] = null;
         freeSlots.add(track.slot);

@@ -38,7 +38,7 @@ public abstract sealed class Vitals extends Estimate permits Track {
 
     public @Nullable String identityText;
 
-    /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. */
+    /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. Set by {@code Labels}. */
     public Track.@Nullable Label label;
 
     /** Set while a supervisor has its object removed from the picture. */
