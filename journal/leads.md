@@ -16,7 +16,6 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 ## Seen, but not yet traced
 
 - With a heap of 1 GB or less, a node near its limit of tracks ran out of memory in 2 runs of 4.
-- In a recorded run with long pauses and a vouch, 8 of 52 tracks that a supervisor had ended did not stay off the screen.
 - Power cuts amid `add` or `drain` left `abandoned/` folders, though nothing was lost.
 - Beside 200 readers of snapshots, a steady sender got 429 for two posts in five, under 0.7.0 too.
 

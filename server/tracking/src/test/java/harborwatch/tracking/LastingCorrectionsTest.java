@@ -214,6 +214,24 @@ class LastingCorrectionsTest {
         assertThat(desk.liveRows()).hasSize(2);
     }
 
+    @Test
+    @KnownBug("takeover-just-after-vouch-undoes-merge")
+    void aMergeAcrossABorderOutlastsNewIdsAndATakeoverAtOnce() {
+        IntConsumer traffic = second -> {
+            desk.fix("ais", SENT, 4 * second, 950, 4, 90);
+            plot(second, 4 * second, 1_250);
+        };
+        desk.play(0, 30, traffic);
+        desk.correct(Action.MERGE, idNear(116, 950), idNear(112, 1_250), null);
+        desk.play(30, 50, traffic);
+
+        desk.renumber();
+        desk.failOver(0);
+        desk.play(50, 80, traffic);
+
+        assertThat(desk.liveRows()).hasSize(1);
+    }
+
     private long endAnEcho(double speedMps) {
         IntConsumer traffic = second -> {
             farBoats(second);

@@ -7,6 +7,10 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.tracking.Tracker;
+import harborwatch.tracking.Tracking;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -14,7 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
-    private final ShardRig rig = new ShardRig();
+    private final Map<Object, Object> toldIds = new HashMap<>();
+    private final ShardRig rig = new ShardRig((territory, ids) -> notingNewIds(new Tracker(territory, ids)));
 
     @Test
     void aVouchRenumbersAShipUnderWayButNeitherACasualtyNorAShipAtRest() {
@@ -42,6 +47,19 @@ class RepairTest {
                         .mapToObj(row -> ships.identity[row])
                         .map(ship -> Objects.equals(after.get(ship), before.get(ship))))
                 .containsExactly(false, true, true);
+        assertThat(toldIds)
+                .as("what the tracker can tell a shard that has merged a track into one of these")
+                .isEqualTo(Map.of(before.get(ships.identity[0]), after.get(ships.identity[0])));
+    }
+
+    private Tracking notingNewIds(Tracking real) {
+        return (Tracking) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Tracking.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("noteNewId")) {
+                        toldIds.put(arguments[0], arguments[1]);
+                    }
+                    return method.invoke(real, arguments);
+                });
     }
 
     private Map<Long, Long> idsByIdentity() {
