@@ -136,6 +136,40 @@ class LastingCorrectionsTest {
     }
 
     @Test
+    void anEndOutlastsAnOutageAndABacklogThatComesOutOfOrder() {
+        var wrong = IntStream.range(0, 60).filter(seed -> !new LastingCorrectionsTest().holdsInNoise(seed));
+
+        assertThat(wrong).isEmpty();
+    }
+
+    private boolean holdsInNoise(int seed) {
+        noise.setSeed(seed * 7_919L);
+        IntConsumer traffic = second -> {
+            plot(second, 5 * second, 0);
+            plot(second, 5 * second, 150);
+        };
+        desk.play(0, 21, traffic);
+        desk.correct(Action.END, idNear(100, 0), 0, null);
+        desk.play(21, 32, traffic);
+        if (seed % 2 == 0) {
+            desk.failOver(48_000);
+        } else {
+            desk.nowMs += 48_000;
+        }
+        desk.play(80, 111, second -> {
+            traffic.accept(second);
+            for (int ageS = 3; second == 81 && ageS < 22; ageS += ageS % 6 == 1 ? 8 : 2) {
+                for (int northM : new int[] {0, 150}) {
+                    desk.report("radar", 5 * (second - ageS), northM);
+                    desk.stateError(8);
+                    desk.backdate(1_000L * ageS);
+                }
+            }
+        });
+        return desk.liveRows().size() == 1 && desk.missM(desk.liveRows().getFirst(), 550, 150) < 40;
+    }
+
+    @Test
     @KnownBug("correction-lost-when-its-boat-cannot-be-traced")
     void aMergeOutlastsAnOutageThatCostsItsSurvivorItsId() {
         IntConsumer traffic = second -> IntStream.of(0, 150, 300).forEach(northM -> plot(second, 5 * second, northM));

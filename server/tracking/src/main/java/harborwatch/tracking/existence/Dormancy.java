@@ -48,12 +48,13 @@ public final class Dormancy {
         return nearest == null || hasABetterHeir(nearest, track, around, tracks) ? null : nearest;
     }
 
-    /** After an outage, its neighbours have new tracks too. */
+    /** After an outage, its neighbours have new tracks too. The pieces that a backlog leaves behind do not count. */
     private static boolean hasABetterHeir(Track dormant, Track track, IntArrayList around, Tracks tracks) {
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null
                     && other.hits > 1
+                    && track.timeMs - other.timeMs < track.usualGapMs / 2
                     && carriesOn(other, dormant)
                     && missM(other, dormant) < missM(track, dormant)
                     && Course.of(other).distanceTo(track) > APART_M) {

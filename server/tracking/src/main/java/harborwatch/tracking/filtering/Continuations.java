@@ -2,6 +2,7 @@ package harborwatch.tracking.filtering;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.existence.Dormancy;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -62,6 +63,7 @@ final class Continuations {
                 && other.trail != null
                 && !other.isGhost()
                 && !other.isCandidate()
+                && !Dormancy.holds(other)
                 && !piece.differsInNatureFrom(other)
                 && !Identities.conflict(piece, other);
     }
