@@ -25,7 +25,8 @@ it is far smaller than on the seeds that were tuned on.
 - The storm's long double came of one of these fixes. In a convoy, the ships ahead and astern passed for a hull's ends, so a ship kept the next one as its echo. That was mended afterwards
   (`SizeTest.aShipGivesUpEvenAHullWithEndsOnceScansSeeSomethingAtItsAntenna`), and its seed then had no spell of over 5 s. The other rows were not run again.
 - The real coast's was a ship of 237 m that dropped its echo as it sped up in a turn. It has had no fix.
-- `outage` is a little worse. Its id switches rose with the rules for [resuming after an outage](bugs/b1-wrong-ship-after-outage.md), and were 25.4 before those. In both releases two tracks passed between transponders.
+- `outage` was a little worse, because `Turns` merged neighbours while ships were being found again. It now waits 40 s after an outage, which has no test of its own. The same seeds then had no spell of over 5 s,
+  97.81% on the screen and 95.85% live. Its id switches rose with the rules for [resuming after an outage](bugs/b1-wrong-ship-after-outage.md), and were 25.4 before those. In both releases two tracks passed between transponders.
 
 The aim was none in 100 storms, 12 full runs of `real-coast`, 4,000 seeds of the cluster simulation and `faults overload`. Five cores allowed only the runs above, and the cluster simulation's own tests.
 Nothing was run on a cluster of processes.

@@ -41,6 +41,8 @@ final class Turns {
 
     private static final int THIRDS_HITS = 4;
     private static final double DETOUR = 1.2;
+    /** While ships are being found again, old and new tracks take turns at the plots of several. */
+    private static final long AFTER_OUTAGE_MS = 40_000;
 
     private final Tracks tracks;
     private final Sensors sensors;
@@ -61,7 +63,8 @@ final class Turns {
 
     /** Makes one of a track on the screen and a live one that shares its hull, and then returns true. */
     boolean join(Track track, IntArrayList around) {
-        if (!mayBeOnHull(track)) {
+        if (!mayBeOnHull(track)
+                || tracks.clock.downtimeSince(tracks.clock.awakeMs() - AFTER_OUTAGE_MS) > Lifecycle.OUTAGE_MS) {
             return false;
         }
         for (int i = 0; i < around.size(); i++) {
