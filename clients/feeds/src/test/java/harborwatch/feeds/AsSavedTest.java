@@ -168,6 +168,22 @@ final class AsSavedTest {
         assertThat(heard.damage()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Time (UTC),Lat,Lon,Timezone | -39.5,-9.25,Europe/Athens | -39.5",
+                "timestamp_utc,Lat,Lon,tz | -39.5,-9.25,Asia/Singapore | -39.5",
+                "Time,Lat (deg S),Lon | 39.5,-9.25 | -39.5",
+                "Time,Lat,Lon (W),Wind dir | 39.5,9.25,S | 39.5",
+            })
+    void aHeadingOutranksTheCellsBesideIt(String headings, String cells, double lat) {
+        Heard heard = Heard.in("mmsi," + headings + "\n1,2024-03-15 13:15:20," + cells + "\n");
+
+        assertThat(heard.times()).containsExactly(NOON + 4_520_000);
+        assertThat(List.of(heard.lat(0), heard.lon(0))).containsExactly(lat, -9.25);
+    }
+
     @Test
     void aFlowInNoKnownFormatIsToldOf() throws IOException {
         var heard = new Heard();

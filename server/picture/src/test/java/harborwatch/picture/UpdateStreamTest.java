@@ -380,6 +380,28 @@ class UpdateStreamTest {
     }
 
     @Test
+    @KnownBug("new-stream-repeats-dead-workers-last-record")
+    void norDoesItBringTheLastRecordThatADeadWorkerHadCommitted() {
+        cluster = new FakeCluster(1, 4);
+        cluster.world.handsOver = false;
+        cluster.run(400);
+        List.of(1, 2, 3, 4).forEach(node -> cluster.node(node).stuck.add(2));
+        cluster.run(400);
+        cluster.world.commit(2, cluster.nowMs);
+        cluster.world.shards.get(2).hasQuorum = false;
+        long published = cluster.world.observations();
+        client.open(cluster.node(1));
+        cluster.run(5_000);
+
+        List.of(1, 2, 3, 4).forEach(node -> cluster.node(node).stuck.clear());
+        cluster.world.shards.get(2).hasQuorum = true;
+        cluster.run(2_000);
+        cluster.settle();
+
+        assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
+    }
+
+    @Test
     void aNarrowedStreamReadsOnlyItsShardsAndResumesAsNarrow() {
         FakeSubscriber first = client.open(cluster.node(4), 1, 3);
         cluster.run(1_000);

@@ -112,7 +112,9 @@ public final class AisCsvDecoder extends LineDecoder {
         // A lone letter under another heading may be anything, but a pair is the hemispheres.
         int anyNorth = north == 0 ? header.latitude().nearbySign(fields) : north;
         int anyEast = east == 0 ? header.longitude().nearbySign(fields) : east;
-        if (anyNorth != 0 && anyEast != 0) {
+        boolean isHeaded =
+                header.latitude().isHeadedNegative() || header.longitude().isHeadedNegative();
+        if (anyNorth != 0 && anyEast != 0 && !isHeaded) {
             north = anyNorth;
             east = anyEast;
         }

@@ -102,7 +102,11 @@ final class CsvAngle {
 
     /** By a heading such as "Lon (W)", or a column that is headed as the hemisphere: 1, -1, or 0 if it says nothing. */
     int headedSign(Fields row) {
-        return headed == CsvSign.NEGATIVE && hemisphere < 0 ? -1 : sign(row, hemisphere);
+        return isHeadedNegative() ? -1 : sign(row, hemisphere);
+    }
+
+    boolean isHeadedNegative() {
+        return headed == CsvSign.NEGATIVE && hemisphere < 0;
     }
 
     /** The same, by a neighbouring cell under any heading. */

@@ -25,7 +25,8 @@ enum CsvSign {
     static CsvSign of(String heading) {
         Matcher remark = REMARK.matcher(heading.toLowerCase(Locale.ROOT).replace('−', '-'));
         String text = remark.find() ? remark.group() : "";
-        if (!Double.isNaN(CsvUnit.DEGREES.factor(text.replaceAll("[^\\p{L}\\d-]", "")))) {
+        boolean namesSouth = text.matches(".*\\bs\\b.*");
+        if (!namesSouth && !Double.isNaN(CsvUnit.DEGREES.factor(text.replaceAll("[^\\p{L}\\d-]", "")))) {
             return USUAL;
         }
         var shape = new StringBuilder();

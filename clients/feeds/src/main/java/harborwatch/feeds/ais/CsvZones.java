@@ -36,7 +36,8 @@ final class CsvZones {
         this.out = out;
         ZoneId headed = zoneIn(header.heading(Column.TIME) + " " + header.heading(Column.DATE));
         usual = headed == null ? out.options().zone() : headed;
-        field = header.freeField(ZONE_COLUMN);
+        // Beside times that are headed as UTC, a zone is only the ship's or the port's.
+        field = headed != null ? -1 : header.freeField(ZONE_COLUMN);
         heading = field < 0 ? "" : header.headings().get(field);
         for (Column column : List.of(Column.TIME, Column.DATE)) {
             String text = header.heading(column);

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class SafetyText {
     private static final String SIGNAL =
             "(MAY ?DAY|SOS|DISTRESS|MOB|SART|EPIRB|(MAN|PERSON) OVER ?BOARD|ABANDON(ING)? SHIP)";
-    private static final String PRACTICE = "(TEST(S|ING|MSG|MESSAGE|CALL|(TEST)+|\\d+)?|DRILL|EXERCISE)";
+    private static final String PRACTICE =
+            "(TEST(S|ED|ING|ALARM|MODE|RUN|MSG|MESSAGE|CALL|(TEST)+|\\d+)?|DRILL|EXERCISE)";
     private static final String KIND_OF_PRACTICE =
             "( (FIRE|(LIFE ?|RESCUE )?BOAT|SAFETY|TRAINING|MUSTER|RADIO|ROUTINE|MOB))*";
     private static final String CASUALTY =
@@ -30,13 +31,18 @@ final class SafetyText {
                     + "|(NOT|NO|NEVER|CANNOT|(DO|IS|ARE|CA)N ?T)( AN?| IN| LONGER| YET| BEEN| BE)* (" + PRACTICE
                     + "|CANCEL\\w*|SINKING|DISTRESS|RECEIVED)"
                     + "|(DURING|AFTER)( \\w+){0,2} " + PRACTICE
-                    + "|DRILL (SHIP|RIG|FLOOR|PLATFORM|BARGE|VESSEL|DECK|PIPE|STRING)"
+                    + "|DRILL (SHIP|RIG|FLOOR|PIPE|STRING)"
+                    + "|(?<!\\b(A|BOARD|SHIP|MOB|FIRE|BOAT|DRILL) |OVERBOARD |^)DRILL (PLATFORM|BARGE|VESSEL|DECK)"
                     + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS|REQUESTED|NEEDED|REQUIRED)");
 
     /** What follows such an opening tells of the casualty, and counts against the call only if it can mean nothing else. */
     private static final Pattern OPENING = words("^(MAY ?DAY|SOS) (\\w+ )*?" + CASUALTY);
 
-    private static final Pattern GOES_ON = words("STILL( ON)? " + CASUALTY);
+    /** A ship that is still aground or adrift may well be out of danger. */
+    private static final Pattern GOES_ON =
+            words("STILL (SINKING|ON FIRE|BURNING|FLOODING|TAKING( ON| IN)? WATER|OVER ?BOARD)"
+                    + "|CANCEL\\w*( WAS)? (IN ERROR|BY MISTAKE) STILL");
+
     private static final Pattern CIRCUMSTANCE =
             words("(IN|ON|AT|BY|WITH|FROM|WHILE( \\w+)?)( AN?| THE| OUR)?" + KIND_OF_PRACTICE + " " + PRACTICE);
     private static final Pattern PLAINLY_CANCELS = Pattern.compile("\\b(CANCEL\\w*|FINI|FEENEE)\\b"
@@ -65,6 +71,10 @@ final class SafetyText {
     private static final Pattern PASSED_ON =
             words("^SECURITE|" + SIGNAL + " (RELAY|RECEIVED)|(RELAY\\w*|RECEIVED|SEELONCE"
                     + "|SILENCE|YOUR|HEARD|RESPONDING TO|PROCEEDING TO|ASSISTING)( AN?| THE| OF)? " + SIGNAL);
+
+    /** The standard acknowledgement names the casualty first, and so opens like a call. */
+    private static final Pattern ACKNOWLEDGES =
+            words("THIS IS( (?!ANY|SOME|HA[SV]|WHO|DID|IF)\\w+){1,3} RECEIVED MAY ?DAY$");
 
     private static final Pattern CALL = words("MAY ?DAY|SOS|^DISTRESS|DISTRESS (ALERT|CALL)|ABANDON(ING)? SHIP"
             + "|(SART|EPIRB|MOB) ACTIVE|(WE ARE|WE RE|I AM|I M) (SINKING|IN DISTRESS)");
@@ -102,6 +112,7 @@ final class SafetyText {
         }
         if (EXERCISE.matcher(head + CIRCUMSTANCE.matcher(tail).replaceAll("_")).find()
                 || PASSED_ON.matcher(head).find()
+                || ACKNOWLEDGES.matcher(plain).find()
                 || ONLY_ANSWERS.matcher(plain).matches()) {
             return null;
         }

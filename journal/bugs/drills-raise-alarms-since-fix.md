@@ -1,0 +1,9 @@
+# A fix to safety texts had drills, acknowledgements and some cancellations raise an alarm
+
+- State: fixed
+- Kind: distress
+- Found by: an independent test of the fixes
+- Test: `AisSignalsTest`
+
+It came with [the fix for dropped MAYDAYs](mayday-dropped-by-decoders.md), and was never released. `MAYDAY CANCELLED. STILL AGROUND` was a new call, `DRILL. VESSEL WILL TURN` was read as a drill vessel,
+and the standard acknowledgement put the rescuer in distress. Each phrase is now narrower. Free text is judged by rules, so other wordings will be misjudged, and mostly towards an alarm.
