@@ -18,9 +18,15 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - With a heap of 1 GB or less, a node near its limit of tracks ran out of memory in 2 runs of 4.
 - Power cuts amid `add` or `drain` left `abandoned/` folders, though nothing was lost.
 - Beside 200 readers of snapshots, a steady sender got 429 for two posts in five, under 0.7.0 too.
+- After a vouch for old disks, a `track` filter gave 40 rows where a judge expected none, and playback listed 9 tracks outside their box.
+- A call from a ship that was merged away can leave two tracks with its MMSI.
+- `token restore` revived a token that had been revoked under 0.6.0, and restored tracks lack `identity_corrected`. Each was seen once.
+- A MAVLink stream that is joined in mid-frame gave nothing in its first 720 bytes.
 
 ## From reading, and not yet tried
 
+- A frozen node can delay a call without a position by 15 s.
+- Interleaved DSC expansions in a capture can withdraw another ship's alert.
 - A checkpoint that fails to install ends the node with 70. It copies again after the restart.
 - `add` copies settings and addresses from the folder's files, which may be older than the nodes' own.
 - While one shard's disks are full, every node's `/readyz` gives 503, so a load balancer may turn away distress that another shard could save.

@@ -12,6 +12,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [a4-one-id-listed-twice](a4-one-id-listed-twice.md) | Two different reports under one `seq` are both saved, and listed under one id, if they are in different cells or 8 s apart | fixed |
 | [a5-lost-sector-taken-for-torn-write](a5-lost-sector-taken-for-torn-write.md) | On a cluster of one node, a sector lost from the very last write before a power cut goes unnoticed | fixed |
 | [abandoned-files-unreadable](abandoned-files-unreadable.md) | The manual's steps cannot read what a replica has kept in abandoned/ | fixed |
+| [backup-drops-newer-name](backup-drops-newer-name.md) | After a cluster had lost records, the next backup deleted the last copy of each name that had changed | fixed |
 | [backup-shrinks-after-rewind](backup-shrinks-after-rewind.md) | After a cluster had lost records, the next backup deleted them from the backup too | fixed |
 | [backup-with-holes](backup-with-holes.md) | A backup left out what expired while it ran, and the restored cluster claimed to have it | fixed |
 | [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
@@ -25,8 +26,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [missing-segment-taken-for-expiry](missing-segment-taken-for-expiry.md) | A replica that had lost a segment of observations answered without it | fixed |
 | [names-kept-for-fewer-ships](names-kept-for-fewer-ships.md) | The names of only about 65,000 ships were kept, where 100,000 are promised | fixed |
 | [newer-disk-returns-after-rewind](newer-disk-returns-after-rewind.md) | After all of a log's disks go back in time, a newer disk that is put back stops a shard, or throws out what has been saved since | fixed |
+| [read-only-restore-cannot-resume](read-only-restore-cannot-resume.md) | An interrupted restore from a folder that it cannot write to must begin anew if a backup has run since | **open** |
+| [reheard-name-not-restored](reheard-name-not-restored.md) | After a cluster has lost a ship's new name, a restore brings that back even if the old one has been posted again since | **open** |
 | [restart-ends-wait-after-old-disks](restart-ends-wait-after-old-disks.md) | If nodes that booted from old disks were restarted while a shard waited for the others, ships could stay on two shards and be misplaced | fixed |
 | [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
+| [restore-beside-backup-cannot-finish](restore-beside-backup-cannot-finish.md) | A restore that overlapped a scheduled backup failed, and could not be run again | fixed |
+| [restore-deletes-anothers-pin](restore-deletes-anothers-pin.md) | A restore that carried on could delete what another restore from the same backup still needed | fixed |
 | [restore-drops-twin-segments](restore-drops-twin-segments.md) | A restore left out observations on a quiet coast, and exited with 0 | fixed |
 | [returning-disk-is-truncated](returning-disk-is-truncated.md) | A disk that returns after a vouch is cut back if it has no checkpoint in the lost stretch | fixed |
 | [returning-disk-overwritten-by-copy](returning-disk-overwritten-by-copy.md) | A disk that returns after a vouch is overwritten once the others' logs have been cut | fixed |
@@ -49,11 +54,19 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
 | [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | fixed |
 | [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
+| [atak-cancel-after-feed-restart](atak-cancel-after-feed-restart.md) | ATAK's cancellation is lost if it names no sender and the feed has not heard its alert | **open** |
+| [atak-cancel-after-reconnect](atak-cancel-after-reconnect.md) | ATAK's cancellation is lost if it comes on another connection than its alert | fixed |
 | [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
+| [backlog-loses-mayday](backlog-loses-mayday.md) | After a link stalls, an older DSC cancellation swallows a newer MAYDAY text | fixed |
 | [beacon-after-cancel-never-listed](beacon-after-cancel-never-listed.md) | For 15 minutes after a cancellation, a feed cancelled the craft's new calls itself | fixed |
+| [call-misses-identified-track](call-misses-identified-track.md) | A call from a ship that a supervisor has identified raises its alarm on a second track | fixed |
 | [call-without-any-position](call-without-any-position.md) | A distress call that had no position was only logged, if its feed had never heard where the craft was | fixed |
+| [call-without-line-end-held](call-without-line-end-held.md) | On TCP, a distress sentence with no line end waits for the next sentence | fixed |
 | [calls-out-of-order-after-outage](calls-out-of-order-after-outage.md) | If the cluster is away or paused, or two feeds hear a ship, an alarm can stay on a ship that has cancelled, until it runs out | fixed |
+| [cancellation-dropped-beside-dead-shard](cancellation-dropped-beside-dead-shard.md) | A cancellation is confirmed, and dropped, while its ship's shard has no majority | fixed |
+| [cancellation-lost-at-shard-edge](cancellation-lost-at-shard-edge.md) | A saved cancellation ends no alarm if its rough position lies across a shard's edge | fixed |
 | [cancellation-misses-call-with-its-own-track](cancellation-misses-call-with-its-own-track.md) | A ship's cancellation does not end its call, if a wrong position gave that call a track of its own | fixed |
+| [cancellation-undone-by-other-feed](cancellation-undone-by-other-feed.md) | A saved cancellation is undone within seconds by a feed that did not hear it | fixed |
 | [cancelled-alarm-stays](cancelled-alarm-stays.md) | A cancelled alarm stays if the call's position was far off, or the ship's clock is fast | fixed |
 | [cancelled-call-raised-later](cancelled-call-raised-later.md) | A call without a position outlived a cancellation that had one, and was later raised on the ship | fixed |
 | [console-1-merge-cancels-beacon](console-1-merge-cancels-beacon.md) | A merge into a quiet beacon cancels its alarm | fixed |
@@ -71,6 +84,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [distress-sails-off-with-another-boat](distress-sails-off-with-another-boat.md) | When a ship in distress falls silent, its alarm sails off with another boat | fixed |
 | [distress-saved-but-never-shown](distress-saved-but-never-shown.md) | A distress call with a rough or repeated position is saved and never shown | fixed |
 | [distress-without-new-position](distress-without-new-position.md) | A MAYDAY or a DSC alert is never shown if no position follows it | fixed |
+| [drills-raise-alarms-since-fix](drills-raise-alarms-since-fix.md) | A fix to safety texts had drills, acknowledgements and some cancellations raise an alarm | fixed |
 | [dsc-alert-held-behind-gps](dsc-alert-held-behind-gps.md) | A radio's alert waits for minutes if the radio has sent only its own fixes before | fixed |
 | [dsc-alert-wiped-by-ais](dsc-alert-wiped-by-ais.md) | A DSC alert ends after 15 s if the ship's AIS comes over another connection | fixed |
 | [dsc-before-first-date](dsc-before-first-date.md) | A DSC alert before a log's first date is put on the wrong day | fixed |
@@ -82,21 +96,28 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
 | [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
 | [hours-old-call-raised-as-new](hours-old-call-raised-as-new.md) | An old call or cancellation without a position counted as new, whatever its age | fixed |
+| [identified-casualty-cannot-cancel](identified-casualty-cannot-cancel.md) | Once a supervisor has corrected a casualty's identity, no cancellation ends its alarm | fixed |
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
 | [late-distress-not-renewed](late-distress-not-renewed.md) | Of several nameless casualties in a backlog only one was raised, and BaseStation lines over 7.5 minutes old were misdated | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
 | [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
 | [mayday-correction-cancels-alarm](mayday-correction-cancels-alarm.md) | A text that corrected a MAYDAY cancelled it | fixed |
+| [mayday-dropped-by-decoders](mayday-dropped-by-decoders.md) | Some texts that begin with MAYDAY are dropped, or read as a cancellation | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
+| [mode-s-7700-without-adsb](mode-s-7700-without-adsb.md) | Squawk 7700 in raw Mode S is dropped if the aircraft has no ADS-B | fixed |
 | [mode-s-manual-distress-ignored](mode-s-manual-distress-ignored.md) | ADS-B version 3's distress that is set off by hand raises no alarm | fixed |
 | [more-safety-texts-misjudged](more-safety-texts-misjudged.md) | "MOB MOB MOB" raised no alarm, and "ROGER MAYDAY" raised one | fixed |
 | [nameless-distress-never-ends](nameless-distress-never-ends.md) | The alarm of an aircraft with no identity never ends | fixed |
 | [namesake-cancels-anothers-alarm](namesake-cancels-anothers-alarm.md) | A cancellation from a second ship with the same MMSI, some kilometres off, ends the casualty's alarm | fixed |
+| [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | **open** |
+| [new-call-stays-acknowledged](new-call-stays-acknowledged.md) | A new call comes up as acknowledged if the console missed the end of the one before | fixed |
 | [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
+| [old-cancellation-of-one-feed-ends-new-call](old-cancellation-of-one-feed-ends-new-call.md) | One feed's old cancellation ends a newer call that another feed heard | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
 | [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
 | [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | **open** |
 | [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
+| [report-does-not-cancel-listed-call](report-does-not-cancel-listed-call.md) | A `distress_cancelled` report does not end a call that is listed without a position | fixed |
 | [rounded-relay-raises-second-alarm](rounded-relay-raises-second-alarm.md) | A late relay that rounds the position of a casualty under way can raise a second alarm | fixed |
 | [safety-text-misjudged-since-fix](safety-text-misjudged-since-fix.md) | The first new rules for safety texts dropped some calls, and took some cancellations and drills for calls | fixed |
 | [saved-distress-never-shown](saved-distress-never-shown.md) | A saved distress report raises no alarm if it is late, or comes from a second receiver | fixed |
@@ -104,7 +125,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [silent-casualty-missing-from-playback-after-vouch](silent-casualty-missing-from-playback-after-vouch.md) | After a harmless vouch, a silent casualty or a ship at anchor is missing from playback | fixed |
 | [silent-distress-leaves-playback-api](silent-distress-leaves-playback-api.md) | Playback lacked a ship in distress that had been silent for over 10 minutes | fixed |
 | [six-console-windows-raise-no-alarm](six-console-windows-raise-no-alarm.md) | With the console open in six windows, none raises the distress bar, and all say LIVE | fixed |
+| [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | **open** |
+| [stalled-link-leaves-false-alarm](stalled-link-leaves-false-alarm.md) | A stalled link leaves or revives the alarm of a ship that has cancelled | fixed |
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
+| [woken-node-cancels-new-call](woken-node-cancels-new-call.md) | A node that wakes from a pause applies an old cancellation as new, and ends a real alarm | fixed |
 
 ## Tokens and greedy clients
 
@@ -122,6 +146,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [d5-one-token-as-many-senders](d5-one-token-as-many-senders.md) | One token could take many senders' shares by changing its User-Agent | fixed |
 | [d6-later-namer-wins](d6-later-namer-wins.md) | Of two tokens that named one object within a second, the later won | fixed |
 | [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
+| [old-folder-ca-shuts-out-live-node](old-folder-ca-shuts-out-live-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that shut out a healthy member | fixed |
+| [old-folder-ca-trusts-removed-node](old-folder-ca-trusts-removed-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that trusted a removed node's key again | fixed |
 | [reset-logs-internal-error](reset-logs-internal-error.md) | A client that reset its connection was logged as an internal error, with a stack trace | fixed |
 | [revocation-lost-by-vouch](revocation-lost-by-vouch.md) | After a vouch for old disks, a revoked token would have worked again even though a node had kept the revocation | fixed |
 | [revoked-token-after-crash](revoked-token-after-crash.md) | A revoked token worked again after all nodes had crashed, and could issue itself a successor | fixed |
@@ -168,9 +194,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [ready-with-full-disks](ready-with-full-disks.md) | /readyz says ready while full disks let nothing be saved | fixed |
 | [remove-hangs-beside-second-dead-node](remove-hangs-beside-second-dead-node.md) | With two of six nodes dead, removing one of them waits for ever | fixed |
 | [remove-hangs-in-four-with-one-dead](remove-hangs-in-four-with-one-dead.md) | With four nodes and one dead, `remove` or `drain` of another waits and does not say why | fixed |
+| [remove-hangs-on-cut-off-node](remove-hangs-on-cut-off-node.md) | `remove` and `drain` waited for good, and called healthy nodes down, if the node that they asked was cut off | fixed |
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
+| [stopping-node-halts-with-70](stopping-node-halts-with-70.md) | A node that was told to stop could halt with 70, if an officer had a view open | fixed |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
 
 ## The picture
@@ -179,32 +207,36 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | --- | --- | --- |
 | [a7-tracker-failure-ends-sound-tracks](a7-tracker-failure-ends-sound-tracks.md) | If a bug makes the tracker fail, sound tracks end and saved observations go to throw-away tracks | fixed |
 | [b1-wrong-ship-after-outage](b1-wrong-ship-after-outage.md) | After an outage, a track's id, name and trail carry on with a ship that is well off its course | fixed |
-| [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a nameless ship's id now and then goes on with a neighbour, and rarely a name does | **open** |
-| [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times can show a ship twice, if it has no identity or shares one | **open** |
+| [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a named ship's track now and then takes a close neighbour's plots | **open** |
+| [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times can show a ship twice, if some of them were not heard directly | **open** |
 | [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
 | [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
+| [correction-lost-when-its-boat-cannot-be-traced](correction-lost-when-its-boat-cannot-be-traced.md) | After an outage of over 30 s, a corrected nameless boat can be shown again if it is off its old course, or if its survivor gets a new id | **open** |
 | [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
+| [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
 | [ended-ship-returns-while-its-owner-is-down](ended-ship-returns-while-its-owner-is-down.md) | A ship on a cell's edge that a supervisor has ended comes back as unconfirmed during a slow takeover | fixed |
 | [ended-track-comes-back](ended-track-comes-back.md) | A nameless track that a supervisor ended comes back after a takeover | fixed |
 | [f1-false-aircraft-while-scans-are-skipped](f1-false-aircraft-while-scans-are-skipped.md) | In an overload, false aircraft made of clutter stay live for over 10 s | fixed |
 | [f10-rough-input](f10-rough-input.md) | In heavy rain, or with most packets lost, ships are lost and doubled more often | **open** |
 | [f11-doubles-when-a-hot-spot-jumps](f11-doubles-when-a-hot-spot-jumps.md) | When a hot spot jumps, a few ships are on the screen twice for over 10 s, with one track unconfirmed | **open** |
 | [f2-storm-doubles](f2-storm-doubles.md) | In a storm a few objects are on the screen twice for over 10 s, mostly with one track unconfirmed | **open** |
-| [f3-long-doubles-by-cause](f3-long-doubles-by-cause.md) | A hull of 200 m or more that turns, or that scans split several times in a row, can still be two live tracks for over 10 s | **open** |
+| [f3-long-doubles-by-cause](f3-long-doubles-by-cause.md) | A long ship that states no size, or whose track has just begun, can still be two live tracks for over 10 s | **open** |
 | [f4-small-worlds-break](f4-small-worlds-break.md) | About one small random world in seventeen has a craft that is hidden, misplaced or doubled for a while | **open** |
 | [f5-lone-wild-fix-live-after-takeover](f5-lone-wild-fix-live-after-takeover.md) | Just after a takeover, one wild fix is shown as a live ship beside the real one | fixed |
 | [f6-real-radar](f6-real-radar.md) | On recordings of a real radar, boats are off the screen for nearly a tenth of the time | **open** |
 | [f7-nameless-drones-off-screen](f7-nameless-drones-off-screen.md) | In a storm, a nameless drone that turns is shown over 50 m from its place for 1 to 3% of the time | **open** |
-| [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd are not all on the screen, and those under 30 m apart are shown as one | **open** |
+| [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd, or under one far radar, are not all shown in their places | **open** |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
-| [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | A ship that vanishes from a crowded anchorage can stay on the screen for up to 30 s | **open** |
+| [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
+| [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull that every scan splits for over 10 s is shown as two ships | unavoidable |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
 | [name-passes-in-a-radar-shadow](name-passes-in-a-radar-shadow.md) | A ship that goes into a radar's shadow loses its name to a boat 200 m away, until its next fixes | fixed |
 | [nameless-aircraft](nameless-aircraft.md) | A slow nameless aircraft that turns near another under a coarse radar can be found late, and a slow radar can still lose one | **open** |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
+| [outage-undoes-end](outage-undoes-end.md) | An outage of over 30 s undoes the end or the merge of a nameless track that has a neighbour | fixed |
 | [passing-boat-hidden-as-part-of-anchored-ship](passing-boat-hidden-as-part-of-anchored-ship.md) | A boat that passes an anchored ship is taken off the screen for up to three minutes | fixed |
 | [passing-boats-drop-from-live-after-takeover](passing-boats-drop-from-live-after-takeover.md) | About 20 s after a takeover, boats that pass ships at anchor are unconfirmed for 3 to 10 s | fixed |
 | [quiet-ais-link-dated-a-minute-early](quiet-ais-link-dated-a-minute-early.md) | The first fix for backlogs could date a quiet AIS link a minute early for good | fixed |
@@ -212,14 +244,18 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
 | [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster can give a lost ship's id to a neighbour, which counts as two live tracks for some seconds | **open** |
+| [ships-in-one-resolution-cell](ships-in-one-resolution-cell.md) | Two nameless craft that every sensor sees as one echo are shown as one | unavoidable |
 | [silent-raft-live-beside-its-beacon](silent-raft-live-beside-its-beacon.md) | A raft and its beacon became two live tracks once their sensors had fallen silent | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
 | [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in fifty | **open** |
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
 | [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |
 | [takeover-ends-tracks-of-full-worker](takeover-ends-tracks-of-full-worker.md) | A takeover ends the tracks of anchored ships on a worker that holds over 400,000 | fixed |
+| [takeover-just-after-vouch-undoes-merge](takeover-just-after-vouch-undoes-merge.md) | A takeover within seconds of a vouch can undo a merge across a shard edge | **open** |
 | [takeover-taken-for-an-outage](takeover-taken-for-an-outage.md) | On a quiet shard a takeover is taken for a long outage, and ships at anchor become unconfirmed | fixed |
 | [track-on-two-shards-after-vouch](track-on-two-shards-after-vouch.md) | After a vouch, a track stays on two shards, and its steadily reported ship leaves every screen | fixed |
+| [vouch-undoes-merge](vouch-undoes-merge.md) | A vouch undoes a merge across a shard edge | fixed |
+| [wild-first-fix-shown](wild-first-fix-shown.md) | A ship whose very first fix is wild is also shown at that place, unconfirmed, until its next fix | unavoidable |
 
 ## Overload
 
@@ -227,17 +263,17 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | --- | --- | --- |
 | [b2-java-client-refuses-a-repeat](b2-java-client-refuses-a-repeat.md) | In overload, the Java client could give `overload` for a report that its caller sent again after it was saved | fixed |
 | [b2-repeat-refused-as-overload](b2-repeat-refused-as-overload.md) | A busy node could refuse a repeat of a saved report as `overload` | fixed |
-| [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | **open** |
-| [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | **open** |
+| [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | fixed |
+| [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | fixed |
 | [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | **open** |
-| [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | **open** |
+| [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | fixed |
 | [e2-flood-goes-unanswered](e2-flood-goes-unanswered.md) | In a plain JSON flood on small nodes, some requests get no verdict within 3 s | **open** |
 | [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers | **open** |
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | **open** |
-| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, up to 0.6% of timely reports are refused | **open** |
-| [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, up to a fifth of the known ships can leave the screen | **open** |
+| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, some timely reports are refused: 0.6% on quiet cores, and 4% on a full machine | **open** |
+| [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 
 ## Reads and the console
 
@@ -267,14 +303,19 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
+| [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later give versions from it that a client had already seen elsewhere | **open** |
+| [new-stream-skips-records-in-flight](new-stream-skips-records-in-flight.md) | A stream that began without a shard never got the reports that were in flight there, though they were saved later | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
 | [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
 | [playback-ghost-after-handoff](playback-ghost-after-handoff.md) | Playback showed a track in a box that it had left minutes before, if it had changed shard there | fixed |
+| [playback-ghosts-after-gap-in-restore](playback-ghosts-after-gap-in-restore.md) | After a restore with a gap, ships that had left the screens in it were played back as live after it | fixed |
+| [playback-ghosts-in-upgraded-restored-cluster](playback-ghosts-in-upgraded-restored-cluster.md) | A cluster that 0.6.0 had restored played the backup's ships back as shown after the backup | fixed |
 | [playback-lists-ship-that-left](playback-lists-ship-that-left.md) | Playback listed a ship that had left the box before the span | fixed |
 | [playback-shows-new-track-early](playback-shows-new-track-early.md) | Playback can show a new ship some seconds before it was on any screen, if late reports came for that time | fixed |
 | [playback-shows-new-track-late](playback-shows-new-track-late.md) | Playback lacked a new ship's first seconds, if a late report came from the minute before | fixed |
+| [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
 | [restored-cluster-claims-time-after-backup](restored-cluster-claims-time-after-backup.md) | A restored cluster answered for the time between its backup and the restore as for an empty sea | fixed |
 | [restored-oldest-claims-unkept-time](restored-oldest-claims-unkept-time.md) | After an upgrade from 0.4.0 and a restore, `oldest` claimed up to 35 s that lacked observations | fixed |
 | [restored-playback-shows-ghosts](restored-playback-shows-ghosts.md) | Playback of a restored cluster showed the backup's ships as live for ten minutes after it | fixed |
@@ -307,6 +348,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [cot-relay-frozen-node](cot-relay-frozen-node.md) | When its node freezes, `cot` leaves TAK without a picture for 31 s, and never removes the tracks that ended meanwhile | fixed |
 | [csv-hemisphere-ignored](csv-hemisphere-ignored.md) | A table's hemisphere columns are ignored, which puts ships on another continent | fixed |
 | [csv-minutes-column-ignored](csv-minutes-column-ignored.md) | A table's columns of minutes are ignored, which puts ships up to 100 km off | fixed |
+| [csv-misread-in-silence](csv-misread-in-silence.md) | Some CSV files are misplaced or misdated with no message | fixed |
 | [csv-rounded-time](csv-rounded-time.md) | Times that a spreadsheet rounded, as in 1.71041E+12, are taken as exact | fixed |
 | [csv-time-taken-for-a-number](csv-time-taken-for-a-number.md) | A table's HHMMSS is read as a spreadsheet's day number from 03:00 to 08:00 | fixed |
 | [cut-gzip-tracks-nothing](cut-gzip-tracks-nothing.md) | A gzip file that is cut short gives nothing | fixed |
@@ -316,6 +358,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [feed-start-waits-for-frozen-node](feed-start-waits-for-frozen-node.md) | A feed that starts while one node is frozen does nothing for 15 s, and its spool goes late | fixed |
 | [full-spool-never-recovers](full-spool-never-recovers.md) | A feed whose spool filled its disk never forwards again | fixed |
 | [gpsd-greeting-hides-nmea](gpsd-greeting-hides-nmea.md) | gpsd's greeting makes a whole NMEA log pass for JSON | fixed |
+| [link-joined-in-mid-line-never-read](link-joined-in-mid-line-never-read.md) | A feed that joined a link in the middle of a message could read nothing from it, and said so only in passing | fixed |
 | [local-time-misdated-when-clocks-go-back](local-time-misdated-when-clocks-go-back.md) | With `--zone`, the hour that comes twice is dated an hour early | fixed |
 | [log-hour-read-as-year](log-hour-read-as-year.md) | A syslog stamp's hour is read as the year | fixed |
 | [marked-reports-give-observations](marked-reports-give-observations.md) | Extrapolated CAT010 reports, and buoys and shore stations in CoT, give observations | fixed |
@@ -330,8 +373,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
 | [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
+| [small-datagrams-never-read](small-datagrams-never-read.md) | A UDP source with small datagrams is never read, and nobody is told | fixed |
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
 | [supplier-kills-sender](supplier-kills-sender.md) | One bad answer from a token supplier stops a `Sender` for good | fixed |
+| [tables-misread-since-fix](tables-misread-since-fix.md) | A fix to tables moved times that were headed as UTC, and flipped some latitudes | fixed |
 | [udp-message-split-over-datagrams](udp-message-split-over-datagrams.md) | Messages that a bridge splits over datagrams are dropped | fixed |
 | [unsent-reports-logged-as-unknown](unsent-reports-logged-as-unknown.md) | In a long outage, reports that never reached a node are reported as perhaps saved | fixed |
 
@@ -339,8 +384,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 
 | bug | what went wrong | state |
 | --- | --- | --- |
+| [audit-expects-todays-names-in-playback](audit-expects-todays-names-in-playback.md) | The audit failed a sound cluster, since it held playback to today's names | fixed |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
-| [e8-overload-case-fails](e8-overload-case-fails.md) | `harbor-watch faults overload` fails, with 3 to 5% of the first coast's timely reports refused where it allows 1% | **open** |
+| [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses 3 to 5% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
 | [flaky-console-test](flaky-console-test.md) | The console's browser test can fail on a busy machine | fixed |
 | [g1-modest-sender-test-loosened](g1-modest-sender-test-loosened.md) | The test of a modest sender was halved to 2,000 rows a second when it failed | fixed |

@@ -3,7 +3,7 @@
 - State: open
 - Kind: stalls
 - Found by: the outside audit
-- Test: `LocalReplicasTest.aReplicaThatIsSlowToOpenHoldsUpNoOther`
+- Test: none that fails; time `harbor-watch faults reboot-all`
 
 **How it shows.** On separate machines, 0.2.0 and 0.3.0 took 14 to 20 s, with the machines' own start. The audit leaves 28 s out after such a cut.
 We killed three nodes with six shards and 3,000 ships, cleared their marks as a reboot does, and started them on three cores of a very busy machine. Until a batch was saved on all shards:
@@ -16,4 +16,7 @@ We killed three nodes with six shards and 3,000 ships, cleared their marks as a 
 **The cause.** We found no long timer. In the run of 16.1 s, the processes took 6 s to start and hear each other, and the controller's log was open after 9. The shards' logs then opened one after another, up to 1.2 s apart,
 since a node starts its replicas in turn, and the rehearsal competes for its core. No shard serves until it has heard from every other, so all wait for the last.
 
-**Why it is open.** Starting the replicas side by side could save up to 5 s where there are cores to spare, and the rehearsal could wait for them. Neither has been tried. The rest is the start of a JVM, and of the machine.
+**What was tried.** A node now opens its replicas side by side (`LocalReplicasTest.aReplicaThatIsSlowToOpenHoldsUpNoOther`). An independent test on three cores of a very busy machine could show no gain:
+service returned in 11.6 to 18.0 s in three runs, against 14.8 and 17.1 s before. Nothing was lost in any.
+
+**Why it is open.** It has not been measured with cores to spare, and the rehearsal could still wait for the replicas. The rest is the start of a JVM, and of the machine.

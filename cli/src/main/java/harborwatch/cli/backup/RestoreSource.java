@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,7 +71,11 @@ final class RestoreSource implements AutoCloseable {
             spare.remove(inUse);
             return newest;
         } catch (RefusedException refusal) {
-            for (Path pin : folder.pins()) {
+            // Another restore may have begun with the same backup, and still needs its pin.
+            List<Path> ownFirst = folder.pins().stream()
+                    .sorted(Comparator.comparing(pin -> !isOwn(pin)))
+                    .toList();
+            for (Path pin : ownFirst) {
                 Optional<Manifest> earlier = folder.pinnedBy(pin);
                 if (earlier.isPresent() && isTaken(earlier.get(), client)) {
                     inUse = pin;
@@ -83,9 +88,11 @@ final class RestoreSource implements AutoCloseable {
 
     /** Lets the next backup delete what only this restore, or an earlier try at it, needed. */
     void onFinished() throws IOException {
-        folder.pins().stream()
-                .filter(pin -> pin.equals(inUse) || pin.toString().endsWith("-" + mark))
-                .forEach(spare::add);
+        folder.pins().stream().filter(pin -> pin.equals(inUse) || isOwn(pin)).forEach(spare::add);
+    }
+
+    private boolean isOwn(Path pin) {
+        return pin.toString().endsWith("-" + mark);
     }
 
     @Override

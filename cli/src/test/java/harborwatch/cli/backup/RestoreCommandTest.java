@@ -62,6 +62,18 @@ final class RestoreCommandTest {
         carriesOnAfterMoreBackups();
     }
 
+    @Test
+    void itLeavesThePinOfAnotherRestoreFromTheSameBackup() throws IOException {
+        Path others = folder.pin(folder.requireManifest(), "ffffffff");
+        refusesTables = true;
+        assertThat(restore()).isOne();
+        backUp(2);
+        refusesTables = false;
+
+        assertThat(restore()).isZero();
+        assertThat(folder.pins()).containsExactly(others);
+    }
+
     private void carriesOnAfterMoreBackups() throws IOException {
         refusesTables = true;
         assertThat(restore()).isOne();

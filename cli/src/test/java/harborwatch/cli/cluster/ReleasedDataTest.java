@@ -42,7 +42,7 @@ final class ReleasedDataTest {
     private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)[0-9]+");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"})
     @Timeout(120)
     void aNodeFindsAllThatAReleaseSaved(String release) throws Exception {
         ClusterFolder folder = unpack(release);
@@ -61,7 +61,7 @@ final class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0"})
+    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"})
     void whatAReplicaHasAbandonedIsReadWithNoCluster(String release) throws IOException {
         ClusterFolder folder = unpack(release);
         try {

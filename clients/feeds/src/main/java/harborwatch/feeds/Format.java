@@ -42,6 +42,7 @@ public enum Format {
             Pattern.compile("(\\b|@\\p{XDigit}{12})(8[89a-fA-F]|9[0-7])\\p{XDigit}{26}\\b|\\*(\\p{XDigit}{14}){1,2};");
     private static final Pattern COT_LINE = Pattern.compile("<event(\\s|$)");
     private static final Pattern JSON_LINE = Pattern.compile("^[^\\w\"{]{0,8}\\{\\s*+\"");
+    private static final Pattern JSON_MEMBER = Pattern.compile("\\w\"\\s*+:.*}");
     private static final Pattern OUR_FIELD = Pattern.compile("\"(sensor|seq|oldest)\"");
 
     public Decoder decoder(Decoding out) {
@@ -130,6 +131,9 @@ public enum Format {
         } else if (MODE_S_LINE.matcher(line).find()) {
             return MODE_S;
         }
-        return line.length() <= MAX_HEADER_CHARS && AisCsvDecoder.isHeader(line) ? CSV : null;
+        // The rest of a cut line of JSON names a latitude and a longitude too.
+        return line.length() <= MAX_HEADER_CHARS && !JSON_MEMBER.matcher(line).find() && AisCsvDecoder.isHeader(line)
+                ? CSV
+                : null;
     }
 }

@@ -117,6 +117,23 @@ final class AsSavedTest {
     }
 
     @Test
+    void anInputThatIsJoinedAnywhereLosesAtMostTwoMessages() {
+        String sentences =
+                lines(20, second -> AisSentences.tagBlock("s:rx") + fix(second).strip());
+        String json = lines(
+                20,
+                second -> "{\"sensor\":\"r\",\"seq\":%d,\"time\":%d,\"lat\":39,\"lon\":23}\n"
+                        .formatted(second, NOON + second * 1_000L));
+        for (String input : List.of(sentences, json)) {
+            for (int cut = 1; cut < input.length() / 20; cut++) {
+                assertThat(Heard.in(input.substring(cut)).rows.size())
+                        .as("cut at %d", cut)
+                        .isGreaterThanOrEqualTo(18);
+            }
+        }
+    }
+
+    @Test
     void aReceiversOwnFixDoesNotHideAnotherFormat() {
         assertThat(Heard.in("$GPGGA,1*00\nMSG,3,1,1,4CA001,1,2024/03/15,12:00:00,,,,900,,,52.0,4.0,,,,,,0\n")
                         .rows

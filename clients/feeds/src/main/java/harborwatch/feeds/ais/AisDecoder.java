@@ -65,7 +65,14 @@ public final class AisDecoder extends LineDecoder {
             return false;
         }
         int star = at - (bytes[at - 1] == ' ' ? 4 : 3);
-        return bytes[star] == '*' && sentenceStart(bytes, lineStart, star) < star;
+        return bytes[star] == '*'
+                && (sentenceStart(bytes, lineStart, star) < star || followsTagBlock(bytes, lineStart, star));
+    }
+
+    /** A link that is joined inside a tag block has the block's end without its start. */
+    private static boolean followsTagBlock(byte[] bytes, int from, int to) {
+        int next = Ascii.find(bytes, from, to, '\\') + 1;
+        return next < to && (bytes[next] == '!' || bytes[next] == '$');
     }
 
     @Override

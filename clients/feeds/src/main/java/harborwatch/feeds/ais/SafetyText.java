@@ -22,8 +22,8 @@ final class SafetyText {
     private static final Pattern SPELT_OUT = words("S O S|M A Y D A Y");
 
     /** As in "THIS IS NOT A DRILL", or "INJURED DURING LIFEBOAT DRILL". Such words are taken out first. */
-    private static final Pattern DENIED =
-            words("(NOT|NO|NEVER|CANNOT|\\w+N ?T|TO)( AN?| IN| LONGER| YET| BEEN| BE| JUST)* ("
+    private static final Pattern DENIED = words(
+            "(NOT|NO|NEVER|CANNOT|\\w+N ?T|TO)( AN?| IN| LONGER| YET| BEEN| BE| JUST)* ("
                     + "FALSE AL\\w+|RECOVERED|RESCUED|BACK ON ?BOARD)"
                     + "|(NOT|NO|(IS|AI)N ?T)( JUST| ONLY| MERELY| PART OF)*( AN?| THE| ANY)?" + KIND_OF_PRACTICE + " "
                     + PRACTICE
@@ -33,7 +33,8 @@ final class SafetyText {
                     + "|(DURING|AFTER)( \\w+){0,2} " + PRACTICE
                     + "|DRILL (SHIP|RIG|FLOOR|PIPE|STRING)"
                     + "|(?<!\\b(A|BOARD|SHIP|MOB|FIRE|BOAT|DRILL) |OVERBOARD |^)DRILL (PLATFORM|BARGE|VESSEL|DECK)"
-                    + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS|REQUESTED|NEEDED|REQUIRED)");
+                    + "|(DISREGARD|IGNORE|WITHDRAW\\w*)( \\w+){0,3} CANCELLATION"
+                    + "|(PLEASE|PLS|(ANY|SOME)(ONE|BODY)|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS|REQUESTED|NEEDED|REQUIRED)");
 
     /** What follows such an opening tells of the casualty, and counts against the call only if it can mean nothing else. */
     private static final Pattern OPENING = words("^(MAY ?DAY|SOS) (\\w+ )*?" + CASUALTY);

@@ -1,0 +1,44 @@
+package harborwatch.api.standards;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
+import harborwatch.model.Name;
+import harborwatch.testing.KnownBug;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LostNamesTest {
+    private static final Grant FEED = new Grant("a".repeat(64), "feed", Role.SENSOR, List.of(), 0);
+    private static final String SHIP = "mmsi:240000123";
+
+    private final Map<String, String> oldDisk = posted(Map.of(), 0, "ARGO");
+    private final Map<String, String> backup = posted(oldDisk, 5, "GARBLED");
+
+    @Test
+    void aNameThatTheClusterLostIsKept() {
+        assertThat(LostNames.between(backup, at(10), oldDisk)).containsKey(NameDirectory.NAME + SHIP);
+    }
+
+    @Test
+    @KnownBug("reheard-name-not-restored")
+    void butNotOverTheOldOneIfThatWasPostedAgain() {
+        assertThat(LostNames.between(backup, at(10), posted(oldDisk, 20, "ARGO")))
+                .doesNotContainKey(NameDirectory.NAME + SHIP);
+    }
+
+    private static Map<String, String> posted(Map<String, String> table, int minute, String name) {
+        var change = new NameChange(table, at(minute));
+        var _ = change.add(new NameWriter.Post(List.of(new Name(SHIP, name, null)), FEED, List.of(FEED), () -> {}));
+        var next = new HashMap<>(table);
+        next.putAll(change.puts);
+        return next;
+    }
+
+    private static long at(int minute) {
+        return 1_800_000_000_000L + minute * 60_000L;
+    }
+}
