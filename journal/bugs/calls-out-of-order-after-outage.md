@@ -22,6 +22,7 @@ An observation had one time, which must be recent. So a feed or a node that pass
   so a feed dates such words a millisecond apart.
 - A call carries its `time`, since an age is wrong by as long as the request was held up.
 - A cancellation goes to calm tracks too, and a row keeps it for an hour. A craft with no track has nowhere to keep it, so the feed offers it again for 15 minutes, and a node gives it to each new track.
+  That was later undone for a cancellation that has a position: see [placed-cancellation-misses-its-call](placed-cancellation-misses-its-call.md).
 - The controller keeps cancellations in a table of their own, with room of their own. A call that finds no room is `full`, and holds up no other.
 
 `CallOrderTest` plays 150 random orders from two feeds, with delays of up to 5 minutes, handoffs and takeovers. On three real nodes with three feeds, all nodes were paused for 45 s while ships called and cancelled.

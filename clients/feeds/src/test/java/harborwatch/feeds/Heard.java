@@ -12,6 +12,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
+import harborwatch.model.UnplacedCall;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class Heard implements Sink {
 
     public final Observations rows = new Observations();
     public final List<Name> names = new ArrayList<>();
+    public final List<UnplacedCall> calls = new ArrayList<>();
     public final List<String> assumptions = new ArrayList<>();
 
     private final List<Skip> skips = new ArrayList<>();
@@ -105,6 +107,12 @@ public final class Heard implements Sink {
     @Override
     public void onObservations(Observations batch) {
         rows.addAll(batch);
+    }
+
+    @Override
+    public boolean onCall(UnplacedCall call) {
+        calls.add(call);
+        return false;
     }
 
     @Override

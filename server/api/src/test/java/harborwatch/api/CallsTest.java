@@ -18,6 +18,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.UnplacedCall;
 import harborwatch.picture.view.TrackList;
 import harborwatch.stream.gateway.Outcome;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
@@ -222,6 +223,16 @@ final class CallsTest {
         assertThat(unplaced()).isEmpty();
         assertThat(call("dsc", "distress", 9_000)).isEqualTo("over");
         assertThat(call("dsc", "distress", 0)).isEqualTo("listed");
+    }
+
+    @Test
+    @KnownBug("slow-feed-cannot-cancel")
+    void aSenderWithASlowClockCancelsItsOwnCall() {
+        outcomes(entry(SHIP, "distress", nowMs.get() - 400_000, 0));
+        nowMs.addAndGet(10_000);
+        outcomes(entry(SHIP, "cancelled", nowMs.get() - 400_000, 0));
+
+        assertThat(unplaced()).isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Emergency;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,49 @@ class CallOrderTest {
         for (int seed = 0; seed < 150; seed++) {
             play(seed);
         }
+    }
+
+    @Test
+    @KnownBug("placed-cancellation-misses-its-call")
+    void aCancellationFromABoatWithNoTrackEndsACallThatComesLate() {
+        var desk = new Desk(391_000_000, 232_000_000, 1, (_, _) -> 0);
+        desk.play(0, 30, second -> {
+            if (second == 10 || second == 20) {
+                desk.report("dsc-" + second, 0, 0);
+                desk.name(SHIP);
+                desk.stateError(200);
+                if (second == 10) {
+                    desk.cancel();
+                } else {
+                    desk.signal(Emergency.DISTRESS);
+                }
+                desk.said(Desk.START_MS + (second == 10 ? 10_000 : 0));
+            }
+        });
+
+        assertThat(desk.alarms()).isEmpty();
+    }
+
+    @Test
+    @KnownBug("slow-feed-placed-call-hidden")
+    void aNewCallFromASlowClockRaisesTheAlarm() {
+        var desk = new Desk(391_000_000, 232_000_000, 1, (_, _) -> 0);
+        desk.play(0, 50, second -> {
+            desk.fix("ais", SHIP, 0, 0, 0, 90);
+            if (second == 20 || second == 30 || second == 40) {
+                desk.report(second == 40 ? "slow" : "dsc", 0, 0);
+                desk.name(SHIP);
+                desk.stateError(200);
+                if (second == 30) {
+                    desk.cancel();
+                } else {
+                    desk.signal(Emergency.DISTRESS);
+                }
+                desk.said(desk.nowMs - (second == 40 ? 20_000 : 0));
+            }
+        });
+
+        assertThat(desk.alarms()).hasSize(1);
     }
 
     /** A border lies across the way of every other ship. */

@@ -50,6 +50,21 @@ public final class Calls {
         return senderOfAlert.getOrDefault(alert, otherwise);
     }
 
+    /** When each craft last called, if the cluster was asked to place that call. */
+    private final Map<Long, Long> unplacedMs = new Recent<>(10_000);
+
+    synchronized void noteUnplaced(long identity, Emergency emergency, long timeMs) {
+        if (emergency != Emergency.NONE) {
+            unplacedMs.put(identity, timeMs);
+        }
+    }
+
+    /** Whether the cluster was asked to place a call whose alarm may still be on. It says so once. */
+    synchronized boolean takeUnplaced(long identity, long timeMs) {
+        Long calledMs = unplacedMs.remove(identity);
+        return calledMs != null && timeMs - calledMs <= 2 * LIFE_MS;
+    }
+
     /** Marks the craft's positions for a while, so that the alarm is raised even if the cluster misses the call itself. */
     synchronized void open(long identity, Emergency emergency, long timeMs, long untilMs) {
         note(identity, emergency, timeMs, timeMs, untilMs);

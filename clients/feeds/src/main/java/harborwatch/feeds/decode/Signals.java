@@ -36,10 +36,14 @@ public final class Signals {
         calls.open(key, ofBeacon == Emergency.NONE ? emergency : ofBeacon, timeMs, untilMs);
     }
 
-    /** The cluster is told too, since it may list a call of this craft that had no position. */
+    /**
+     * It follows a call that had no position to the cluster. Any other is only reported at its place, if it has one: without
+     * that, it would end the alarm of every ship with this identity.
+     */
     public void close(Sensor sensor, String identity, long timeMs) {
         calls.cancel(Identity.keyOf(identity), timeMs);
-        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)) {
+        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)
+                && calls.takeUnplaced(Identity.keyOf(identity), timeMs)) {
             out.call(new UnplacedCall(sensor.name(), identity, Emergency.NONE, saidMs(identity, timeMs)));
         }
     }
@@ -78,9 +82,10 @@ public final class Signals {
             return;
         }
         Emergency ofBeacon = Emergency.ofBeacon(Identity.keyOf(identity));
-        if (emergency != Emergency.NONE && !calls.isOutdated(Identity.keyOf(identity), timeMs)) {
-            out.call(new UnplacedCall(
-                    sensor.name(), identity, Transponders.either(ofBeacon, emergency), saidMs(identity, timeMs)));
+        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)) {
+            Emergency named = emergency == Emergency.NONE ? emergency : Transponders.either(ofBeacon, emergency);
+            calls.noteUnplaced(Identity.keyOf(identity), named, timeMs);
+            out.call(new UnplacedCall(sensor.name(), identity, named, saidMs(identity, timeMs)));
         }
         out.skip(UNPLACED, place);
     }

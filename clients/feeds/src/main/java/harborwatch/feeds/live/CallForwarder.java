@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Passes on the calls that the feed has no position for, and offers each again until its craft has a track. A cancellation
@@ -28,6 +29,8 @@ final class CallForwarder {
     private enum Stage {
         UNSENT,
         OPEN,
+        /** It was said to be over, perhaps only because our clock is slow. So it is offered by its age alone. */
+        DOUBTED,
         DONE
     }
 
@@ -56,7 +59,8 @@ final class CallForwarder {
     }
 
     synchronized boolean hasUnsent() {
-        return offers.values().stream().anyMatch(offer -> offer.stage == Stage.UNSENT);
+        return offers.values().stream()
+                .anyMatch(offer -> offer.stage == Stage.UNSENT || (offer.stage == Stage.DOUBTED && offer.dueMs == 0));
     }
 
     /** What cannot be delivered now waits for the next call. */
@@ -67,9 +71,8 @@ final class CallForwarder {
         }
         try {
             byte[] body = JsonMapper.shared()
-                    .writeValueAsBytes(Map.of(
-                            "calls",
-                            due.stream().map(offer -> toJson(offer.call)).toList()));
+                    .writeValueAsBytes(
+                            Map.of("calls", due.stream().map(this::toJson).toList()));
             JsonNode outcomes =
                     JsonMapper.shared().readTree(client.post("/v1/calls", body)).path("outcomes");
             for (int i = 0; i < due.size(); i++) {
@@ -100,25 +103,31 @@ final class CallForwarder {
 
     private synchronized void settle(Offer sent, String outcome) {
         UnplacedCall call = sent.call;
-        if (sent.stage == Stage.UNSENT
+        if (!call.cancels() && outcome.equals("over") && sent.stage != Stage.DOUBTED) {
+            offers.replace(call.identity(), sent, new Offer(call, Stage.DOUBTED, 0));
+            return;
+        }
+        if ((sent.stage == Stage.UNSENT || (sent.stage == Stage.DOUBTED && sent.dueMs == 0))
                 && !(call.cancels() && outcome.equals("over"))
                 && (sent.dueMs == 0 || !List.of("placed", "listed").contains(outcome))) {
             log.warn("call-without-position identity=\"{}\" outcome=\"{}\"", call.identity(), outcome);
         }
         boolean isOpen = (call.cancels() ? List.of("over") : List.of("listed", "full")).contains(outcome);
         long dueMs = clock.millis() + (call.cancels() ? CANCEL_EVERY_MS : OFFER_EVERY_MS);
-        offers.replace(call.identity(), sent, new Offer(call, isOpen ? Stage.OPEN : Stage.DONE, dueMs));
+        Stage open = sent.stage == Stage.DOUBTED ? Stage.DOUBTED : Stage.OPEN;
+        offers.replace(call.identity(), sent, new Offer(call, isOpen ? open : Stage.DONE, dueMs));
     }
 
-    private JsonNode toJson(UnplacedCall call) {
-        return JsonMapper.shared()
+    private JsonNode toJson(Offer offer) {
+        UnplacedCall call = offer.call;
+        ObjectNode json = JsonMapper.shared()
                 .createObjectNode()
                 .put("sensor", call.sensor())
                 .put("identity", call.identity())
                 .put(
                         "emergency",
                         call.cancels() ? "cancelled" : call.emergency().label())
-                .put("time", call.timeMs())
                 .put("age_ms", Math.clamp(clock.millis() - call.timeMs(), 0, Integer.MAX_VALUE));
+        return offer.stage == Stage.DOUBTED ? json : json.put("time", call.timeMs());
     }
 }

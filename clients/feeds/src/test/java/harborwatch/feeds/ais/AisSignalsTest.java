@@ -179,6 +179,17 @@ final class AisSignalsTest {
     }
 
     @Test
+    void aCancellationGoesToEveryTrackOfItsIdentityOnlyIfItOrItsCallHadNoPlace() {
+        String placed = dsc(5, "CDDSC,12,2400001230,12,06,00,0393002315,1200,2400001230,,S,");
+        String unplaced = text(5, 14, "CANCEL MAYDAY");
+
+        assertThat(Heard.in(placed).calls).isEmpty();
+        assertThat(Heard.in(fix(0) + unplaced).calls).isEmpty();
+        assertThat(Heard.in(unplaced).calls).singleElement().matches(call -> call.cancels());
+        assertThat(Heard.in(text(0, 14, "MAYDAY") + placed).calls).last().matches(call -> call.cancels());
+    }
+
+    @Test
     void aCallWithoutAPositionIsPutWhereItsShipWasLast() {
         Bits lostFix = header(1, MMSI)
                 .append(14, 4)

@@ -31,6 +31,9 @@ final class FakeNode implements AutoCloseable {
     /** With 503, rows are saved but the sender is not told. */
     volatile int status = 200;
 
+    /** Later than the time that any call states, but not than its age. */
+    volatile boolean hasLaterCancellation;
+
     volatile int whoamiStatus = 200;
 
     volatile IntFunction<Verdict> verdictByLatitude = _ -> Verdict.SAVED;
@@ -50,10 +53,15 @@ final class FakeNode implements AutoCloseable {
             reply(
                     exchange,
                     status,
-                    "{\"outcomes\":[\"%s\"]}".formatted(body.contains("cancelled") ? "over" : "listed"));
+                    "{\"outcomes\":[\"%s\"]}"
+                            .formatted(body.contains("cancelled") || isCancelled(body) ? "over" : "listed"));
         });
         server.createContext("/v1/whoami", exchange -> reply(exchange, whoamiStatus, "{}"));
         server.start();
+    }
+
+    private boolean isCancelled(String calls) {
+        return hasLaterCancellation && calls.contains("\"time\"");
     }
 
     URI address() {

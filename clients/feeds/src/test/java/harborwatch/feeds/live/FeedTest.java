@@ -260,6 +260,21 @@ final class FeedTest {
     }
 
     @Test
+    void aCallThatIsOverByTheFeedsClockIsOfferedAgainByItsAge() throws Exception {
+        node.hasLaterCancellation = true;
+        runUntil(() -> node.callBodies.size() >= 3, feed -> {
+            feed.submit(new UnplacedCall("ais", "mmsi:000000001", Emergency.DISTRESS, System.currentTimeMillis()));
+            while (true) {
+                Thread.sleep(100);
+                aheadMs.addAndGet(1_000);
+            }
+        });
+
+        assertThat(node.callBodies.subList(1, 3))
+                .allMatch(body -> body.contains("\"age_ms\"") && !body.contains("\"time\""));
+    }
+
+    @Test
     void aBadTokenStopsAFeedThatHasHeardNothing() {
         node.whoamiStatus = 401;
 
