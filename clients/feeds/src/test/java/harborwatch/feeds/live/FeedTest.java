@@ -218,13 +218,13 @@ final class FeedTest {
     }
 
     @Test
-    void theClusterHearsOfACancellationThatHasAPositionAndOfNoCallThatIsHoursOld() throws Exception {
+    void theClusterHearsOfACancellationWithoutAPositionAndOfNoCallThatIsHoursOld() throws Exception {
         String cancel =
                 AisSentences.sentences(AisSentences.header(14, 1).append(0, 2).appendText("CANCEL SOS", 10), 'A', 0);
         String mayday =
                 AisSentences.sentences(AisSentences.header(14, 2).append(0, 2).appendText("MAYDAY", 6), 'A', 0);
         runToEnd(feed -> {
-            input(ships(1, 1) + cancel).run(feed);
+            input(cancel).run(feed);
             input((System.currentTimeMillis() - 7_200_000) + " " + mayday).run(feed);
         });
 
