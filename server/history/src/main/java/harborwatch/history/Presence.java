@@ -99,9 +99,20 @@ final class Presence {
                                 .mapToLong(Phase::since))
                 .max()
                 .orElse(0);
-        if (Minute.of(lastKnown) < Minute.of(gap.to())) {
+        if (Minute.of(lastKnown) < Minute.of(gap.to()) && !mayBeInDistressAtBackup(lastKnown)) {
             phases.add(Phase.endAfterBackup(Math.max(lastKnown, gap.from() - 1)));
         }
+    }
+
+    /** Then the update that ends its silence was yet to come. In doubt, a casualty is shown. */
+    private boolean mayBeInDistressAtBackup(long lastKnown) {
+        long silentUntil = lastKnown + SILENT_MINUTES_IN_DISTRESS * Minute.LENGTH_MS;
+        return phaseAt(lastKnown)
+                        .filter(phase -> phase.emergency() != Emergency.NONE)
+                        .isPresent()
+                && phases.stream()
+                        .anyMatch(phase ->
+                                phase.isEndAfterBackup() && phase.since() >= lastKnown && phase.since() < silentUntil);
     }
 
     /** Gives its time to an {@link #UNDATED_END}. */

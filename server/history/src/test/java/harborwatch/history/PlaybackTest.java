@@ -12,6 +12,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -313,6 +314,31 @@ final class PlaybackTest {
 
         assertThat(play(Bbox.WORLD, 130, 150, 1).shown()).isEqualTo(Map.of(2L, List.of(new Period(at(130), at(150)))));
         assertThat(play(Bbox.WORLD, 0, 150, 1).shown().get(1L)).containsExactly(new Period(START, at(60) - 1));
+    }
+
+    @Test
+    void aCasualtyThatIsSilentFromBeforeAGapUntilTheBackupIsShownAfterIt() {
+        assertThat(shownAfterAGap(Emergency.DISTRESS)).containsOnlyKeys(1L);
+    }
+
+    @Test
+    @KnownBug("silent-ship-lost-after-gap-in-restore")
+    void soIsAnyOtherShip() {
+        assertThat(shownAfterAGap(Emergency.NONE)).containsOnlyKeys(1L);
+    }
+
+    private Map<Long, List<Period>> shownAfterAGap(Emergency emergency) {
+        var silent = new Ship(1);
+        silent.emergency = emergency;
+        silent.report();
+        while (second < 300) {
+            tick();
+        }
+        restoreAllBut(at(60));
+        node.backups
+                .restoreGaps(Gaps.inTrails(new Period(at(60), at(120) - 1)), at(300))
+                .join();
+        return play(Bbox.WORLD, 130, 150, 1).shown();
     }
 
     /** Releases before 0.7.0 did not note it. */
