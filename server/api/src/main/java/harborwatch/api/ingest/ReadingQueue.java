@@ -39,10 +39,19 @@ final class ReadingQueue {
     private static final int MOST_REST_OVER_READING = 200;
     private static final long SAVED_UP_REST_MS = 200;
 
-    /** A sender that has had bodies refused lately. */
+    /** A sender stays a flood while it offers enough to keep a reader busy for one part in so many of the time. */
+    private static final int TIME_OVER_FLOOD = 2;
+
+    private static final double WEIGHT_OF_LAST_READ = 0.125;
+
+    /** A sender whose bodies have queued up lately, or would have but for its rests. */
     private static final class Flood {
-        long refusedAtMs;
+        long queuedAtMs;
         long restsUntilMs;
+        /** What a body takes to read, with the waits for a core. */
+        double bodyMs = Double.NaN;
+        /** When the bodies that its rests refused would all have been read. */
+        double busyUntilMs;
     }
 
     /** Exactly one of the two is run. */
@@ -100,8 +109,10 @@ final class ReadingQueue {
     /** For a sender that has too much waiting, here or before it gets here. */
     synchronized void onFlood(int sender) {
         long nowMs = nowMs();
-        floods.values().removeIf(flood -> nowMs - flood.refusedAtMs > STANDING_FOR_MS);
-        floods.computeIfAbsent(sender, _ -> new Flood()).refusedAtMs = nowMs;
+        floods.values().removeIf(flood -> nowMs - flood.queuedAtMs > STANDING_FOR_MS);
+        Flood flood = floods.computeIfAbsent(sender, _ -> new Flood());
+        flood.queuedAtMs = nowMs;
+        flood.busyUntilMs = (double) (nowMs + BURST_MS);
     }
 
     private void dispatch(List<Job> overdue) {
@@ -155,7 +166,10 @@ final class ReadingQueue {
         long reading = Math.max(0, nanoTime.getAsLong() - fromNanos - waited);
         long restNanos = Math.clamp(
                 REST_OVER_WAIT * (waited - USUAL_WAIT_OVER_READING * reading), 0, MOST_REST_OVER_READING * reading);
+        double tookMs = (double) (reading + waited) / 1e6;
         synchronized (this) {
+            flood.bodyMs =
+                    Double.isNaN(flood.bodyMs) ? tookMs : flood.bodyMs + WEIGHT_OF_LAST_READ * (tookMs - flood.bodyMs);
             flood.restsUntilMs =
                     Math.max(flood.restsUntilMs, nowMs() - SAVED_UP_REST_MS) + TimeUnit.NANOSECONDS.toMillis(restNanos);
         }
@@ -163,16 +177,22 @@ final class ReadingQueue {
 
     private boolean mustRest(int sender) {
         Flood flood = floodOf(sender);
-        if (flood == null || nowMs() >= flood.restsUntilMs) {
+        long nowMs = nowMs();
+        if (flood == null || nowMs >= flood.restsUntilMs || Double.isNaN(flood.bodyMs)) {
             return false;
         }
-        flood.refusedAtMs = nowMs();
+        // That a rest refuses a body shows no flood, or the rests would keep themselves going.
+        if (flood.busyUntilMs > (double) (nowMs + BURST_MS)) {
+            flood.queuedAtMs = nowMs;
+        } else {
+            flood.busyUntilMs = Math.max(flood.busyUntilMs, (double) nowMs) + TIME_OVER_FLOOD * flood.bodyMs;
+        }
         return true;
     }
 
     private @Nullable Flood floodOf(int sender) {
         Flood flood = floods.get(sender);
-        return flood != null && nowMs() - flood.refusedAtMs <= STANDING_FOR_MS ? flood : null;
+        return flood != null && nowMs() - flood.queuedAtMs <= STANDING_FOR_MS ? flood : null;
     }
 
     private long nowMs() {

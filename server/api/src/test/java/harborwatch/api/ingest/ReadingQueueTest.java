@@ -46,6 +46,22 @@ class ReadingQueueTest {
         assertThat(refused).isEmpty();
     }
 
+    /** Each body takes a quarter of the time until the next, and earns a rest of twice that time. */
+    @Test
+    void aSenderWhoseFlushHasEndedIsReadAgainThoughEachOfItsBodiesWouldEarnALongRest() {
+        queue.onFlood(FLOOD);
+        for (int body = 0; body < 40; body++) {
+            nowMs = 330L * body;
+            Runnable read = () -> {
+                nowMs += 80;
+                waitedMs += 73;
+            };
+            queue.add(FLOOD, read, nowMs < 2_000 ? () -> {} : () -> refused.add(FLOOD));
+            readAll();
+        }
+        assertThat(refused).isEmpty();
+    }
+
     private void readOnABusyCore(int[] read, int sender) {
         read[sender]++;
         nowMs += 20;
