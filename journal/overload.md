@@ -171,9 +171,21 @@ So the longer tick seems to cost something: under 1% of an ordinary load is stil
 
 An ordinary load and a storm of 2.7 times that were refused nothing, on one core and on two, as on 0.8.0. On one core the storm's p99 fell from 473 to 259 ms, and on two it rose from 140 to 191 ms.
 
+## No body is dropped
+
+These runs came after 0.9.0, on cores of their own in a full machine, whose speed changed much from run to run. Three nodes shared one core. A plain client offered 540,000 lines a second for 15 s, with a timeout of 5 s and one retry.
+Of its 4,050 bodies, 150 held a beacon. Each figure is one run. [The bug](bugs/large-body-refused-with-its-distress.md) explains the change.
+
+| a body that has waited long | beacons lost | beacons unconfirmed | first attempts with no verdict, % | saved a second, thousands |
+| --- | --- | --- | --- | --- |
+| gets 503 (0.9.0) | 62, 87, 74 | 62, 87, 74 | 70, 82, 68 | 12, 8, 12 |
+| goes first | 0, 0, 0, 0 | 128, 131, 0, 16 | 90, 89, 0, 33 | 4, 5, 58, 11 |
+| gets every second turn | 0, 0 | 51, 61 | 66, 70 | 17, 13 |
+| **gets every fourth turn (kept)** | 0, 0, 0 | 0, 36, 65 | 0, 57, 76 | 78, 11, 12 |
+
 ## Not cured
 
-- **At some rate, plain JSON cannot even be received.** Large bodies then get 503, with any distress that is in them.
+- **At some rate, plain JSON cannot even be received.** Large bodies then wait ever longer, with any distress that is in them.
 - A flood's first seconds, and a handover during one, take longer than 1.5 s on starved nodes. The compilers are then at work on code that has never run.
 - Refused JSON is still parsed, unless the gateway is behind. So what a plain sender gets saved falls as it offers more.
 - A report in doubt is sent until it is saved or late. After a pause in a flood, some are saved 10 s after they were first sent.

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `FloodedGatewayTest.largeBodiesThatThereIsNoTimeForGet503AndHoldUpNoSmallOne`, `UploadQueueTest`
+- Test: `FloodedGatewayTest.theDistressInLargeBodiesIsSavedHoweverLongTheyWaitAndTheyHoldUpNoSmallOne`, `UploadQueueTest`
 
 Every body is received and skimmed on the loops that also serve streams. The first cause was [cold code](e7-cold-cluster-is-late.md). After that was mended, a flood of 540,000 reports a second
 could still stop three nodes on one core until 20 s after it had ended.
@@ -21,5 +21,5 @@ Meanwhile a quarter of the core went on reading and routing 65,000 rows a second
 **What failed.** Pacing the reading alone still collapsed in two runs of two. So did the cheaper skim on top of that, with four loops and with eight. Draining a refused body was not built:
 by the profile it saves half, which the sender's retry takes back.
 
-**What it costs.** Distress in a body that gets 503 is not seen. What is left of the bug is in [E4](e4-distress-unsaved-in-flood.md), [E2](e2-flood-goes-unanswered.md) and
+**What it costs.** Distress in a body that got 503 was not seen, so that refusal [was taken out again](large-body-refused-with-its-distress.md). What is left of the bug is in [E4](e4-distress-unsaved-in-flood.md), [E2](e2-flood-goes-unanswered.md) and
 [E3](e3-accepted-reports-late-in-flood.md). [The runs](../overload.md#the-gateway-takes-turns) have the figures. A small request's wait was tested on one real server, and not timed in those floods.

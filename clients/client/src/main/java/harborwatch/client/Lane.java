@@ -33,6 +33,8 @@ final class Lane {
     private static final long LONGEST_FADING_MS = 500;
     /** Distress has these to itself. */
     private static final int MAX_DISTRESS_REQUESTS = 32;
+    /** So many stay under 32 KiB. A larger body waits its turn at the node, behind any flood under the same token. */
+    private static final int SMALL_REQUEST_ROWS = 64;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
@@ -69,7 +71,8 @@ final class Lane {
      * waits to fill. Otherwise a slow spell would use them all up at its start, and the rest would queue behind it.
      */
     synchronized List<Part> takeRequest(long now) {
-        boolean isUrgent = !distress.isEmpty() && requests < MAX_REQUESTS + MAX_DISTRESS_REQUESTS;
+        int freeForDistress = MAX_REQUESTS + MAX_DISTRESS_REQUESTS - requests;
+        boolean isUrgent = !distress.isEmpty() && freeForDistress > 0;
         Queue<Part> source = isUrgent ? distress : resends.isEmpty() ? fresh : resends;
         boolean due = Math.abs(now - lastRequestAt) >= (long) requests * requests / PACING
                 ? requests < MAX_REQUESTS
@@ -78,7 +81,12 @@ final class Lane {
         double window = isOverloaded(now)
                 ? recentlySaved + ObservationFormat.MAX_PER_REQUEST
                 : 2 * recentlySaved + FIRST_WINDOW_ROWS;
-        int room = (due && rowsUnderWay < window) || isUrgent ? ObservationFormat.MAX_PER_REQUEST : 0;
+        int room = due && rowsUnderWay < window ? ObservationFormat.MAX_PER_REQUEST : 0;
+        if (isUrgent) {
+            // Each part is one row. What an outage has piled up must not use up the requests.
+            room = Math.clamp(
+                    2L * distress.size() / freeForDistress, SMALL_REQUEST_ROWS, ObservationFormat.MAX_PER_REQUEST);
+        }
         while (!source.isEmpty() && source.element().rows().size() <= room) {
             room -= source.element().rows().size();
             rowsUnderWay += source.element().rows().size();

@@ -72,6 +72,17 @@ class LaneTest {
     }
 
     @Test
+    void muchDistressGoesInSmallRequestsUnlessTheyWouldRunOut() {
+        Part distress = part(0).withRows(IntArrayList.of(0), true);
+        IntStream.range(0, 400).forEach(_ -> lane.add(distress));
+        assertThat(IntStream.range(0, 8).map(_ -> lane.takeRequest(0).size()))
+                .containsExactly(64, 64, 64, 64, 64, 64, 16, 0);
+
+        IntStream.range(0, 60_000).forEach(_ -> lane.add(distress));
+        assertThat(shipAll(0) + shipAll(0) + shipAll(0)).isEqualTo(60_000);
+    }
+
+    @Test
     void hasLittleMoreUnderWayThanWasLatelySaved() {
         IntStream.range(0, 40).forEach(i -> lane.add(part(0)));
         assertThat(shipAll(0)).isEqualTo(4);

@@ -45,9 +45,9 @@ class FloodedGatewayTest {
         }
     }
 
-    /** Each body holds up its loop for 50 ms, as on a starved core. All would take 6 s. */
+    /** Each body holds up its loop for 50 ms, as on a starved core. All take 6 s. */
     @Test
-    void largeBodiesThatThereIsNoTimeForGet503AndHoldUpNoSmallOne() throws Exception {
+    void theDistressInLargeBodiesIsSavedHoweverLongTheyWaitAndTheyHoldUpNoSmallOne() throws Exception {
         try (var server = new TestServer(new Limits(1_000, 100, 100, 1, 1 << 30));
                 var senders = Executors.newVirtualThreadPerTaskExecutor()) {
             String distress = line("beacon", 1).replace("}", ",\"emergency\":\"sart\"}");
@@ -72,7 +72,8 @@ class FloodedGatewayTest {
             assertThat(post(new Socket(InetAddress.getLoopbackAddress(), server.port), distress))
                     .isEqualTo("200");
             assertThat(statuses.stream().filter(Future::isDone).count()).isLessThan(240);
-            assertThat(statuses).map(Future::get).containsOnly("200", "503");
+            assertThat(statuses).map(Future::get).containsOnly("200");
+            assertThat(server.submitted).hasSize(482);
         }
     }
 

@@ -89,7 +89,7 @@ public final class Routes {
         postInTurns(path, access, maxBytes, _ -> null, handler);
     }
 
-    /** The same for bodies that can come in floods. Large ones are received for each sender in turn, or get 503. */
+    /** The same for bodies that can come in floods. Large ones are received for each sender in turn. */
     public void postInTurns(
             String path,
             Access access,

@@ -28,8 +28,6 @@ final class Upload {
 
     /** A body of this size comes in one read. */
     private static final int SMALL_BYTES = 32 << 10;
-    /** For a sender to read the reply before its connection is broken. */
-    private static final long LINGER_MS = 1_000;
 
     private static final ThreadLocal<UploadQueue> QUEUE = new ThreadLocal<>();
 
@@ -92,7 +90,7 @@ final class Upload {
         checkLength(received);
         if (received > claimed) {
             long more = received - claimed + BLOCK_BYTES;
-            claim.onProgress(true);
+            claim.onProgress(!isWaiting);
             if (!claim.findRoom(more)) {
                 throw noRoom();
             }
@@ -108,7 +106,7 @@ final class Upload {
         if (sender != null && (statedBytes == 0 ? received : statedBytes - received) > SMALL_BYTES) {
             int itsSender = sender;
             sender = null;
-            setWaiting(!queue().tryBegin(itsSender, this::onTurn, this::onNoTurn));
+            setWaiting(!queue().tryBegin(itsSender, this::onTurn));
         }
     }
 
@@ -126,30 +124,20 @@ final class Upload {
         return QUEUE.get();
     }
 
-    private void onTurn(UploadQueue.Turn turn) {
+    private boolean onTurn(UploadQueue.Turn turn) {
         if (!isOver) {
             request.put(Routes.TURN, turn);
             setWaiting(false);
         }
-    }
-
-    /** The rest is left unread, since reading it is what there is no time for. */
-    private void onNoTurn() {
-        if (!isOver) {
-            isWaiting = false;
-            Client client = Client.of(request);
-            request.vertx().setTimer(LINGER_MS, _ -> client.cut());
-            request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
-            refuse(new ApiException(
-                    503,
-                    "this node has no time to receive this; send it again, with any distress in a request of its own"));
-        }
+        return !isOver;
     }
 
     /** Vert.x's own pause would first read a megabyte more. */
     private void setWaiting(boolean waits) {
         if (waits != isWaiting) {
             isWaiting = waits;
+            // A body that waits for its turn has not stalled, and must not be the first to be evicted.
+            claim.onProgress(!waits && !isOver);
             Client.contextOf(request.request().connection()).channel().config().setAutoRead(!waits);
         }
     }

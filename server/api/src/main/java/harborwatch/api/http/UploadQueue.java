@@ -5,20 +5,25 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Lets an event loop begin only a few large bodies in each of its turns, for each sender in turn. The others lie in their sockets,
  * where they cost nothing. A loop that took hundreds at once would finish none in time, and leave its streams and small requests
- * unserved meanwhile. For that loop's thread.
+ * unserved meanwhile. None is turned away unread, since any may hold distress. For that loop's thread.
  */
 final class UploadQueue {
     private static final int BEGUN_IN_A_TURN = 2;
     /** Behind one that has waited longer, the newest go first. They can still be saved. */
     private static final long IN_ORDER_MS = 300;
 
-    private static final long LONGEST_WAIT_MS = 2_000;
+    /**
+     * But one in so many is still the oldest. With more, a loop that is behind would spend its time on bodies whose senders have
+     * given up and sent them again, and stay behind.
+     */
+    private static final int BEGUN_FOR_AN_OLDEST = 4;
+
     /** A turn that is longer than the last by more than this was mostly a pause of the process, which is no overload. */
     private static final long MOST_GROWTH_MS = 100;
 
@@ -27,11 +32,16 @@ final class UploadQueue {
         static final Turn AT_ONCE = new Turn(0, false);
     }
 
-    private record Waiting(long sinceMs, Consumer<Turn> begin, Runnable giveUp) {}
+    private record Waiting(long sinceMs, Predicate<Turn> begin) {}
+
+    private static final class Sender {
+        final Deque<Waiting> bodies = new ArrayDeque<>();
+        int begun;
+    }
 
     private final Executor afterTurn;
     private final LongSupplier monotonicMs;
-    private final LinkedHashMap<Integer, Deque<Waiting>> bySender = new LinkedHashMap<>();
+    private final LinkedHashMap<Integer, Sender> bySender = new LinkedHashMap<>();
     private int begun;
     private long turnBeganAtMs;
     private long lastTurnMs;
@@ -43,8 +53,8 @@ final class UploadQueue {
         this.monotonicMs = monotonicMs;
     }
 
-    /** True if the body may come at once. Else one of the two is run later. */
-    boolean tryBegin(int sender, Consumer<Turn> begin, Runnable giveUp) {
+    /** True if the body may come at once. Else {@code begin} is run later, and returns false if the request is over by then. */
+    boolean tryBegin(int sender, Predicate<Turn> begin) {
         if (begun == 0) {
             turnBeganAtMs = monotonicMs.getAsLong();
             afterTurn.execute(this::onTurnEnded);
@@ -53,7 +63,7 @@ final class UploadQueue {
             begun++;
             return true;
         }
-        bySender.computeIfAbsent(sender, _ -> new ArrayDeque<>()).add(new Waiting(awakeMs, begin, giveUp));
+        bySender.computeIfAbsent(sender, _ -> new Sender()).bodies.add(new Waiting(awakeMs, begin));
         return false;
     }
 
@@ -68,17 +78,18 @@ final class UploadQueue {
         }
         afterTurn.execute(this::onTurnEnded);
         while (begun < BEGUN_IN_A_TURN && !bySender.isEmpty()) {
-            Map.Entry<Integer, Deque<Waiting>> first = bySender.pollFirstEntry();
-            Deque<Waiting> queue = first.getValue();
-            boolean isCrowded = waitOf(queue.getFirst()) > IN_ORDER_MS;
-            Waiting next = isCrowded ? queue.removeLast() : queue.removeFirst();
-            begun++;
-            next.begin().accept(new Turn(waitOf(next), isCrowded));
-            while (!queue.isEmpty() && waitOf(queue.getFirst()) > LONGEST_WAIT_MS) {
-                queue.removeFirst().giveUp().run();
+            Map.Entry<Integer, Sender> first = bySender.pollFirstEntry();
+            Sender sender = first.getValue();
+            boolean isCrowded = waitOf(sender.bodies.getFirst()) > IN_ORDER_MS;
+            Waiting next = isCrowded && sender.begun % BEGUN_FOR_AN_OLDEST != 0
+                    ? sender.bodies.removeLast()
+                    : sender.bodies.removeFirst();
+            if (!sender.bodies.isEmpty()) {
+                bySender.put(first.getKey(), sender);
             }
-            if (!queue.isEmpty()) {
-                bySender.put(first.getKey(), queue);
+            if (next.begin().test(new Turn(waitOf(next), isCrowded))) {
+                sender.begun++;
+                begun++;
             }
         }
     }

@@ -16,12 +16,11 @@ class UploadQueueTest {
     private final Queue<Runnable> afterTurn = new ArrayDeque<>();
     private final List<Long> modestWaitsMs = new ArrayList<>();
     private final List<Long> floodWaitsMs = new ArrayList<>();
-    private final List<Long> givenUpAfterMs = new ArrayList<>();
     private long nowMs;
     private final UploadQueue queue = new UploadQueue(afterTurn::add, () -> nowMs);
 
     @Test
-    void turnsStayShortAndEveryBodyHasItsFateInTimeAtFourTimesWhatTheLoopCanReceive() {
+    void turnsStayShortAndEveryBodyIsReceivedAtFourTimesWhatTheLoopCanReceive() {
         int offered = 0;
         for (long nextMs = 0; nowMs < 10_000; ) {
             long beganAtMs = nowMs;
@@ -32,12 +31,23 @@ class UploadQueueTest {
             assertThat(nowMs - beganAtMs).isLessThanOrEqualTo(4 * BODY_MS);
         }
         assertThat(modestWaitsMs).hasSize(20).allMatch(ms -> ms <= 100);
-        assertThat(floodWaitsMs.subList(100, floodWaitsMs.size())).allMatch(ms -> ms <= 100);
+        List<Long> lateInTheFlood = floodWaitsMs.subList(100, 400);
+        assertThat(lateInTheFlood).filteredOn(ms -> ms <= 100).hasSize(225);
+        assertThat(lateInTheFlood).as("the oldest").filteredOn(ms -> ms > 1_000).hasSize(75);
 
         finish();
-        assertThat(givenUpAfterMs).isNotEmpty().allMatch(ms -> ms > 1_900 && ms < 2_200);
-        assertThat(modestWaitsMs.size() + floodWaitsMs.size() + givenUpAfterMs.size())
-                .isEqualTo(offered);
+        assertThat(modestWaitsMs.size() + floodWaitsMs.size()).isEqualTo(offered);
+    }
+
+    @Test
+    void requestsThatAreOverUseNoTurns() {
+        for (int body = 0; body < 100; body++) {
+            queue.tryBegin(FLOOD, _ -> false);
+        }
+        offer(FLOOD);
+        afterTurn.remove().run();
+
+        assertThat(floodWaitsMs).hasSize(1);
     }
 
     @Test
@@ -52,16 +62,15 @@ class UploadQueueTest {
     }
 
     private void offer(int sender) {
-        long sinceMs = nowMs;
-        if (queue.tryBegin(
-                sender, turn -> receive(sender, turn.waitedMs()), () -> givenUpAfterMs.add(nowMs - sinceMs))) {
+        if (queue.tryBegin(sender, turn -> receive(sender, turn.waitedMs()))) {
             receive(sender, 0);
         }
     }
 
-    private void receive(int sender, long waitedMs) {
+    private boolean receive(int sender, long waitedMs) {
         (sender == MODEST ? modestWaitsMs : floodWaitsMs).add(waitedMs);
         nowMs += BODY_MS;
+        return true;
     }
 
     private void finish() {
