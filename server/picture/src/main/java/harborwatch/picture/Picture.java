@@ -45,7 +45,7 @@ public final class Picture implements CommitListener {
         viewFeeds = new Feeds(new Loop(context, viewsThread));
         updates = new UpdateStreams(updateFeeds);
         views = new Views(viewFeeds);
-        var relay = new Relay(updateFeeds.loop(), updateFeeds);
+        var relay = new Relay(updateFeeds, viewFeeds);
         updateFeeds.loop().setWork(() -> {
             relay.poll();
             updates.poll();

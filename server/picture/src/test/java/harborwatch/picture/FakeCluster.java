@@ -46,6 +46,9 @@ final class FakeCluster implements Directory {
 
     long busyNanos;
 
+    /** As in a cluster that has more nodes than copies. */
+    boolean shardsCanFailAlone;
+
     /** Shards of which no replica gives a snapshot. */
     final Set<Integer> slowToLoad = new HashSet<>();
 
@@ -109,6 +112,16 @@ final class FakeCluster implements Directory {
     }
 
     @Override
+    public List<Integer> nodes() {
+        return nodes.stream().map(Node::self).toList();
+    }
+
+    @Override
+    public boolean canFailAlone(int shard) {
+        return shardsCanFailAlone;
+    }
+
+    @Override
     public Leader leader(int shard) {
         return new Leader(1 + shard % HOSTS.size(), 1);
     }
@@ -136,6 +149,9 @@ final class FakeCluster implements Directory {
         final Picture picture;
         /** Shards whose replica here applies nothing. */
         final Set<Integer> stuck = new HashSet<>();
+
+        /** By shard, how many commits its replica here stays behind. */
+        final Map<Integer, Integer> lags = new HashMap<>();
 
         final Set<Integer> askedAbout = new HashSet<>();
         final List<Integer> barriers = new ArrayList<>();
@@ -169,7 +185,7 @@ final class FakeCluster implements Directory {
             for (int shard = 0; HOSTS.contains(id) && !isCutOff && shard < shardCount(); shard++) {
                 var commits = world.shards.get(shard).commits;
                 boolean moves = !stuck.contains(shard) && random.nextInt(3) > 0;
-                while (moves && applied(shard) < commits.size()) {
+                while (moves && applied(shard) < commits.size() - lags.getOrDefault(shard, 0)) {
                     picture.onCommit(commits.get(applied.merge(shard, 1, Integer::sum) - 1));
                 }
             }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.FormatException;
 import harborwatch.model.UpdateFrame;
 import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
+import harborwatch.picture.view.ViewQuery;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.testing.KnownBug;
@@ -311,6 +313,68 @@ class UpdateStreamTest {
         assertRefused(latecomer, Reason.UNAVAILABLE);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aStreamBesideASlowReplicaGoesOnWhenTheOtherReplicasFail(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        cluster.shardsCanFailAlone = true;
+        client.open(cluster.node(1));
+        cluster.run(400);
+        long from = cluster.world.observations();
+        cluster.node(1).lags.put(2, 30);
+        cluster.run(3_000);
+
+        failShard2ExceptOnNode1();
+
+        assertHasAllFrom(from);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aResumedStreamGetsALostShardsLastCommitsFromAnyNodeThatFollowedIt(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        followOnNode4(seed);
+        FakeSubscriber first = client.open(cluster.node(3));
+        cluster.run(400);
+        long from = cluster.world.observations();
+        cluster.node(1).stuck.add(2);
+        cluster.run(5_000);
+        first.close();
+        cluster.run(400);
+
+        failShard2ExceptOnNode1();
+        FakeSubscriber resumed = client.open(cluster.node(1));
+
+        assertHasAllFrom(from);
+        cluster.node(1).stuck.clear();
+        cluster.world.shards.get(2).hasQuorum = true;
+        cluster.world.isStill = false;
+        assertHasAllFrom(from);
+        assertThat(resumed.endedFor).isNull();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aNewStreamRepeatsNothingOfALostShardThatAnotherNodeHasShown(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        cluster.world.handsOver = false;
+        followOnNode4(seed);
+        cluster.run(400);
+        cluster.node(1).stuck.add(2);
+        cluster.run(400);
+        failShard2ExceptOnNode1();
+        long published = cluster.world.observations();
+        client.open(cluster.node(1));
+        cluster.run(5_000);
+        long from = cluster.world.observations();
+
+        cluster.node(1).stuck.clear();
+        cluster.world.shards.get(2).hasQuorum = true;
+
+        assertHasAllFrom(from);
+        assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
+    }
+
     @Test
     @KnownBug("c2-dead-shard-holds-back-streams")
     void aShardThatIsLostWithItsLastHandoffsHoldsUpNoOther() {
@@ -470,6 +534,28 @@ class UpdateStreamTest {
                 List.of("", "abc", "not a cursor", text.substring(1), text + "AAAA", "B" + text.substring(1))) {
             assertThatThrownBy(() -> Cursor.parse(wrong)).isInstanceOf(FormatException.class);
         }
+    }
+
+    private void followOnNode4(long seed) {
+        if (seed % 2 == 0) {
+            new Client().open(cluster.node(4));
+        } else {
+            var _ = new Screen(cluster.node(4), new ViewQuery(Bbox.WORLD, true, true));
+        }
+    }
+
+    /** Its last commits have had time to reach whoever was asking for them. */
+    private void failShard2ExceptOnNode1() {
+        cluster.world.shards.get(2).hasQuorum = false;
+        cluster.run(200);
+        cluster.node(2).isCutOff = true;
+        cluster.node(3).isCutOff = true;
+    }
+
+    private void assertHasAllFrom(long from) {
+        cluster.run(1_000);
+        cluster.settle();
+        client.assertHasAll(from, cluster.world.observations());
     }
 
     /** Leaves the client with a cursor, and returns the first observation that it cannot have yet. */

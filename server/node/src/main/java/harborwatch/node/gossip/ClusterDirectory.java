@@ -86,6 +86,11 @@ public final class ClusterDirectory implements Directory {
     }
 
     @Override
+    public List<Integer> nodes() {
+        return List.copyOf(copy.get().topology().members().keySet());
+    }
+
+    @Override
     public Leader leader(int group) {
         return leaders.getOrDefault(group, Leader.UNKNOWN);
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Yields every commit of one shard after a position, in order: from the {@link Tail} while it keeps up, else from
- * any replica's log. It holds two pages at most, however far behind it is.
+ * any replica's log, or at last from another node's tail. It holds two pages at most, however far behind it is.
  */
 public final class CommitReader {
     /** Whether the commits that come next can be had. */
@@ -24,6 +24,8 @@ public final class CommitReader {
 
     private static final long RETRY_MS = 100;
     private static final long BEHIND_FROM_MS = 250;
+    private static final long SEEK_AFTER_MS = 500;
+    private static final long NOT_AWAITED = Long.MAX_VALUE;
 
     private final Feeds feeds;
     private final int shard;
@@ -38,6 +40,9 @@ public final class CommitReader {
     private int lastPageSize;
     private long fetchAtMs = Long.MIN_VALUE;
     private Reach reach = Reach.WITHIN;
+    private long seekAtMs = NOT_AWAITED;
+    private boolean isSeeking;
+    private int fruitlessSeeks;
 
     public CommitReader(Feeds feeds, int shard, LogPosition after) {
         this.feeds = feeds;
@@ -94,6 +99,44 @@ public final class CommitReader {
         position = commit.position();
         scannedIndex = Math.max(scannedIndex, position.index());
         fetched.pollFirst();
+        seekAtMs = NOT_AWAITED;
+    }
+
+    /**
+     * Another shard's commit waits for this shard's of that sequence, which therefore exists. If the shard has fallen silent,
+     * the replicas that knew of it may be gone. Any node that followed them then still has their last commits.
+     */
+    public void await(long sequence) {
+        if (sequence > tail.sequence()) {
+            feeds.onOutrun(shard);
+        }
+        if (isSeeking || peek() != null) {
+            return;
+        }
+        long now = feeds.loop().nowMs();
+        seekAtMs = Math.min(seekAtMs, now + SEEK_AFTER_MS);
+        if (now >= seekAtMs && feeds.silenceMs(shard) >= SEEK_AFTER_MS) {
+            seek(feeds.witnesses(shard));
+        }
+    }
+
+    private void seek(List<Integer> witnesses) {
+        isSeeking = !witnesses.isEmpty();
+        if (isSeeking) {
+            int node = witnesses.get(Math.floorMod(fruitlessSeeks, witnesses.size()));
+            feeds.loop()
+                    .when(
+                            feeds.readKept(node, shard, position.sequence()),
+                            page -> onSought(page.commits(shard, fetchedSequence())),
+                            _ -> onSought(List.of()));
+        }
+    }
+
+    private void onSought(List<Commit> commits) {
+        fetched.addAll(commits);
+        fruitlessSeeks += commits.isEmpty() ? 1 : 0;
+        seekAtMs = feeds.loop().nowMs() + RETRY_MS;
+        isSeeking = false;
     }
 
     /** A rebuilt replica's log is short while its peers' are not, so all are asked before giving up. */

@@ -24,10 +24,15 @@ public final class Feeds {
     private static final long ROUSE_AGAIN_MS = 1_000;
     private static final long LOCAL_SILENCE_MS = 400;
     private static final long LOCAL_LAG_MS = 1_000;
+    private static final long OUTRUN_FOR_MS = 1_000;
+    /** A follower learns of a commit from the append after it. */
+    private static final long USUAL_LAG_COMMITS = 2;
+
     private static final long WANTED_FOR_MS = 1_000;
     private static final long RETRY_MS = 50;
     private static final long NEWS_TIMEOUT_MS = Relay.HOLD_MS + 400;
     private static final long READ_TIMEOUT_MS = 2_000;
+    private static final long MEMORY_TIMEOUT_MS = 1_200;
     private static final long ALONE_LIMIT_MS = 1_200;
     /** Longer than any election. Peers that answer but commit nothing are a minority too. */
     private static final long NO_COMMIT_LIMIT_MS = 4_000;
@@ -38,6 +43,10 @@ public final class Feeds {
         final Tail tail = new Tail();
         long localAtMs = LONG_AGO;
         long localLogTime;
+        /** Until then the replica here counts as behind, since a stream had to wait for it. */
+        long outrunUntilMs = LONG_AGO;
+
+        long newsAtMs = LONG_AGO;
         long wantedAtMs = LONG_AGO;
         long askAtMs = LONG_AGO;
         long rouseAtMs = LONG_AGO;
@@ -78,7 +87,27 @@ public final class Feeds {
         Feed feed = feed(commit.shard());
         feed.localAtMs = loop.nowMs();
         feed.localLogTime = commit.logTime();
+        if (feed.localAtMs < feed.outrunUntilMs
+                && feed.tail.sequence() > commit.position().sequence() + USUAL_LAG_COMMITS) {
+            feed.outrunUntilMs = feed.localAtMs + OUTRUN_FOR_MS;
+        }
         add(commit);
+    }
+
+    /**
+     * Another shard's commit waits for one that has yet to come here. If the replicas that have it failed now, a stream would
+     * wait until they returned. So the tail is filled from them until the replica here has caught up.
+     */
+    void onOutrun(int shard) {
+        Feed feed = feed(shard);
+        if (isLocalCurrent(feed) && loop.context().directory().canFailAlone(shard)) {
+            feed.outrunUntilMs = loop.nowMs() + OUTRUN_FOR_MS;
+        }
+    }
+
+    /** For how long the tail has not grown. */
+    long silenceMs(int shard) {
+        return loop.nowMs() - feed(shard).newsAtMs;
     }
 
     /** True if a commit or a peer was heard just now. */
@@ -121,6 +150,33 @@ public final class Feeds {
         return ask(node, new Question(Question.Type.LOG, shard, afterIndex)).thenApply(Page::decode);
     }
 
+    /** Every other node, those first that hold no copy of the shard, since they follow its worker. */
+    List<Integer> witnesses(int shard) {
+        List<Integer> replicas = sources(shard);
+        return loop.context().directory().nodes().stream()
+                .filter(node -> node != loop.context().peers().self())
+                .sorted(Comparator.comparing(replicas::contains))
+                .toList();
+    }
+
+    CompletableFuture<Page> readKept(int node, int shard, long afterSequence) {
+        return ask(node, new Question(Question.Type.KEPT, shard, afterSequence)).thenApply(Page::decode);
+    }
+
+    /** The newest commit of a shard that each other node knows, of those that answer in time. It never fails. */
+    public CompletableFuture<List<Commit>> newestElsewhere(int shard) {
+        List<CompletableFuture<List<Commit>>> answers = witnesses(shard).stream()
+                .map(node -> ask(node, new Question(Question.Type.NEWEST, shard, 0))
+                        .thenApply(Page::decode)
+                        .thenApply(page -> page.commits(shard, page.follows()))
+                        .exceptionally(_ -> List.of()))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> answers.stream()
+                        .flatMap(answer -> answer.join().stream())
+                        .toList());
+    }
+
     /** A shard's replicas, those first that are likely to be current. Never empty. */
     List<Integer> sources(int shard) {
         Directory directory = loop.context().directory();
@@ -160,7 +216,11 @@ public final class Feeds {
     }
 
     private CompletableFuture<ByteBuffer> ask(int node, Question question) {
-        long timeoutMs = question.type() == Question.Type.NEWS ? NEWS_TIMEOUT_MS : READ_TIMEOUT_MS;
+        long timeoutMs = switch (question.type()) {
+            case NEWS -> NEWS_TIMEOUT_MS;
+            case KEPT, NEWEST -> MEMORY_TIMEOUT_MS;
+            case LOG, SNAPSHOT -> READ_TIMEOUT_MS;
+        };
         CompletableFuture<ByteBuffer> answer =
                 loop.context().peers().request(node, Question.CHANNEL, question.encode(), timeoutMs);
         Set<Integer> silent = feed(question.shard()).silent;
@@ -171,6 +231,7 @@ public final class Feeds {
 
     private void add(Commit commit) {
         if (tail(commit.shard()).add(commit)) {
+            feed(commit.shard()).newsAtMs = loop.nowMs();
             feed(commit.shard()).rouseAtMs = loop.nowMs() + ROUSE_AFTER_MS;
             commitAtAwakeMs = loop.awakeMs();
             boolean disproved = newestLogTime - loop.context().wallTimeMs().getAsLong() > ClusterTime.LONGEST_WAIT_MS;
@@ -179,7 +240,8 @@ public final class Feeds {
     }
 
     private boolean isLocalCurrent(Feed feed) {
-        return loop.nowMs() - feed.localAtMs < LOCAL_SILENCE_MS && !isOld(feed.localLogTime);
+        long now = loop.nowMs();
+        return now - feed.localAtMs < LOCAL_SILENCE_MS && now >= feed.outrunUntilMs && !isOld(feed.localLogTime);
     }
 
     private boolean isOld(long logTime) {

@@ -21,6 +21,16 @@ record Page(boolean isCut, long follows, List<Entry> entries) {
     private static final int VERSION = 1;
     private static final int MAX_HEADER_BYTES = 32;
 
+    /** Of commits that have no gaps. With none, it follows {@code otherwise}. */
+    static Page of(List<Commit> commits, long otherwise) {
+        return new Page(
+                false,
+                commits.isEmpty() ? otherwise : commits.getFirst().previous(),
+                commits.stream()
+                        .map(commit -> new Entry(commit.position().index(), commit.epoch(), commit.entry()))
+                        .toList());
+    }
+
     /** The entries that pass the fence, given the sequence of the commit before them. */
     List<Commit> commits(int shard, long previousSequence) {
         var commits = new ArrayList<Commit>();

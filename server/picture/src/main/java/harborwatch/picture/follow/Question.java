@@ -16,7 +16,11 @@ record Question(Type type, int shard, long after) {
         NEWS,
         /** The log's entries after an index. */
         LOG,
-        SNAPSHOT
+        SNAPSHOT,
+        /** Of any node: the commits after a sequence, if it has the first of them in memory. */
+        KEPT,
+        /** Of any node: the newest commit that its clients may have seen. */
+        NEWEST
     }
 
     ByteBuffer encode() {

@@ -9,8 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.ToLongFunction;
 
-/** Answers other nodes' {@link Question}s, and this node's own, from the replicas that it hosts. */
+/** Answers other nodes' {@link Question}s, and this node's own, from the replicas that it hosts and the tails that it keeps. */
 public final class Relay {
     /** How long a question for news is held before it gets an empty answer. */
     static final long HOLD_MS = 300;
@@ -22,11 +23,13 @@ public final class Relay {
 
     private final Loop loop;
     private final Feeds feeds;
+    private final Feeds viewFeeds;
     private final List<Waiting> waiting = new ArrayList<>();
 
-    public Relay(Loop loop, Feeds feeds) {
-        this.loop = loop;
+    public Relay(Feeds feeds, Feeds viewFeeds) {
+        loop = feeds.loop();
         this.feeds = feeds;
+        this.viewFeeds = viewFeeds;
         loop.context().peers().respond(Question.CHANNEL, (_, request) -> answer(Question.decode(request)));
     }
 
@@ -57,7 +60,30 @@ public final class Relay {
                     snapshot.write(out);
                     return out.view();
                 });
+            case KEPT -> fromEitherTail(question.shard(), _ -> question.after() + 1);
+            case NEWEST -> fromEitherTail(question.shard(), Tail::sequence);
         };
+    }
+
+    /** Streams and views each follow a shard only while they have readers, so either may have got further. */
+    private CompletableFuture<ByteBuffer> fromEitherTail(int shard, ToLongFunction<Tail> first) {
+        return read(feeds, shard, first).thenCombine(read(viewFeeds, shard, first), (one, other) -> {
+            List<Commit> further = endOf(one) >= endOf(other) ? one : other;
+            return Page.of(further, 0).encode();
+        });
+    }
+
+    private static CompletableFuture<List<Commit>> read(Feeds feeds, int shard, ToLongFunction<Tail> first) {
+        var commits = new CompletableFuture<List<Commit>>();
+        feeds.loop().post(() -> {
+            Tail tail = feeds.tail(shard);
+            commits.complete(tail.from(first.applyAsLong(tail), NEWS_PAGE_BYTES));
+        });
+        return commits;
+    }
+
+    private static long endOf(List<Commit> commits) {
+        return commits.isEmpty() ? 0 : commits.getLast().position().sequence();
     }
 
     private static Page cutOrRethrow(Throwable failure) {
@@ -73,16 +99,8 @@ public final class Relay {
         if (tail.sequence() <= after && loop.nowMs() < asker.untilMs()) {
             return false;
         }
-        var entries = new ArrayList<LogReader.Entry>();
-        int bytes = 0;
-        Commit commit = tail.at(tail.hasDropped(after + 1) ? tail.sequence() : after + 1);
-        long follows = commit == null ? after : commit.previous();
-        while (commit != null && bytes < NEWS_PAGE_BYTES) {
-            entries.add(new LogReader.Entry(commit.position().index(), commit.epoch(), commit.entry()));
-            bytes += commit.entry().remaining();
-            commit = tail.at(commit.position().sequence() + 1);
-        }
-        asker.answer().complete(new Page(false, follows, entries).encode());
+        List<Commit> news = tail.from(tail.hasDropped(after + 1) ? tail.sequence() : after + 1, NEWS_PAGE_BYTES);
+        asker.answer().complete(Page.of(news, after).encode());
         return true;
     }
 }

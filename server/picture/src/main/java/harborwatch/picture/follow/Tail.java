@@ -34,6 +34,17 @@ public final class Tail {
         return behind < 0 || behind >= commits.size() ? null : commits.get(commits.size() - 1 - (int) behind);
     }
 
+    /** That commit and those after it, until they have so many bytes. None unless it is here. */
+    List<Commit> from(long sequence, int enoughBytes) {
+        var found = new ArrayList<Commit>();
+        int bytes = 0;
+        for (Commit commit; bytes < enoughBytes && (commit = at(sequence + found.size())) != null; ) {
+            found.add(commit);
+            bytes += commit.entry().remaining();
+        }
+        return found;
+    }
+
     /** True if that commit exists, but must be read from a log. */
     public boolean hasDropped(long sequence) {
         return sequence <= sequence() - commits.size();

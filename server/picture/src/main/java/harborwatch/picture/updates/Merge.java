@@ -137,6 +137,9 @@ final class Merge {
             }
             if (dependencies.get(shard)
                     > (reader == null ? 0 : positionOf(reader).sequence())) {
+                if (reader != null) {
+                    reader.await(dependencies.get(shard));
+                }
                 return false;
             }
         }

@@ -8,9 +8,12 @@ import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +24,17 @@ final class Start {
     /** For the commits that the newest ones depend on to come. */
     private static final long CLOSING_MS = 500;
 
+    /** Before the deadline, with time for the answers. */
+    private static final long ASK_AROUND_MS = 1_500;
+
     private final Feeds feeds;
     private final UpdateQuery query;
     private final Barriers barriers;
     private final long deadlineMs;
     /** The newest commits at some moment after the barriers, and all that they depend on. */
     private @Nullable ShardCounters goal;
+    /** For each silent shard, its newest commits on other nodes, whose clients may have seen them. */
+    private final Map<Integer, CompletableFuture<List<Commit>>> seenElsewhere = new HashMap<>();
 
     Start(Feeds feeds, UpdateQuery query, Barriers barriers) {
         this.feeds = feeds;
@@ -55,14 +63,37 @@ final class Start {
         List<Integer> behind = shards.stream()
                 .filter(shard -> feeds.tail(shard).sequence() < barriers.sequence(shard))
                 .toList();
-        boolean goesWithout = nowMs >= deadlineMs
+        boolean mayGoWithout = nowMs >= deadlineMs - ASK_AROUND_MS
                 && behind.size() < shards.size()
                 && behind.stream().allMatch(this::isDown);
+        if (mayGoWithout && !hasAskedAround(behind)) {
+            return null;
+        }
+        boolean goesWithout = mayGoWithout && nowMs >= deadlineMs;
         Cursor now = behind.isEmpty() || goesWithout ? closedCursor(shards, behind) : null;
         if (now == null && nowMs >= deadlineMs + (goesWithout ? CLOSING_MS : 0)) {
             throw PictureException.unconfirmed(behind.isEmpty() ? shards : behind);
         }
         return now;
+    }
+
+    private boolean hasAskedAround(List<Integer> down) {
+        boolean isDone = true;
+        for (int shard : down) {
+            isDone &=
+                    seenElsewhere.computeIfAbsent(shard, feeds::newestElsewhere).isDone();
+        }
+        return isDone;
+    }
+
+    /** Of a shard that is down, on any node that has answered. */
+    private Commit newestKnown(int shard) {
+        Tail tail = feeds.tail(shard);
+        Commit newest = Objects.requireNonNull(tail.at(tail.sequence()));
+        for (Commit commit : Objects.requireNonNull(seenElsewhere.get(shard)).join()) {
+            newest = commit.position().sequence() > newest.position().sequence() ? commit : newest;
+        }
+        return newest;
     }
 
     /** Not just out of this node's reach, for then its replicas would have news. Its log must be known up to some place. */
@@ -83,16 +114,20 @@ final class Start {
                 Tail tail = feeds.tail(shard);
                 goal = goal.raise(tail.dependencies()).raise(shard, tail.sequence());
             }
+            for (int shard : down) {
+                Commit newest = newestKnown(shard);
+                goal = goal.raise(newest.dependencies())
+                        .raise(shard, newest.position().sequence());
+            }
         }
         var cursor = new Cursor(query.shards().isEmpty(), new TreeMap<>(), feeds.newestLogTime());
         for (int shard : shards) {
             Tail tail = feeds.tail(shard);
             if (down.contains(shard)) {
                 // Others may depend on commits that no live node has. A reader needs only an index before them.
-                long index = Objects.requireNonNull(tail.at(tail.sequence()))
-                        .position()
-                        .index();
-                cursor.positions().put(shard, new LogPosition(index, Math.max(tail.sequence(), goal.get(shard))));
+                LogPosition known = newestKnown(shard).position();
+                cursor.positions()
+                        .put(shard, new LogPosition(known.index(), Math.max(known.sequence(), goal.get(shard))));
                 cursor.joinTimes().put(shard, joinTime());
                 continue;
             }

@@ -3,6 +3,7 @@ package harborwatch.stream.cluster;
 import harborwatch.model.CellMap;
 import harborwatch.model.StrainedAreas;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** What this node has heard about the cluster. All of it is a hint that may be out of date. Thread-safe. */
 public interface Directory {
@@ -20,6 +21,21 @@ public interface Directory {
     List<Integer> replicas(int shard);
 
     Leader leader(int shard);
+
+    /** All that may serve clients. */
+    default List<Integer> nodes() {
+        return IntStream.range(0, shardCount())
+                .boxed()
+                .flatMap(shard -> replicas(shard).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Whether a shard can lose its majority while another keeps one. */
+    default boolean canFailAlone(int shard) {
+        List<Integer> own = replicas(shard);
+        return IntStream.range(0, shardCount()).anyMatch(other -> !own.containsAll(replicas(other)));
+    }
 
     /** How far the healthy node that is furthest behind has got with serving its live readers. No reader's own pace counts. */
     default long readersLagMs() {

@@ -1,6 +1,5 @@
 package harborwatch.stream.shard;
 
-import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.ShardCounters;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** The sending end of the outbox: numbers new transfers, and sends committed ones until their receipts come. */
 final class TransferSender {
@@ -181,10 +179,7 @@ final class TransferSender {
      * a commit that only this node knows of, or the update stream would hold them back until this shard returned.
      */
     private boolean canFailAlone() {
-        Directory directory = context.directory();
-        List<Integer> own = directory.replicas(shard);
-        return IntStream.range(0, directory.shardCount())
-                .anyMatch(other -> !own.containsAll(directory.replicas(other)));
+        return context.directory().canFailAlone(shard);
     }
 
     private Line lineTo(int receiver) {
