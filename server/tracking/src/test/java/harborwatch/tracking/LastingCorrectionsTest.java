@@ -71,6 +71,26 @@ class LastingCorrectionsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFarBoatThatCancelsUnderAGivenIdentityLeavesTheCasualtysAlarm(boolean hasCalled) {
+        IntConsumer traffic = _ -> desk.fix("ais", SENT, 0, 0, 0, 0);
+        desk.play(0, 30, traffic);
+        long casualty = idNear(0, 0);
+        desk.correct(Action.IDENTIFY, casualty, 0, GIVEN);
+        desk.play(30, 35, traffic);
+        call(SENT, 0, 0, false);
+        if (hasCalled) {
+            call(GIVEN, 0, -20_000, false);
+        }
+        desk.play(35, 45, traffic);
+
+        call(GIVEN, 0, -20_000, true);
+        desk.play(45, 47, traffic);
+
+        assertThat(desk.alarms()).containsExactly(desk.picture.rowOf(casualty));
+    }
+
+    @ParameterizedTest
     @ValueSource(doubles = {600, 1_200})
     void aCallByALentNameAlarmsTheSurvivorAndAnUndoDoesNotTakeItFromTheShip(double northM) {
         IntConsumer traffic = second -> {

@@ -59,10 +59,16 @@ final class CorrectedCallers {
     }
 
     private boolean mayHaveMade(Track track, Report call) {
-        double offM = call.isFarRougherThan(track.lastErrorM) || !call.statesError ? Relays.CALL_M : SHARP_CALL_M;
+        boolean isRough = call.isFarRougherThan(track.lastErrorM)
+                || !call.statesError
+                || (call.cancels() && track.isInDistress());
         return track.isOnScreen()
                 && edges.mayTake(track, call)
-                && ((call.cancels() && track.isInDistress()) || missM(track, call) < offM + call.reachM());
+                && isWithin(isRough ? Relays.CALL_M : SHARP_CALL_M, track, call);
+    }
+
+    private boolean isWithin(double offM, Track track, Report call) {
+        return missM(track, call) < offM + call.reachM();
     }
 
     /**
@@ -77,7 +83,12 @@ final class CorrectedCallers {
             return call.statesError && !call.isFarRougherThan(holder.lastErrorM) ? holder : null;
         }
         Track survivor = tracks.withId(holder.removal.survivorId);
-        return survivor != null && survivor.isInDistress() && edges.mayTake(survivor, call) ? survivor : null;
+        return survivor != null
+                        && survivor.isInDistress()
+                        && edges.mayTake(survivor, call)
+                        && (isWithin(Relays.CALL_M, holder, call) || isWithin(Relays.CALL_M, survivor, call))
+                ? survivor
+                : null;
     }
 
     private boolean isNearer(Track track, @Nullable Track other, Report call) {
