@@ -24,6 +24,7 @@ import javax.net.ssl.SSLContext;
 public final class HarborClient implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration HEAD_START = Duration.ofSeconds(1);
 
     private final Nodes nodes;
 
@@ -125,6 +126,14 @@ public final class HarborClient implements AutoCloseable {
     /** Like {@link #get}. A node that fails to answer may have acted all the same. */
     public byte[] post(String path, byte[] body) throws IOException {
         return call("POST", path, BodyPublishers.ofByteArray(body));
+    }
+
+    /** Like {@link #post}, for what is urgent and safe to repeat. A node that is silent for a second is not waited for. */
+    public byte[] postUrgently(String path, byte[] body) throws IOException {
+        return nodes.soonestToAnswer(
+                node -> nodes.call(
+                        node, nodes.request(node, path).POST(BodyPublishers.ofByteArray(body)), CALL_TIMEOUT),
+                HEAD_START);
     }
 
     /** Like {@link #post}. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -94,9 +97,7 @@ final class Nodes {
     /** Tries each node once, those that failed longest ago or never first. A refusal ends the round. */
     <T> T firstToAnswer(Call<T> call) throws IOException {
         var failures = new ArrayList<String>();
-        Map<URI, Long> failedAt = Map.copyOf(failed);
-        Comparator<URI> failedLast = Comparator.comparing(node -> failedAt.getOrDefault(node, 0L));
-        for (URI node : known.stream().sorted(failedLast).toList()) {
+        for (URI node : failedLast()) {
             try {
                 T answer = call.on(node);
                 onSuccess(node);
@@ -111,7 +112,58 @@ final class Nodes {
                 throw new InterruptedIOException("interrupted while waiting for " + node);
             }
         }
-        throw new IOException("no node answered (" + String.join("; ", failures) + ")");
+        throw noAnswer(failures);
+    }
+
+    /**
+     * Like {@link #firstToAnswer}, but also asks the next node whenever so long passes in silence. Only the nodes that
+     * another has beaten count as failed, since a round that all turn down says nothing of any.
+     */
+    <T> T soonestToAnswer(Call<T> call, Duration headStart) throws IOException {
+        List<URI> order = failedLast();
+        var failures = new ArrayList<String>();
+        var asked = new IdentityHashMap<Future<T>, Integer>();
+        var answers = new ExecutorCompletionService<T>(Thread::startVirtualThread);
+        try {
+            while (failures.size() < order.size()) {
+                if (asked.size() < order.size()) {
+                    int next = asked.size();
+                    asked.put(answers.submit(() -> call.on(order.get(next))), next);
+                }
+                Future<T> answer = answers.poll(headStart.toMillis(), TimeUnit.MILLISECONDS);
+                if (answer == null) {
+                    continue;
+                }
+                int place = Objects.requireNonNull(asked.get(answer));
+                if (answer.state() == Future.State.SUCCESS) {
+                    order.subList(0, place).forEach(this::onFailure);
+                    onSuccess(order.get(place));
+                    return answer.resultNow();
+                }
+                switch (answer.exceptionNow()) {
+                    case RefusedException e -> throw e;
+                    case IOException e -> failures.add(order.get(place) + ": " + explain(order.get(place), e));
+                    case Throwable e -> throw new IllegalStateException(e);
+                }
+            }
+            throw noAnswer(failures);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for a node");
+        } finally {
+            asked.keySet().forEach(attempt -> attempt.cancel(true));
+        }
+    }
+
+    private List<URI> failedLast() {
+        Map<URI, Long> failedAt = Map.copyOf(failed);
+        return known.stream()
+                .sorted(Comparator.comparing(node -> failedAt.getOrDefault(node, 0L)))
+                .toList();
+    }
+
+    private static IOException noAnswer(List<String> failures) {
+        return new IOException("no node answered (" + String.join("; ", failures) + ")");
     }
 
     /** The JDK's own words for these do not say what to change. */

@@ -63,9 +63,18 @@ final class CallForwarder {
                 .anyMatch(offer -> offer.stage == Stage.UNSENT || (offer.stage == Stage.DOUBTED && offer.dueMs == 0));
     }
 
-    /** What cannot be delivered now waits for the next call. */
-    void flush() {
-        List<Offer> due = due();
+    /** What cannot be delivered now waits for the next time. */
+    void flushCalls() {
+        flush(false);
+    }
+
+    /** Call it from a thread of its own, since a cancellation may wait for a shard that is down, and no call must. */
+    void flushCancellations() {
+        flush(true);
+    }
+
+    private void flush(boolean cancellations) {
+        List<Offer> due = due(cancellations);
         if (due.isEmpty()) {
             return;
         }
@@ -73,8 +82,9 @@ final class CallForwarder {
             byte[] body = JsonMapper.shared()
                     .writeValueAsBytes(
                             Map.of("calls", due.stream().map(this::toJson).toList()));
-            JsonNode outcomes =
-                    JsonMapper.shared().readTree(client.post("/v1/calls", body)).path("outcomes");
+            JsonNode outcomes = JsonMapper.shared()
+                    .readTree(client.postUrgently("/v1/calls", body))
+                    .path("outcomes");
             for (int i = 0; i < due.size(); i++) {
                 settle(due.get(i), outcomes.path(i).asString(""));
             }
@@ -91,11 +101,12 @@ final class CallForwarder {
         offers.replace(sent.call.identity(), sent, new Offer(sent.call, sent.stage, clock.millis() + RETRY_MS));
     }
 
-    private synchronized List<Offer> due() {
+    private synchronized List<Offer> due(boolean cancellations) {
         long nowMs = clock.millis();
         offers.values().removeIf(offer -> nowMs - offer.call.timeMs() > UnplacedCall.LIFE_MS);
         return offers.values().stream()
-                .filter(offer -> offer.stage != Stage.DONE && offer.dueMs <= nowMs)
+                .filter(offer ->
+                        offer.stage != Stage.DONE && offer.dueMs <= nowMs && offer.call.cancels() == cancellations)
                 .sorted(Comparator.comparingLong(Offer::dueMs))
                 .limit(CALLS_PER_REQUEST)
                 .toList();

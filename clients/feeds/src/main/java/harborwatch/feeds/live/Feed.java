@@ -114,7 +114,8 @@ public final class Feed implements AutoCloseable {
             threads.add(start(this::checkToken));
             threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
             threads.add(repeat(NAME_INTERVAL_MS, names::flush));
-            threads.add(repeat(CALL_INTERVAL_MS, unplaced::flush));
+            threads.add(repeat(CALL_INTERVAL_MS, unplaced::flushCalls));
+            threads.add(repeat(CALL_INTERVAL_MS, unplaced::flushCancellations));
             threads.add(repeat(STATUS_INTERVAL_MS, () -> logStatus(inputs)));
             threads.add(start(this::finish));
             ended.get();

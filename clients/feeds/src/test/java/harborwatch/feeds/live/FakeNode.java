@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** Saves observations by id, as a cluster does. Tests tell reports apart by their latitudes. */
 final class FakeNode implements AutoCloseable {
@@ -36,6 +37,9 @@ final class FakeNode implements AutoCloseable {
 
     volatile int whoamiStatus = 200;
 
+    /** It leaves the posts of calls that pass this test without an answer. */
+    volatile Predicate<String> ignoresCalls = _ -> false;
+
     volatile IntFunction<Verdict> verdictByLatitude = _ -> Verdict.SAVED;
 
     private final HttpServer server;
@@ -50,6 +54,9 @@ final class FakeNode implements AutoCloseable {
         server.createContext("/v1/calls", exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             callBodies.add(body);
+            if (ignoresCalls.test(body)) {
+                return;
+            }
             reply(
                     exchange,
                     status,

@@ -275,6 +275,33 @@ final class FeedTest {
     }
 
     @Test
+    @Timeout(10)
+    void aCancellationThatWaitsHoldsUpNoCall() throws Exception {
+        node.ignoresCalls = body -> body.contains("cancelled");
+        runUntil(() -> node.callBodies.size() >= 2, feed -> {
+            feed.submit(new UnplacedCall("ais", "mmsi:000000001", Emergency.NONE, System.currentTimeMillis()));
+            while (node.callBodies.isEmpty()) {
+                Thread.sleep(5);
+            }
+            input(unplacedAlert(2)).run(feed);
+        });
+
+        assertThat(node.callBodies.get(1)).contains("mmsi:000000002");
+    }
+
+    @Test
+    @Timeout(10)
+    void aFrozenNodeHoldsUpACallOnlyBriefly() throws Exception {
+        try (var frozen = new FakeNode()) {
+            frozen.ignoresCalls = _ -> true;
+            addresses.addFirst(frozen.address());
+            runToEnd(input(unplacedAlert(1)));
+        }
+
+        assertThat(node.callBodies).first().asString().contains("mmsi:000000001");
+    }
+
+    @Test
     void aBadTokenStopsAFeedThatHasHeardNothing() {
         node.whoamiStatus = 401;
 
