@@ -99,6 +99,30 @@ final class CallsTest {
         assertThat(saved.getLast().latE7[0]).isEqualTo(392_000_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancellationThatEitherOfTwoShipsMayHaveSentEndsNoAlarm(boolean isRenamed) {
+        addTrack();
+        int casualty = addFarCasualty();
+        if (isRenamed) {
+            picture.setHead(casualty, 1, Status.LIVE, Kind.VESSEL, TrackRows.FLAG_IDENTITY_CORRECTED);
+            picture.setIdentity(casualty, Identity.mmsi(240_000_456), null);
+        }
+
+        assertThat(call("dsc", "cancelled", 0)).isEqualTo("ambiguous");
+        assertThat(saved).isEmpty();
+        assertThat(call("dsc", "distress", 5_000)).isEqualTo("placed");
+    }
+
+    @Test
+    void aTrackThatOnlyACallHasStartedIsNoSecondShip() {
+        addTrack();
+        picture.setMemo(addFarCasualty(), 2, TrackRows.ONLY_CALLED << Short.SIZE);
+
+        assertThat(call("dsc", "cancelled", 0)).isEqualTo("over");
+        assertThat(saved.getLast().size()).isEqualTo(2);
+    }
+
     @Test
     void aCancellationEndsACallThatAnotherFeedStillOffersButNotANewOne() {
         call("north", "distress", 0);
@@ -250,6 +274,15 @@ final class CallsTest {
         picture.setHead(row, 1, Status.LIVE, Kind.VESSEL, 0);
         picture.setPosition(row, nowMs.get(), 391_000_000, 230_000_000, 10, Float.NaN);
         picture.setIdentity(row, Identity.keyOf(SHIP), null);
+        return row;
+    }
+
+    private int addFarCasualty() {
+        int row = addTrack();
+        picture.setPosition(row, nowMs.get(), 393_000_000, 230_000_000, 10, Float.NaN);
+        picture.setCondition(row, Condition.with(Condition.NONE, Emergency.DISTRESS));
+        picture.setMemo(row, 0, Identity.keyOf(SHIP));
+        picture.setMemo(row, 3, TrackRows.CORRECTED_MEMO);
         return row;
     }
 

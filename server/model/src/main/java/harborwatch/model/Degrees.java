@@ -3,6 +3,7 @@ package harborwatch.model;
 /** Positions are held as whole numbers of 1e-7 degrees (about 1 cm), so every encoding routes them alike. */
 public final class Degrees {
     private static final double UNITS_PER_DEGREE = 1e7;
+    private static final double METRES_PER_DEGREE = 111_200;
 
     private Degrees() {}
 
@@ -12,6 +13,13 @@ public final class Degrees {
 
     public static double fromE7(int units) {
         return units / UNITS_PER_DEGREE;
+    }
+
+    /** As on a flat map, so only for telling near from far. */
+    public static double metresBetween(int latE7, int lonE7, int otherLatE7, int otherLonE7) {
+        double lat = fromE7(latE7);
+        double east = Math.IEEEremainder(fromE7(otherLonE7) - fromE7(lonE7), 360);
+        return METRES_PER_DEGREE * Math.hypot(fromE7(otherLatE7) - lat, east * Math.cos(Math.toRadians(lat)));
     }
 
     /** Clockwise from north, from -180 to 180, to a thousandth of a degree. It takes a fraction of the time of atan2. */

@@ -42,6 +42,8 @@ public final class TrackRows {
     public static final int CORRECTED_MEMO = 2;
     /** The format of a suppressed track that is only kept for an undo. */
     public static final int RELIC_MEMO = 4;
+    /** Among a casualty's flags in its memo: it has its identity from calls alone. */
+    public static final int ONLY_CALLED = 2;
 
     static final int ID = 0;
     static final int HEAD = 1;
@@ -292,6 +294,16 @@ public final class TrackRows {
         boolean keepsSent = (flags(row) & (FLAG_IDENTITY_CORRECTED | FLAG_SUPPRESSED)) == FLAG_IDENTITY_CORRECTED
                 && (memo(row, 3) & 0xf) == CORRECTED_MEMO;
         return identity(row) == key || (keepsSent && memo(row, 0) == key);
+    }
+
+    /** True if the track has its identity from calls alone, so that it may be a wrong place of a ship that has another. */
+    public boolean isOnlyCalled(int row) {
+        return (alarmFlags(row) & ONLY_CALLED) != 0;
+    }
+
+    private int alarmFlags(int row) {
+        boolean hasThem = (flags(row) & FLAG_SUPPRESSED) == 0 && (memo(row, 3) & 0xf) == CORRECTED_MEMO;
+        return hasThem ? (char) (memo(row, 2) >>> Short.SIZE) : 0;
     }
 
     /** True if the track still takes the reports of an object that a supervisor has removed. */

@@ -88,6 +88,10 @@ record SelectiveCall(
         return null;
     }
 
+    boolean isRoughFormOf(SelectiveCall other) {
+        return !isExact && caller.equals(other.caller) && mmsi == other.mmsi && emergency == other.emergency;
+    }
+
     /** As an estimate of where the ship is now. A position that was typed in may be hours old. */
     float errorM(long nowMs) {
         long ageMs = minuteOfDay < 0 ? 0 : nowMs - Units.nearest(nowMs, minuteOfDay * Units.MINUTE, Units.DAY);

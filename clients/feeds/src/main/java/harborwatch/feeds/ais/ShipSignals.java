@@ -11,6 +11,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The distress that ships signal apart from their positions: in a safety text, or in a selective call (DSC). */
 final class ShipSignals {
@@ -20,6 +21,7 @@ final class ShipSignals {
 
     private final Decoding out;
     private final Signals signals;
+    private @Nullable SelectiveCall lastCall;
     private long lastCallSeq = -1;
     private long lastCallMs;
 
@@ -48,11 +50,13 @@ final class ShipSignals {
         }
         note(sensor, call.mmsi(), call.emergency(), timeMs);
         boolean cancels = call.emergency() == Emergency.NONE;
-        if (Double.isNaN(call.lat()) || (cancels && signals.lastSighting(identity) != null)) {
+        if (Double.isNaN(call.lat()) || (cancels && signals.knowsPlaceOf(identity, timeMs))) {
             reportUnplaced(sensor, call.mmsi(), call.emergency(), timeMs, place);
             return;
         }
-        boolean isSecond = call.isExact() && !out.withdraw(sensor, lastCallSeq);
+        // Another link may have brought another ship's alert in between.
+        boolean followsItsRoughForm = lastCall != null && lastCall.isRoughFormOf(call);
+        boolean isSecond = call.isExact() && !(followsItsRoughForm && out.withdraw(sensor, lastCallSeq));
         long saidMs = signals.saidMs(identity, timeMs);
         // Under the same time, it would pass for a second reception of the rough one.
         lastCallMs = isSecond ? Math.max(saidMs, lastCallMs + 1) : saidMs;
@@ -63,6 +67,7 @@ final class ShipSignals {
             return;
         }
         Observations batch = out.batch();
+        lastCall = call;
         lastCallSeq = batch.seq[row];
         AisValues.setIdentity(batch, row, call.mmsi());
         batch.errM[row] = call.errorM(timeMs);

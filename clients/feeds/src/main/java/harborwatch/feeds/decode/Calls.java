@@ -39,6 +39,9 @@ public final class Calls {
     /** The time of each craft's last report that signalled distress by itself. */
     private final Map<Long, Long> ownSignalsMs = new Recent<>(10_000);
 
+    /** When each identity's fixes last leapt further than one craft could, as if two had it. */
+    private final Map<Long, Long> leaptMs = new Recent<>(10_000);
+
     /** By the name of an alert, which may be all that its cancellation gives. */
     private final Map<String, String> senderOfAlert = new Recent<>(10_000);
 
@@ -109,6 +112,12 @@ public final class Calls {
         return sightings.get(identity);
     }
 
+    /** Whether two craft may have the identity, so that its last sighting need not be of the one that speaks. */
+    synchronized boolean mayBeShared(long identity, long timeMs) {
+        Long lastMs = leaptMs.get(identity);
+        return lastMs != null && timeMs - lastMs < LIFE_MS;
+    }
+
     synchronized @Nullable Sighting takePlaceOfCall(long identity) {
         return placesOfCalls.remove(identity);
     }
@@ -120,6 +129,9 @@ public final class Calls {
             return;
         }
         Sighting last = sightings.get(identity);
+        if (last != null && last.isOutOfReachOf(rows, row)) {
+            leaptMs.put(identity, rows.time[row]);
+        }
         // A rough position, such as a radio's, does not displace a better one.
         if (last == null || !(rows.errM[row] > last.errorAt(rows.time[row]))) {
             sightings.put(identity, Sighting.of(rows, row));

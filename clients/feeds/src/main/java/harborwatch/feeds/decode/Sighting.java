@@ -1,5 +1,6 @@
 package harborwatch.feeds.decode;
 
+import harborwatch.model.Degrees;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public record Sighting(
     private static final float USUAL_ERROR_M = 30;
     private static final float DRIFT_MPS = 0.5f;
     private static final float MOST_ERROR_M = 100_000;
+    private static final float ONE_CRAFT_M = 2_000;
 
     public static Sighting of(Observations rows, int row) {
         return new Sighting(
@@ -30,6 +32,17 @@ public record Sighting(
                 Kind.of(rows.kind[row]),
                 rows.identity[row],
                 rows.identityText[row]);
+    }
+
+    /** True if both this and a report are a transponder's fixes, and no craft could have made the two. */
+    boolean isOutOfReachOf(Observations rows, int row) {
+        if (Float.isNaN(speedMps + rows.speedMps[row])) {
+            return false;
+        }
+        double apartM = Degrees.metresBetween(latE7, lonE7, rows.latE7[row], rows.lonE7[row]);
+        return apartM > ONE_CRAFT_M
+                && apartM
+                        > ONE_CRAFT_M + errorAt(rows.time[row]) + of(rows, row).errorAt(timeMs);
     }
 
     /** As an estimate of where the craft is at another time. */

@@ -37,8 +37,8 @@ public final class Signals {
     }
 
     /**
-     * It follows a call that had no position to the cluster. Any other is only reported at its place, if it has one: without
-     * that, it would end the alarm of every ship with this identity.
+     * It follows a call that had no position to the cluster. Any other is only reported at its place, if it has one, since
+     * that tells ships with one identity apart.
      */
     public void close(Sensor sensor, String identity, long timeMs) {
         calls.cancel(Identity.keyOf(identity), timeMs);
@@ -70,9 +70,14 @@ public final class Signals {
         return calls.lastSighting(Identity.keyOf(identity));
     }
 
+    /** Whether a cancellation can be put where its identity was last seen. That may else be at a namesake in distress. */
+    public boolean knowsPlaceOf(String identity, long timeMs) {
+        return lastSighting(identity) != null && !calls.mayBeShared(Identity.keyOf(identity), timeMs);
+    }
+
     /** {@link Emergency#NONE} cancels. */
     public void report(Sensor sensor, String identity, Emergency emergency, long timeMs, Supplier<String> place) {
-        Sighting last = lastSighting(identity);
+        Sighting last = emergency != Emergency.NONE || knowsPlaceOf(identity, timeMs) ? lastSighting(identity) : null;
         if (last != null && emergency == Emergency.NONE) {
             cancel(sensor, last, timeMs, place);
             return;

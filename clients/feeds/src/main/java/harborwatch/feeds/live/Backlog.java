@@ -1,6 +1,5 @@
 package harborwatch.feeds.live;
 
-import harborwatch.feeds.decode.Units;
 import harborwatch.model.Degrees;
 import harborwatch.model.DistressLane;
 import harborwatch.model.Kind;
@@ -105,9 +104,6 @@ final class Backlog {
     }
 
     private static double metresBetween(Observations rows, int one, int other) {
-        double lat = Degrees.fromE7(rows.latE7[one]);
-        double east = Math.IEEEremainder(Degrees.fromE7(rows.lonE7[other]) - Degrees.fromE7(rows.lonE7[one]), 360);
-        return Units.DEGREE_OF_LATITUDE
-                * Math.hypot(Degrees.fromE7(rows.latE7[other]) - lat, east * Math.cos(Math.toRadians(lat)));
+        return Degrees.metresBetween(rows.latE7[one], rows.lonE7[one], rows.latE7[other], rows.lonE7[other]);
     }
 }

@@ -262,6 +262,36 @@ final class AisSignalsTest {
     }
 
     @Test
+    void anExpansionDoesNotTakeBackTheAlertThatAnotherLinkBroughtBeforeIt() throws IOException {
+        var heard = new Heard();
+        Decoding decoding = heard.decoding(DecodeOptions.NONE);
+        var datagrams = new Datagrams(decoding, Format.AIS, _ -> {});
+        List<String> sentences = List.of(
+                "CDDSC,12,2400001230,12,06,00,0393002315,1200,,,S,E",
+                "CDDSC,12,2400004560,12,06,00,0403002315,1200,,,S,",
+                "CDDSE,1,1,A,2400001230,00,60003000");
+        for (int i = 0; i < sentences.size(); i++) {
+            byte[] line = dsc(0, sentences.get(i)).getBytes(UTF_8);
+            var radio = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1 + i % 2);
+            datagrams.decode(i % 2, () -> radio, line, 0, line.length, () -> "");
+        }
+        decoding.flush();
+
+        assertThat(heard.identities()).contains("mmsi:240000123", "mmsi:240000456");
+    }
+
+    @Test
+    void aCancellationIsNotPutAtWhicheverOfTwoNamesakesWasHeardLast() {
+        String both = at(0, AisSentences.position(MMSI, NOON, 40.5, 23.2, 0, 0)) + fix(2);
+        Heard unplaced = Heard.in(both + text(5, 14, "CANCEL MAYDAY"));
+        Heard placed = Heard.in(both + dsc(5, "CDDSC,12,2400001230,12,06,00,0403002312,1200,2400001230,,S,"));
+
+        assertThat(unplaced.rows.size()).isEqualTo(2);
+        assertThat(unplaced.calls).singleElement().matches(call -> call.cancels());
+        assertThat(placed.lat(2)).isEqualTo(40.5);
+    }
+
+    @Test
     void anAlertBeforeALogsFirstDateWaitsForIt() {
         Heard heard = Heard.in("$" + AisSentences.withChecksum("CDDSC,12,2400001230,12,06,00,0393002315,0900,,,S,")
                 + "\n$" + AisSentences.withChecksum("GPZDA,090030,01,02,2020,00,00") + "\n");

@@ -13,6 +13,7 @@ import harborwatch.api.http.Routes;
 import harborwatch.api.standards.TrackSource;
 import harborwatch.model.Bbox;
 import harborwatch.model.Condition;
+import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.NavStatus;
@@ -59,11 +60,18 @@ public final class CallEndpoint implements Endpoints {
     private static final long CLOCKS_DIFFER_MS = 1_000;
     private static final int MOST_DELIVERIES = 10_000;
 
+    /** Tracks that are closer than this, besides their errors, may be doubles of one craft. */
+    private static final double ONE_CRAFT_M = 600;
+
     /** A cancellation at one track. */
     private record Delivery(long track, boolean isInDistress, long saidMs) {}
 
-    /** {@code mayLackItsTrack} if none was found, and a shard did not answer. */
-    private record Placing(Observations signals, List<Delivery> deliveries, boolean mayLackItsTrack) {}
+    /**
+     * @param mayLackItsTrack if none was found, and a shard did not answer
+     * @param isAmbiguous if it is a cancellation that either of two craft may have sent
+     */
+    private record Placing(
+            Observations signals, List<Delivery> deliveries, boolean mayLackItsTrack, boolean isAmbiguous) {}
 
     /** When each was saved. A sender offers a cancellation again and again, and a track needs it once. */
     private final Cache<Delivery, Long> delivered =
@@ -132,6 +140,8 @@ public final class CallEndpoint implements Endpoints {
                 outcomes.add("muted");
             } else if (list.isOver(call)) {
                 outcomes.add("over");
+            } else if (placing.isAmbiguous) {
+                outcomes.add("ambiguous");
             } else {
                 if (call.cancels() && placing.mayLackItsTrack) {
                     undelivered.add(call);
@@ -185,10 +195,15 @@ public final class CallEndpoint implements Endpoints {
         long identity = Identity.keyOf(call.identity());
         long nowMs = clock.millis();
         // A track that a supervisor has ended or merged counts only if no other shows the craft.
-        boolean isShown =
-                IntStream.range(0, rows.size()).anyMatch(row -> rows.answersTo(row, identity) && rows.isOnScreen(row));
+        int[] shown = IntStream.range(0, rows.size())
+                .filter(row -> rows.answersTo(row, identity) && rows.isOnScreen(row))
+                .toArray();
+        boolean isShown = shown.length > 0;
+        boolean isAmbiguous = call.cancels()
+                && IntStream.of(shown)
+                        .anyMatch(one -> IntStream.of(shown).anyMatch(other -> areTwoCraft(rows, one, other)));
         boolean mayLackItsTrack = !tracks.missingShards().isEmpty() && !isShown;
-        var placing = new Placing(new Observations(1), new ArrayList<>(), mayLackItsTrack);
+        var placing = new Placing(new Observations(1), new ArrayList<>(), mayLackItsTrack, isAmbiguous);
         for (int row = 0; row < rows.size(); row++) {
             if (rows.answersTo(row, identity) && rows.isOnScreen(row) == isShown) {
                 var delivery = new Delivery(
@@ -204,6 +219,22 @@ public final class CallEndpoint implements Endpoints {
         return placing;
     }
 
+    /** A track that only a call has started may be a wrong place of the ship that sends its identity. */
+    private static boolean areTwoCraft(TrackRows rows, int one, int other) {
+        boolean isCorrected = ((rows.flags(one) | rows.flags(other)) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
+        if (!isCorrected && (rows.isOnlyCalled(one) || rows.isOnlyCalled(other))) {
+            return false;
+        }
+        double sailedM = Math.max(sailedM(rows, one, rows.time(other)), sailedM(rows, other, rows.time(one)));
+        return Degrees.metresBetween(rows.latE7(one), rows.lonE7(one), rows.latE7(other), rows.lonE7(other))
+                > ONE_CRAFT_M + rows.errM(one) + rows.errM(other) + sailedM;
+    }
+
+    private static double sailedM(TrackRows rows, int row, long atMs) {
+        double metres = Math.hypot(rows.eastMps(row), rows.northMps(row)) * Math.abs(atMs - rows.time(row)) / 1000;
+        return Double.isNaN(metres) ? 0 : metres;
+    }
+
     private boolean isDue(Delivery delivery, long nowMs) {
         Long savedMs = delivered.getIfPresent(delivery);
         return savedMs == null || (delivery.isInDistress && nowMs - savedMs >= CANCELS_AGAIN_MS);
@@ -211,10 +242,9 @@ public final class CallEndpoint implements Endpoints {
 
     private void addSignal(UnplacedCall call, TrackRows rows, int row, long nowMs, Observations signals) {
         int signal = signals.add(call.sensor(), random.nextLong(1L << 53), nowMs, rows.latE7(row), rows.lonE7(row));
-        double sailedM = Math.hypot(rows.eastMps(row), rows.northMps(row)) * Math.abs(nowMs - rows.time(row)) / 1000;
         signals.setIdentity(signal, call.identity());
         signals.kind[signal] = rows.kind(row).code();
-        signals.errM[signal] = Math.round(LEAST_ERROR_M + (Double.isNaN(sailedM) ? 0 : sailedM));
+        signals.errM[signal] = Math.round(LEAST_ERROR_M + sailedM(rows, row, nowMs));
         signals.condition[signal] = call.cancels()
                 ? Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED)
                 : Condition.with(Condition.NONE, call.emergency());

@@ -278,13 +278,14 @@ paths:
           description: >-
             One outcome for each call. `placed` raised the alarm on its identity's track. `listed` is among the `unplaced`
             emergencies, and should be sent again every few seconds. `over` has been cancelled, or is 15 minutes old, or is
-            a cancellation that has been taken. `full` found no room among the token's 200 calls. If no call did, the status is 429.
+            a cancellation that has been taken. `ambiguous` is a cancellation that ended nothing, since two craft have its identity.
+            `full` found no room among the token's 200 calls. If no call did, the status is 429.
           content:
             application/json:
               schema:
                 type: object
                 required: [outcomes]
-                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, full, forbidden, muted]}}}
+                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, ambiguous, full, forbidden, muted]}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/whoami:
     get:

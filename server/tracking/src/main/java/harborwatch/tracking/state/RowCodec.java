@@ -63,7 +63,7 @@ public final class RowCodec {
     private static final int TIME_BITS = 42;
     private static final long TIME_MASK = (1L << TIME_BITS) - 1;
     private static final int IN_COMPANY = 1;
-    private static final int ONLY_CALLED = 2;
+    private static final int ONLY_CALLED = TrackRows.ONLY_CALLED;
     private static final int NEVER_CALLED = 4;
 
     private static final double LEAST_VARIANCE = 1e-4;
