@@ -108,6 +108,11 @@ public final class Calls {
         return call != null && call.cancels();
     }
 
+    synchronized boolean isOpen(String identity, long timeMs) {
+        Call call = at(Identity.keyOf(identity), timeMs);
+        return call != null && !call.cancels();
+    }
+
     synchronized @Nullable Sighting lastSighting(long identity) {
         return sightings.get(identity);
     }

@@ -57,6 +57,11 @@ public final class Signals {
         return calls.isCancelled(identity, timeMs);
     }
 
+    /** Whether this feed has heard a call that still holds. */
+    public boolean isOpen(String identity, long timeMs) {
+        return calls.isOpen(identity, timeMs);
+    }
+
     /** For an alert with a name of its own, which may be cancelled on another connection. */
     public void noteSender(String alert, String sender) {
         calls.noteSender(alert, sender);

@@ -14,11 +14,13 @@ import harborwatch.feeds.drone.CotParser.Event;
 import harborwatch.feeds.text.Timestamps;
 import harborwatch.model.Condition;
 import harborwatch.model.CotIds;
+import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -32,6 +34,9 @@ final class CotEvents {
     private static final long ALERT_LIFE_MS = 10 * Units.MINUTE;
     /** Times that differ by more than this were written in different zones. */
     private static final long ZONE_FAULT_MS = 25 * Units.MINUTE;
+
+    /** As far as a boat goes between two of its reports. */
+    private static final double SAME_PLACE_M = 500;
 
     private static final Skip BAD_XML = Skip.damaged("the event is not well-formed XML");
     private static final Skip INCOMPLETE = Skip.damaged("the event lacks a uid, a time or a point");
@@ -119,7 +124,10 @@ final class CotEvents {
         String byUid = event.uid.endsWith(ALERT_SUFFIX)
                 ? event.uid.substring(0, event.uid.length() - ALERT_SUFFIX.length())
                 : event.uid;
-        String sender = event.linkedUid.isEmpty() ? out.signals().senderOf(event.uid, byUid) : event.linkedUid;
+        String sender = event.linkedUid.isEmpty() ? out.signals().senderOf(event.uid, "") : event.linkedUid;
+        if (sender.isEmpty()) {
+            sender = event.cancels && !previous.containsKey(byUid) ? cancellerOf(event, byUid) : byUid;
+        }
         if (sender.startsWith(CotIds.OWN_UID_PREFIX)) {
             out.skip(ALERT_ONLY, place);
             return;
@@ -154,6 +162,29 @@ final class CotEvents {
         } else {
             out.signals().report(sensor, identity, Emergency.DISTRESS, event.timeMs, place);
         }
+    }
+
+    /**
+     * The sender of a cancellation whose alert was not heard. Callsigns are shared, so just one craft must have it, and be
+     * at the cancellation's place, with no alert under another name.
+     */
+    private String cancellerOf(Event cancellation, String otherwise) {
+        String callsign = cancellation.caller.strip();
+        List<Event> named = previous.values().stream()
+                .filter(own -> !callsign.isEmpty() && own.callsign.equals(callsign))
+                .toList();
+        if (named.size() != 1 || !Decoding.isPlace(cancellation.lat, cancellation.lon)) {
+            return otherwise;
+        }
+        Event own = named.getFirst();
+        double apartM = Degrees.metresBetween(
+                Degrees.toE7(own.lat),
+                Degrees.toE7(own.lon),
+                Degrees.toE7(cancellation.lat),
+                Degrees.toE7(cancellation.lon));
+        boolean isCalling =
+                out.signals().isOpen(CotIds.identityOf(own.uid, CotIds.kindOf(own.type)), cancellation.timeMs);
+        return apartM < SAME_PLACE_M && !isCalling ? own.uid : otherwise;
     }
 
     /** A drone's identity differs from that of any other sender, and another connection may have heard it. */

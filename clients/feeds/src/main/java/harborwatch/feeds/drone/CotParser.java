@@ -37,6 +37,9 @@ final class CotParser {
         String uid = "";
         String type = "";
         String callsign = "";
+        /** The text of its emergency element, which is the sender's callsign. */
+        String caller = "";
+
         boolean simulated;
         long timeMs = NO_TIME;
         long positionMs = NO_TIME;
@@ -65,9 +68,16 @@ final class CotParser {
     Event parse(byte[] bytes, int from, int length) throws XMLStreamException {
         XMLStreamReader reader = xml.createXMLStreamReader(new Stax2ByteArraySource(bytes, from, length));
         var event = new Event();
+        boolean isInEmergency = false;
         try {
             while (reader.hasNext()) {
                 int token = reader.next();
+                if (token == XMLStreamConstants.CHARACTERS && isInEmergency) {
+                    event.caller += reader.getText();
+                } else {
+                    isInEmergency = token == XMLStreamConstants.START_ELEMENT
+                            && reader.getLocalName().equals("emergency");
+                }
                 if (token == XMLStreamConstants.START_ELEMENT) {
                     readElement(reader, event);
                 } else if (token == XMLStreamConstants.CHARACTERS && event.uid.startsWith("ICAO-")) {

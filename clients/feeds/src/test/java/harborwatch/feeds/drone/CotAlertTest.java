@@ -9,8 +9,8 @@ import harborwatch.feeds.Heard;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Name;
-import harborwatch.testing.KnownBug;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,12 +54,28 @@ final class CotAlertTest {
     }
 
     @Test
-    @KnownBug("atak-cancel-after-feed-restart")
     void aCancellationFindsItsSenderThoughItsAlertWasNotHeard() {
         Heard heard = Heard.in(
                 boat(0) + event("555-9-1-1", "b-a-o-can", 5, 54.2, "<emergency cancel='true'>ONE</emergency>"));
 
         assertThat(heard.identities()).containsExactly("cot:P1", "cot:P1");
+    }
+
+    @Test
+    void itGoesByACallsignOnlyIfNothingSpeaksAgainstThat() {
+        String cancel = "<emergency cancel='true'>ONE</emergency>";
+        String here = event("555-9-1-1", "b-a-o-can", 5, 54.2, cancel);
+        for (String events : List.of(
+                event("555-9-1-1", "b-a-o-can", 5, 54.3, cancel),
+                event("555-9-1-1", "b-a-o-can", 5, 0, cancel),
+                event("P2", "a-f-S", 1, 54.2, "<contact callsign='ONE'/>") + here,
+                event("777-9-1-1", "b-a-o-tbl", 1, 54.2, LINK) + boat(2) + here)) {
+            Heard heard = Heard.in(boat(0) + events);
+
+            assertThat(heard.calls)
+                    .singleElement()
+                    .matches(call -> call.identity().equals("cot:555"));
+        }
     }
 
     @Test
