@@ -68,7 +68,12 @@ public final class HarborClient implements AutoCloseable {
 
     /** Close it before this client. */
     public Sender sender(Format format) {
-        return new Sender(nodes, format, InstantSource.system());
+        return sender(format, InstantSource.system());
+    }
+
+    /** Like {@link #sender(Format)}, for reports that are dated by a better clock than this machine's. */
+    public Sender sender(Format format, InstantSource clock) {
+        return new Sender(nodes, format, clock);
     }
 
     /** Returns once the stream has begun, so every later update will reach the consumer. Close it before this client. */

@@ -34,15 +34,22 @@ final class CallForwarder {
         DONE
     }
 
-    private record Offer(UnplacedCall call, Stage stage, long dueMs) {}
+    /** {@code heardMs} is by the machine's clock, which a receiver on this machine may have dated the call by. */
+    private record Offer(UnplacedCall call, long heardMs, Stage stage, long dueMs) {
+        Offer next(Stage nextStage, long nextDueMs) {
+            return new Offer(call, heardMs, nextStage, nextDueMs);
+        }
+    }
 
     private final HarborClient client;
     private final InstantSource clock;
+    private final InstantSource machine;
     private final Map<String, Offer> offers = new Recent<>(10_000);
 
-    CallForwarder(HarborClient client, InstantSource clock) {
+    CallForwarder(HarborClient client, InstantSource clock, InstantSource machine) {
         this.client = client;
         this.clock = clock;
+        this.machine = machine;
     }
 
     /** Keeps only a craft's last word. */
@@ -54,7 +61,8 @@ final class CallForwarder {
             log.warn("call-without-position identity=\"{}\" outcome=\"too old\"", call.identity());
         } else if (last == null || last.call.timeMs() <= heard.timeMs()) {
             long dueMs = last != null && last.call.emergency() == call.emergency() ? last.dueMs : 0;
-            offers.put(call.identity(), new Offer(heard, Stage.UNSENT, dueMs));
+            offers.put(
+                    call.identity(), new Offer(heard, Math.min(call.timeMs(), machine.millis()), Stage.UNSENT, dueMs));
         }
     }
 
@@ -98,7 +106,7 @@ final class CallForwarder {
 
     /** Calls that the cluster has no room for must not hold up the others. */
     private synchronized void putLast(Offer sent) {
-        offers.replace(sent.call.identity(), sent, new Offer(sent.call, sent.stage, clock.millis() + RETRY_MS));
+        offers.replace(sent.call.identity(), sent, sent.next(sent.stage, clock.millis() + RETRY_MS));
     }
 
     private synchronized List<Offer> due(boolean cancellations) {
@@ -115,7 +123,7 @@ final class CallForwarder {
     private synchronized void settle(Offer sent, String outcome) {
         UnplacedCall call = sent.call;
         if (!call.cancels() && outcome.equals("over") && sent.stage != Stage.DOUBTED) {
-            offers.replace(call.identity(), sent, new Offer(call, Stage.DOUBTED, 0));
+            offers.replace(call.identity(), sent, sent.next(Stage.DOUBTED, 0));
             return;
         }
         if ((sent.stage == Stage.UNSENT || (sent.stage == Stage.DOUBTED && sent.dueMs == 0))
@@ -126,7 +134,7 @@ final class CallForwarder {
         boolean isOpen = (call.cancels() ? List.of("over") : List.of("listed", "full")).contains(outcome);
         long dueMs = clock.millis() + (call.cancels() ? CANCEL_EVERY_MS : OFFER_EVERY_MS);
         Stage open = sent.stage == Stage.DOUBTED ? Stage.DOUBTED : Stage.OPEN;
-        offers.replace(call.identity(), sent, new Offer(call, isOpen ? open : Stage.DONE, dueMs));
+        offers.replace(call.identity(), sent, sent.next(isOpen ? open : Stage.DONE, dueMs));
     }
 
     private JsonNode toJson(Offer offer) {
@@ -138,7 +146,7 @@ final class CallForwarder {
                 .put(
                         "emergency",
                         call.cancels() ? "cancelled" : call.emergency().label())
-                .put("age_ms", Math.clamp(clock.millis() - call.timeMs(), 0, Integer.MAX_VALUE));
+                .put("age_ms", Math.clamp(machine.millis() - offer.heardMs, 0, Integer.MAX_VALUE));
         return offer.stage == Stage.DOUBTED ? json : json.put("time", call.timeMs());
     }
 }

@@ -29,6 +29,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Carries what some inputs deliver to a cluster, through a spool. Thread-safe. */
 public final class Feed implements AutoCloseable {
@@ -36,6 +38,7 @@ public final class Feed implements AutoCloseable {
     private static final long SPOOL_INTERVAL_MS = 20;
     private static final long NAME_INTERVAL_MS = 500;
     private static final long CALL_INTERVAL_MS = 250;
+    private static final long TIME_INTERVAL_MS = 5_000;
     private static final long STATUS_INTERVAL_MS = 5_000;
     private static final Duration READER_ENDS_WITHIN = Duration.ofMillis(500);
     private static final int MAX_UNWRITTEN_LOG_BYTES = 1 << 20;
@@ -61,6 +64,8 @@ public final class Feed implements AutoCloseable {
     private final HarborClient client;
     private final Spool spool;
     private final Sender sender;
+    private final ClusterTime clusterTime = new ClusterTime(() -> Math.floorDiv(System.nanoTime(), 1_000_000));
+    private final InstantSource machineClock;
     private final InstantSource clock;
     private final RefusalLog refusals;
     private final Forwarder forwarder;
@@ -79,10 +84,11 @@ public final class Feed implements AutoCloseable {
         this(client, spoolFolder, Disk.of(spoolFolder), source, clock, random);
     }
 
-    Feed(HarborClient client, Path spoolFolder, Disk disk, String source, InstantSource clock, RandomGenerator random)
+    Feed(HarborClient client, Path spoolFolder, Disk disk, String source, InstantSource machine, RandomGenerator random)
             throws IOException {
         this.client = client;
-        this.clock = clock;
+        machineClock = machine;
+        clock = clusterTime.correct(machine);
         spool = new Spool(spoolFolder, disk);
         Batch newest = spool.newest();
         resumption = newest != null && newest.progress().source().equals(source)
@@ -92,10 +98,10 @@ public final class Feed implements AutoCloseable {
                 : new Resumption(0, 0);
         long nextSeq =
                 newest == null ? Progress.firstSeq(random) : newest.progress().nextSeq();
-        sender = client.sender(Format.BINARY);
+        sender = client.sender(Format.BINARY, clusterTime.correct(InstantSource.system()));
         refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), disk, clock);
         names = new NameForwarder(client, clock);
-        unplaced = new CallForwarder(client, clock);
+        unplaced = new CallForwarder(client, clock, machine);
         var start = new Progress(source, resumption.reports, nextSeq);
         forwarder = new Forwarder(spool, start, sender, refusals, clock, random, ended::completeExceptionally);
     }
@@ -112,6 +118,7 @@ public final class Feed implements AutoCloseable {
             forwarder.resendRecovered();
             inputs.forEach(input -> readers.add(start(() -> input.run(this))));
             threads.add(start(this::checkToken));
+            threads.add(repeat(TIME_INTERVAL_MS, this::followTime));
             threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
             threads.add(repeat(NAME_INTERVAL_MS, names::flush));
             threads.add(repeat(CALL_INTERVAL_MS, unplaced::flushCalls));
@@ -216,7 +223,7 @@ public final class Feed implements AutoCloseable {
     /** Tells of a bad token though no report has come yet. Nothing waits for this, since a frozen node would hold it up. */
     private void checkToken() throws RefusedException {
         try {
-            client.get("/v1/whoami");
+            askTime();
         } catch (RefusedException e) {
             throw e;
         } catch (IOException e) {
@@ -224,6 +231,29 @@ public final class Feed implements AutoCloseable {
                 log.warn("cluster-unreachable detail=\"{}; spooling until one does\"", e.getMessage());
             }
         }
+    }
+
+    private void followTime() {
+        try {
+            askTime();
+        } catch (IOException e) {
+            log.debug("time-unknown detail=\"{}\"", e.getMessage());
+        }
+    }
+
+    private void askTime() throws IOException {
+        long askedMs = clusterTime.elapsedMs();
+        byte[] reply = client.get("/v1/whoami");
+        try {
+            JsonMapper.shared()
+                    .readTree(reply)
+                    .path("now")
+                    .longValueOpt()
+                    .ifPresent(now -> clusterTime.hear(now, askedMs));
+        } catch (JacksonException e) {
+            throw new IOException("the reply is not a node's", e);
+        }
+        clusterTime.warnIfSlow(machineClock);
     }
 
     private void writeOut() throws IOException {

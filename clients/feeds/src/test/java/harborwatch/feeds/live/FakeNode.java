@@ -63,7 +63,9 @@ final class FakeNode implements AutoCloseable {
                     "{\"outcomes\":[\"%s\"]}"
                             .formatted(body.contains("cancelled") || isCancelled(body) ? "over" : "listed"));
         });
-        server.createContext("/v1/whoami", exchange -> reply(exchange, whoamiStatus, "{}"));
+        server.createContext(
+                "/v1/whoami",
+                exchange -> reply(exchange, whoamiStatus, "{\"now\":" + System.currentTimeMillis() + "}"));
         server.start();
     }
 

@@ -36,6 +36,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(60)
 final class FeedTest {
@@ -272,6 +276,29 @@ final class FeedTest {
 
         assertThat(node.callBodies.subList(1, 3))
                 .allMatch(body -> body.contains("\"age_ms\"") && !body.contains("\"time\""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, 400_000})
+    void aFeedWithASlowClockDatesCallsAndCancellationsByTheClusters(long slowMs) throws Exception {
+        aheadMs.set(-slowMs);
+        long startMs = System.currentTimeMillis() - 1_000;
+        runToEnd(feed -> {
+            for (int tries = 0; tries < 500 && feed.clock().millis() < startMs; tries++) {
+                Thread.sleep(10);
+            }
+            input("$" + AisSentences.withChecksum("CDDSC,12,0000000010,12,05,00,0010002000,8888,,,S,") + "\n")
+                    .run(feed);
+            input(AisSentences.sentences(AisSentences.header(14, 2).append(0, 2).appendText("CANCEL SOS", 10), 'A', 0))
+                    .run(feed);
+        });
+
+        JsonNode cancellation =
+                JsonMapper.shared().readTree(node.callBodies.getFirst()).at("/calls/0");
+        assertThat(List.of(
+                        node.timeByLatitude.get(DEGREE),
+                        cancellation.required("time").asLong()))
+                .allSatisfy(timeMs -> assertThat(timeMs).isBetween(startMs, System.currentTimeMillis()));
     }
 
     @Test

@@ -42,6 +42,8 @@ public final class TokenEndpoints implements Endpoints {
         }
     }
 
+    private record Caller(@JsonUnwrapped Shown token, long now) {}
+
     private record Revoked(
             @JsonUnwrapped Shown token, @JsonUnwrapped Confirmation confirmation) {}
 
@@ -55,13 +57,19 @@ public final class TokenEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get(
-                "/v1/whoami",
-                Access.ANY_TOKEN,
-                request -> Replies.json(request, Shown.of(Routes.caller(request), null)));
+        routes.get("/v1/whoami", Access.ANY_TOKEN, this::whoAmI);
         routes.get("/v1/tokens", Access.MANAGE, this::list);
         routes.post("/v1/tokens", Access.MANAGE, this::issue);
         routes.delete("/v1/tokens/:id", Access.MANAGE, this::revoke);
+    }
+
+    /**
+     * Feeds put their clocks forward to this time, and the cluster holds to a time that their reports bear out. So it is
+     * never ahead of this machine's clock, or a wrong time would outlast the mending of the nodes' clocks.
+     */
+    private void whoAmI(RoutingContext request) {
+        long nowMs = Math.min(clock.millis(), System.currentTimeMillis());
+        Replies.json(request, new Caller(Shown.of(Routes.caller(request), null), nowMs));
     }
 
     private void list(RoutingContext request) {
