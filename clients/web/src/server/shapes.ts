@@ -66,6 +66,8 @@ export interface Emergency {
   emergency: string;
   /** Of its last position, or else of its call. */
   time: number;
+  /** Changes, to anything but 0, when an alarm has ended and another begun. */
+  episode?: number;
   identity?: string;
   name?: string;
 }

@@ -63,12 +63,16 @@ const follows = (alarm: Alarm, now: Emergency, current: Emergency[]) =>
     alarm.emergency === now.emergency &&
     !current.some((each) => same(each, alarm)));
 
+/** It ended and began again between two polls. */
+const isNewEpisode = (alarm: Alarm, now: Emergency) =>
+  same(alarm, now) && !!now.episode && now.episode !== alarm.episode;
+
 /** A casualty that is heard again after its alarm ended or a long silence is news, and so is its first position. */
 const staysAcknowledged = (alarm: Alarm, now: Emergency) =>
   alarm.acknowledged && !isOver(alarm) && now.time - alarm.time < NEW_CALL_AFTER_MS && !!alarm.track === !!now.track;
 
 function renewed(alarm: Alarm, now: Emergency): Alarm {
-  const acknowledged = staysAcknowledged(alarm, now);
+  const acknowledged = staysAcknowledged(alarm, now) && !isNewEpisode(alarm, now);
   const listedMs = Date.now();
   const hadGap = alarm.signalling === undefined || Math.abs(listedMs - alarm.listedMs) > OVERDUE_MS;
   const beforeGap = acknowledged ? (alarm.beforeGap ?? (hadGap ? alarm : undefined)) : undefined;

@@ -81,8 +81,7 @@ test('a new call is raised though the page missed the end of the last, and one t
   expect(await roleOf(page, 240000551)()).toBeNull();
 });
 
-// journal/bugs/new-call-between-two-polls.md
-test.fails('a call that follows a cancellation between two polls is raised', async () => {
+test('a call that follows a cancellation between two polls is raised', async () => {
   const ship = { identity: 'mmsi:240000560', lat: 36, lon: 30 };
   await desk.report({ ...ship, emergency: 'distress' });
   const page = await desk.open(VIEW);

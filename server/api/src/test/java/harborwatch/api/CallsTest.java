@@ -141,6 +141,20 @@ final class CallsTest {
     }
 
     @Test
+    void aListedCallIsANewEpisodeAfterACancellationButNotWhenItIsRepeated() {
+        var episodes = new ArrayList<Long>();
+        for (String word : List.of("distress", "distress", "cancelled", "distress")) {
+            nowMs.addAndGet(100);
+            call("dsc", word, 0);
+            json(server.send(server.request("/v1/emergencies", TestServer.ADMIN)))
+                    .required("unplaced")
+                    .forEach(call -> episodes.add(call.path("episode").asLong(0)));
+        }
+
+        assertThat(episodes).hasSize(3).startsWith(0L, 0L).last().isNotEqualTo(0L);
+    }
+
+    @Test
     void aCancellationThatWaitedOutAnOutageEndsTheCallBeforeIt() {
         int row = addTrack();
         call("dsc", "distress", 0);
@@ -250,7 +264,7 @@ final class CallsTest {
     }
 
     @Test
-    @KnownBug("slow-feed-cannot-cancel")
+    @KnownBug("slow-source-call-hidden")
     void aSenderWithASlowClockCancelsItsOwnCall() {
         outcomes(entry(SHIP, "distress", nowMs.get() - 400_000, 0));
         nowMs.addAndGet(10_000);

@@ -44,6 +44,10 @@ public final class TrackRows {
     public static final int RELIC_MEMO = 4;
     /** Among a casualty's flags in its memo: it has its identity from calls alone. */
     public static final int ONLY_CALLED = 2;
+    /** Above those flags is the count of its alarms, which starts again from 1 after the most. */
+    public static final int EPISODE_SHIFT = 3;
+
+    public static final int MOST_EPISODE = 511;
 
     static final int ID = 0;
     static final int HEAD = 1;
@@ -299,6 +303,11 @@ public final class TrackRows {
     /** True if the track has its identity from calls alone, so that it may be a wrong place of a ship that has another. */
     public boolean isOnlyCalled(int row) {
         return (alarmFlags(row) & ONLY_CALLED) != 0;
+    }
+
+    /** It changes when an alarm has ended and another begun. Zero for an alarm that an older release raised. */
+    public int episode(int row) {
+        return alarmFlags(row) >> EPISODE_SHIFT;
     }
 
     private int alarmFlags(int row) {

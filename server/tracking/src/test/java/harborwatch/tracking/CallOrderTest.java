@@ -25,12 +25,31 @@ class CallOrderTest {
     }
 
     @Test
-    @KnownBug("placed-cancellation-misses-its-call")
     void aCancellationFromABoatWithNoTrackEndsACallThatComesLate() {
+        assertThat(alarmsAfterALateCall(0, 0, false)).isEmpty();
+    }
+
+    @Test
+    void itEndsNeitherANewCallNorThatOfAFarNamesake() {
+        assertThat(alarmsAfterALateCall(0, 10_000, false)).hasSize(1);
+        assertThat(alarmsAfterALateCall(20_000, 0, false)).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("early-cancellation-forgotten")
+    void itOutlastsATakeover() {
+        assertThat(alarmsAfterALateCall(0, 0, true)).isEmpty();
+    }
+
+    /** The cancellation is made at second 10, and the call comes at second 20. */
+    private static List<Integer> alarmsAfterALateCall(double apartM, long calledAtMs, boolean failsOver) {
         var desk = new Desk(391_000_000, 232_000_000, 1, (_, _) -> 0);
         desk.play(0, 30, second -> {
+            if (second == 15 && failsOver) {
+                desk.failOver(0);
+            }
             if (second == 10 || second == 20) {
-                desk.report("dsc-" + second, 0, 0);
+                desk.report("dsc-" + second, second == 10 ? 0 : apartM, 0);
                 desk.name(SHIP);
                 desk.stateError(200);
                 if (second == 10) {
@@ -38,15 +57,14 @@ class CallOrderTest {
                 } else {
                     desk.signal(Emergency.DISTRESS);
                 }
-                desk.said(Desk.START_MS + (second == 10 ? 10_000 : 0));
+                desk.said(Desk.START_MS + (second == 10 ? 10_000 : calledAtMs));
             }
         });
-
-        assertThat(desk.alarms()).isEmpty();
+        return desk.alarms();
     }
 
     @Test
-    @KnownBug("slow-feed-placed-call-hidden")
+    @KnownBug("slow-source-call-hidden")
     void aNewCallFromASlowClockRaisesTheAlarm() {
         var desk = new Desk(391_000_000, 232_000_000, 1, (_, _) -> 0);
         desk.play(0, 50, second -> {
@@ -65,6 +83,29 @@ class CallOrderTest {
         });
 
         assertThat(desk.alarms()).hasSize(1);
+    }
+
+    @Test
+    void aCallIsANewEpisodeOnlyAfterACancellation() {
+        var desk = new Desk();
+        var episodes = new ArrayList<Integer>();
+        desk.play(0, 50, second -> {
+            if (second % 10 == 5) {
+                desk.alarms().forEach(row -> episodes.add(desk.picture.rows().episode(row)));
+                desk.failOver(0);
+            }
+            if (second == 30) {
+                desk.fix("dsc", SHIP, 0, 0, 0, 90);
+                desk.cancel();
+                desk.said(desk.nowMs - 1);
+            }
+            desk.fix("ais", SHIP, 0, 0, 0, 90);
+            if (second > 0 && second % 10 == 0) {
+                desk.signal(Emergency.DISTRESS);
+            }
+        });
+
+        assertThat(episodes).containsExactly(1, 1, 2, 2);
     }
 
     /** A border lies across the way of every other ship. */

@@ -70,6 +70,14 @@ public final class CallList {
                         .anyMatch(other -> other.cancels() != call.cancels() && other.timeMs() > call.timeMs());
     }
 
+    /** Zero if no cancellation is kept. */
+    long lastCancelledMs(String identity) {
+        String stored = registry.table(CANCELLATIONS).get(identity);
+        return stored == null
+                ? 0
+                : Entry.decode(Map.entry(identity, stored)).call.timeMs();
+    }
+
     /** Whether an open call is older than this cancellation of it. */
     boolean isEndedBy(UnplacedCall cancellation) {
         String stored = registry.table(CALLS).get(cancellation.identity());

@@ -31,12 +31,14 @@ public final class EmergencyEndpoint implements Endpoints {
             String track,
             String emergency,
             long time,
+            long episode,
             @Nullable String identity,
             @Nullable String name) {}
 
     private record Unplaced(
             String emergency,
             long time,
+            long episode,
             String identity,
             @Nullable String name) {}
 
@@ -73,6 +75,7 @@ public final class EmergencyEndpoint implements Endpoints {
                 .map(call -> new Unplaced(
                         call.emergency().label(),
                         call.timeMs(),
+                        calls.lastCancelledMs(call.identity()),
                         call.identity(),
                         titleOf(names.apply(Identity.keyOf(call.identity())))))
                 .toList();
@@ -84,6 +87,7 @@ public final class EmergencyEndpoint implements Endpoints {
                 TrackRows.idText(rows.id(row)),
                 Condition.emergency(rows.condition(row)).label(),
                 rows.time(row),
+                rows.episode(row),
                 Identity.text(rows.identity(row), rows.identityText(row)),
                 titleOf(name));
     }

@@ -240,14 +240,14 @@ paths:
                     items:
                       type: object
                       required: [track, emergency, time]
-                      properties: {track: {type: string}, emergency: {type: string}, time: {type: integer, format: int64}, identity: {type: string}, name: {type: string}}
+                      properties: {track: {type: string}, emergency: {type: string}, time: {type: integer, format: int64}, episode: {$ref: '#/components/schemas/Episode'}, identity: {type: string}, name: {type: string}}
                   unplaced:
                     description: Calls from craft whose position nobody knows. `count` leaves them out.
                     type: array
                     items:
                       type: object
                       required: [emergency, time, identity]
-                      properties: {emergency: {type: string}, time: {type: integer, format: int64}, identity: {type: string}, name: {type: string}}
+                      properties: {emergency: {type: string}, time: {type: integer, format: int64}, episode: {$ref: '#/components/schemas/Episode'}, identity: {type: string}, name: {type: string}}
         default: {$ref: '#/components/responses/Error'}
   /v1/calls:
     post:
@@ -381,6 +381,10 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Token'}
   schemas:
+    Episode:
+      description: If it has changed to anything but 0, the alarm that was listed has ended, and this is a new one.
+      type: integer
+      format: int64
     Gaps:
       description: >-
         The periods that may lack something, if there are several, as after a restore. The first is all
@@ -453,6 +457,7 @@ components:
         issued_at: {type: integer, format: int64}
         expires_at: {type: integer, format: int64, description: Absent if it never does.}
         token: {type: string, description: Only in the reply that issues it.}
+        now: {type: integer, format: int64, description: 'Only from `/v1/whoami`. The time by the cluster''s clock, or by the node''s own if that is earlier.'}
         unconfirmed_nodes:
           description: Only in the reply that revokes it. The nodes that have not said that they know.
           type: array

@@ -44,6 +44,7 @@ public final class FixAssociator {
     private final Antennas antennas;
     private final LastWord lastWord;
     private final CorrectedCallers correctedCallers;
+    private final EarlyCancellations earlyCancellations = new EarlyCancellations();
     private final Contest contest = new Contest();
     private boolean isRelayed;
     /** The fix in hand is one that its track took long ago, and so says nothing of where the ship is. */
@@ -77,6 +78,10 @@ public final class FixAssociator {
         } else if (track != null && fix.signals()) {
             track = endIfARelays(track, fix);
         }
+        if (track == null && fix.cancels()) {
+            earlyCancellations.remember(fix);
+        }
+        boolean hadAlarm = track != null && track.isInDistress();
         // Its ship may lie too far from an edge to have a ghost here.
         if (track == null && fix.cancels() && edges.passAround(fix)) {
             return;
@@ -106,6 +111,10 @@ public final class FixAssociator {
         } else {
             // Its owner did not hear the first reception, and would take this one for news.
             births.startAndEnd(fix);
+        }
+        long endMs = fix.signals() && !hadAlarm ? earlyCancellations.endOf(fix) : 0;
+        if (endMs != 0 && tracks.holds(track) && !track.isGhost()) {
+            changes.cancelDistress(track, endMs);
         }
         if (fix.cancels()) {
             cancelForNamesakes(track, fix, fitted);

@@ -154,6 +154,12 @@ public final class Changes {
         noteAlarm(track);
     }
 
+    /** For a cancellation that came before its track began. */
+    public void cancelDistress(Track track, long saidMs) {
+        Distress.cancel(track, saidMs);
+        noteAlarm(track);
+    }
+
     public void passAlarm(Track from, Track to) {
         Distress.pass(from, to);
         if (from.isInDistress()) {

@@ -2,6 +2,7 @@ package harborwatch.tracking.state;
 
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
+import harborwatch.model.TrackRows;
 import harborwatch.tracking.sensor.Report;
 import java.util.List;
 
@@ -78,6 +79,13 @@ final class Distress {
         }
     }
 
+    static void cancel(Track track, long saidMs) {
+        if (saidMs > track.saidMs) {
+            note(track, saidMs, saidMs);
+            set(track, Emergency.NONE);
+        }
+    }
+
     private static void raise(Track track, Emergency emergency, long saidMs, long timeMs) {
         boolean isNewest = saidMs >= track.saidMs;
         if (isNewest || track.isInDistress()) {
@@ -104,6 +112,9 @@ final class Distress {
     }
 
     private static void set(Track track, Emergency emergency) {
+        if (emergency != Emergency.NONE && !track.isInDistress()) {
+            track.episode = (char) (track.episode % TrackRows.MOST_EPISODE + 1);
+        }
         track.condition = Condition.with(track.condition, emergency);
         track.hasCompany &= emergency != Emergency.NONE;
     }

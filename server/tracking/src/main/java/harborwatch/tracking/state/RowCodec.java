@@ -34,7 +34,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * memo 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
  *      1  the id that it was merged into if it is suppressed, and else the time of its last signal or cancellation (42),
  *         and how long before that the newest was made (22)
- *      2  bytes: position error, velocity error; the survivor's shard, or a casualty's flags (16); birth time (32)
+ *      2  bytes: position error, velocity error; the survivor's shard, or a casualty's flags and episode (16); birth time (32)
  *      3  as above, with format 2, or 4 for a relic
  * </pre>
  *
@@ -182,7 +182,8 @@ public final class RowCodec {
             rows.setMemo(row, 1, removal == null ? alarmTimes(track) : removal.survivorId);
             int alarmFlags = (track.hasCompany ? IN_COMPANY : 0)
                     | (track.isOnlyCalled ? ONLY_CALLED : 0)
-                    | (track.emergencyMs == 0 ? NEVER_CALLED : 0);
+                    | (track.emergencyMs == 0 ? NEVER_CALLED : 0)
+                    | track.episode << TrackRows.EPISODE_SHIFT;
             long peer = inField(removal != null ? removal.survivorShard : alarmFlags, 0);
             rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | peer);
         } else {
@@ -232,6 +233,7 @@ public final class RowCodec {
             track.distressMs = track.timeMs;
         }
         track.saidMs = track.distressMs - (times >>> TIME_BITS);
+        track.episode = (char) (flags >> TrackRows.EPISODE_SHIFT);
         track.isOnlyCalled = (flags & ONLY_CALLED) != 0;
         track.hasCompany = track.isInDistress() && (flags & IN_COMPANY) != 0;
         track.companyMs = track.timeMs;

@@ -141,6 +141,9 @@ public final class Track extends Vitals {
     /** When the kind of emergency that it shows was last signalled, and the kind that it showed before. */
     long emergencyMs;
 
+    /** Counts its alarms, so that a reader who has missed the end of one knows the next for new. */
+    char episode;
+
     Emergency formerEmergency = Emergency.NONE;
 
     /** Whether scans have seen a second object close to this casualty, its track, and when; see {@code Company}. */
