@@ -25,8 +25,6 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 ## From reading, and not yet tried
 
-- A frozen node can delay a call without a position by 15 s.
-- Interleaved DSC expansions in a capture can withdraw another ship's alert.
 - A checkpoint that fails to install ends the node with 70. It copies again after the restart.
 - `add` copies settings and addresses from the folder's files, which may be older than the nodes' own.
 - While one shard's disks are full, every node's `/readyz` gives 503, so a load balancer may turn away distress that another shard could save.

@@ -11,4 +11,4 @@ if the casualty had sunk before the other ship was heard, or if the cancellation
 Asking only whether the two are different transponders would have undone that fix, since a sharp call with a wrong place passes for one. A track now knows whether it has its identity from calls alone,
 and its row keeps that. On all three paths, a cancellation leaves an alarm that a transponder has placed out of its sender's reach. On three real nodes, 0.8.0 lost the alarm and this version kept it.
 
-A cancellation that has no position of its own still speaks for every ship with its identity. A casualty that was heard just once cannot be told from a call with a wrong place.
+A cancellation with no position of its own was [mended later](unplaced-cancellation-ends-namesakes.md). A casualty that was heard just once cannot be told from a call with a wrong place.

@@ -1,11 +1,13 @@
 # A new call stays acknowledged if it follows a cancellation within a few seconds
 
-- State: open
+- State: fixed
 - Kind: distress
 - Found by: reading the fix of [a related bug](new-call-stays-acknowledged.md)
-- Test: `distress.test.ts`, "a call that follows a cancellation between two polls"
+- Test: `distress.test.ts`, "a call that follows a cancellation between two polls is raised"; `CallOrderTest.aCallIsANewEpisodeOnlyAfterACancellation`; `CallsTest.aListedCallIsANewEpisodeAfterACancellationButNotWhenItIsRepeated`
 
-The console polls every 2 s, and a reply may be 2 s old. If a ship cancels and calls again between two replies, the page sees no end and no gap. The row stays in the
-bar as an emergency, but does not ask to be acknowledged again.
+The console polls every 2 s. If a ship cancelled and called again between two replies, the page saw no end, and the row did not ask to be acknowledged again.
 
-Nothing was tried. The fix is for `/v1/emergencies` to say when each alarm began, which the tracker does not keep.
+A row has no room for the time at which an alarm began, but it had nine spare bits. They now count the track's alarms, and `/v1/emergencies` gives that as `episode`. For a call without a position it is the time of the
+last cancellation. The console raises an alarm whose episode has changed. The first test runs Chromium against a real node.
+
+If the new call arrives before the cancellation, the alarm never ends, and the call counts as a repeat. Two nodes whose replies differ in age can raise the new alarm twice.

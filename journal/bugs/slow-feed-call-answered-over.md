@@ -12,4 +12,4 @@ The node goes by a call's `time`, since it cannot tell a slow clock from a reque
 A feed that is told `over` now offers the call again at once with its age alone, which no clock's error changes. A call that was really cancelled is `over` again.
 That costs one request. If that request is itself held up, a cancelled alarm may come back.
 
-A call that has a position is an observation, and is still ordered by the feed's clock, as in 0.8.0: see [slow-feed-placed-call-hidden](slow-feed-placed-call-hidden.md).
+A call that has a position is an observation, and was mended later: see [slow-feed-placed-call-hidden](slow-feed-placed-call-hidden.md).

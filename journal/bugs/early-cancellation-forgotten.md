@@ -1,0 +1,14 @@
+# A cancelled call can still raise an alarm if its boat had no track and the call comes after its cancellation
+
+- State: open
+- Kind: distress
+- Found by: a reading of the fix for another bug
+- Test: `CallOrderTest.itOutlastsATakeover`
+
+[The fix](placed-cancellation-misses-its-call.md) keeps such a cancellation in the worker's memory. The false alarm still comes, and stays until it runs out, in three cases:
+
+- The shard has changed its worker in between. Only tracks have rows, and a cancellation must start none.
+- The call is on a shard that the cancellation's position did not reach.
+- The call's `time` is before the cancellation, as when it is under 25 s late and so was not sent anew. It may be a new call from a slow clock, and in doubt the alarm is raised.
+
+No call is hidden. These were not run on real processes.
