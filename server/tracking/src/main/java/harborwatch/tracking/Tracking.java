@@ -13,6 +13,9 @@ public interface Tracking {
     /** Beyond this many of its own, a tracker starts a track only for distress. */
     int MOST_TRACKS = 500_000;
 
+    /** For how long a supervisor's merge or end holds. It runs out in case the supervisor was wrong. */
+    long CORRECTION_MS = 600_000;
+
     /**
      * Carries on from the newest row of each track that an earlier tracker owned, and from its newest sensor models, which
      * may be empty. Called first, if at all.
@@ -21,7 +24,7 @@ public interface Tracking {
      */
     void restore(TrackRows tracks, byte[] sensorModels, long stoppedMs, long nowMs);
 
-    /** Says that a track goes on under a new id, for the sake of those that a supervisor has merged into it. */
+    /** Says that a track goes on under a new id, for the sake of those that a supervisor has merged into it. Each new tracker is told again. */
     default void noteNewId(long oldId, long newId) {}
 
     /** Applies or forwards each observation by the end of the step. The batch is not kept. */

@@ -51,6 +51,7 @@ final class Desk {
     private final Map<Long, Long> versions = new HashMap<>();
     private final Map<Long, Integer> holders = new HashMap<>();
     private final Map<Integer, byte[]> sensorModels = new HashMap<>();
+    private final Map<Long, Long> renumbered = new HashMap<>();
     private List<Runnable> inTransit = new ArrayList<>();
     private long nextSeq;
     private long lastId;
@@ -186,6 +187,8 @@ final class Desk {
             trackers.get(number)
                     .restore(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
         }
+        // A shard keeps these for each new worker.
+        renumbered.forEach((id, newId) -> trackers.get(holders.getOrDefault(id, 0)).noteNewId(id, newId));
     }
 
     /** Gives every track a new id, as a repair does in each shard alone. */
@@ -202,8 +205,8 @@ final class Desk {
         }
         newIds.forEach((id, newId) -> holders.put(newId, holders.getOrDefault(id, 0)));
         inTransit.clear();
+        renumbered.putAll(newIds);
         failOver(0);
-        newIds.forEach((id, newId) -> trackers.get(holders.getOrDefault(id, 0)).noteNewId(id, newId));
     }
 
     List<Integer> liveRows() {

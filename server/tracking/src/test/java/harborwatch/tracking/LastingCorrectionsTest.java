@@ -189,10 +189,30 @@ class LastingCorrectionsTest {
         return desk.liveRows().size() == 1 && desk.missM(desk.liveRows().getFirst(), 550, 150) < 40;
     }
 
+    @ParameterizedTest(name = "from {0} m north, new worker: {1}")
+    @CsvSource({"0,true", "0,false", "1040,true", "1040,false"})
+    void aMergeOutlastsAnOutageThatCostsItsSurvivorItsId(int fromM, boolean failsOver) {
+        IntConsumer traffic =
+                second -> IntStream.of(0, 150, 300).forEach(northM -> plot(second, 5 * second, fromM + northM));
+        desk.play(0, 30, traffic);
+        long merged = idNear(140, fromM);
+        desk.correct(Action.MERGE, merged, idNear(140, fromM + 150), null);
+        desk.play(30, 46, traffic);
+
+        goDown(70, failsOver);
+        desk.play(116, 160, traffic);
+
+        assertThat(desk.liveRows()).hasSize(2).noneMatch(row -> desk.missM(row, 790, fromM) < 40);
+        undo(merged);
+        desk.play(160, 162, traffic);
+        assertThat(desk.liveRows()).hasSize(3);
+    }
+
     @Test
-    @KnownBug("correction-lost-when-its-boat-cannot-be-traced")
-    void aMergeOutlastsAnOutageThatCostsItsSurvivorItsId() {
-        IntConsumer traffic = second -> IntStream.of(0, 150, 300).forEach(northM -> plot(second, 5 * second, northM));
+    void aMergedBoatIsShownIfItsSurvivorHasGoneInAnOutage() {
+        IntConsumer traffic = second -> IntStream.of(0, 150, 300)
+                .filter(northM -> northM != 150 || second < 46)
+                .forEach(northM -> plot(second, 5 * second, northM));
         desk.play(0, 30, traffic);
         desk.correct(Action.MERGE, idNear(140, 0), idNear(140, 150), null);
         desk.play(30, 46, traffic);
@@ -200,7 +220,80 @@ class LastingCorrectionsTest {
         desk.failOver(70_000);
         desk.play(116, 160, traffic);
 
+        assertThat(desk.liveRows()).hasSize(2).anyMatch(row -> desk.missM(row, 790, 0) < 40);
+    }
+
+    @ParameterizedTest(name = "the gap turns too: {0}, new worker: {1}")
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void aMergedEchoThatTurnsWithItsShipInAnOutageStaysAway(boolean gapTurns, boolean failsOver) {
+        long merged = mergeAnEchoIntoItsShip();
+        IntConsumer southward = second -> {
+            shipAt(second, 230, -5 * (second - 46), 180);
+            plot(second, gapTurns ? 480 : 230, -5 * (second - 46) + (gapTurns ? 0 : 250));
+        };
+
+        goDown(70, failsOver);
+        desk.play(116, 160, southward);
+
+        assertThat(desk.liveRows()).containsExactly(desk.picture.rowOf(idNear(230, -560)));
+        undo(merged);
+        desk.play(160, 162, southward);
         assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @Test
+    void aBoatThatComesToWhereAMergedEchoWasIsShown() {
+        mergeAnEchoIntoItsShip();
+
+        desk.play(46, 220, second -> {
+            shipAt(second, 5 * second, 0, 90);
+            plot(second, 5 * second, Math.max(250, 750 - 4 * (second - 46)));
+            if (second > 60) {
+                assertThat(desk.liveRows()).as("second %d", second).hasSize(2);
+            }
+        });
+    }
+
+    @Test
+    @KnownBug("correction-lost-when-its-boat-cannot-be-traced")
+    void anEndOutlastsAnOutageInWhichItsBoatTurns() {
+        endAnEcho(5);
+
+        desk.failOver(70_000);
+        desk.play(110, 150, second -> {
+            farBoats(second);
+            plot(second, 200, -5 * (second - 40));
+        });
+
+        assertThat(desk.liveRows()).noneMatch(row -> desk.missM(row, 200, -540) < 40);
+    }
+
+    private long mergeAnEchoIntoItsShip() {
+        IntConsumer eastward = second -> {
+            shipAt(second, 5 * second, 0, 90);
+            plot(second, 5 * second, 250);
+        };
+        desk.play(0, 30, eastward);
+        long merged = idNear(140, 250);
+        desk.correct(Action.MERGE, merged, idNear(140, 0), null);
+        desk.play(30, 46, eastward);
+        return merged;
+    }
+
+    private void shipAt(int second, double eastM, double northM, float courseDeg) {
+        plot(second, eastM, northM);
+        if (second % 10 == 5) {
+            desk.fix("ais", SENT, eastM, northM, 5, courseDeg);
+            desk.stateError(5);
+        }
+    }
+
+    private void goDown(int seconds, boolean failsOver) {
+        if (failsOver) {
+            desk.failOver(1_000L * seconds);
+        } else {
+            desk.nowMs += 1_000L * seconds;
+        }
     }
 
     @ParameterizedTest(name = "{0} m/s, missed for {1} s")
@@ -269,7 +362,6 @@ class LastingCorrectionsTest {
     }
 
     @Test
-    @KnownBug("takeover-just-after-vouch-undoes-merge")
     void aMergeAcrossABorderOutlastsNewIdsAndATakeoverAtOnce() {
         IntConsumer traffic = second -> {
             desk.fix("ais", SENT, 4 * second, 950, 4, 90);

@@ -249,6 +249,7 @@ final class Composer {
                     forgetsSensors ? new byte[0] : state.sensorModels,
                     stoppedAt,
                     logTime);
+            state.newIds.tell(tracker);
         }
         return tracker;
     }

@@ -25,14 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's committed state, the same on every replica. Only commits change it; the worker just reads it. */
 final class ShardState {
-    /** Version 1 lacks the finished tracks. */
-    private static final int VERSION = 2;
+    /** Version 1 lacks the finished tracks, and version 2 the new ids. That one serves while there are none. */
+    private static final int VERSION = 3;
+
+    private static final int WITHOUT_NEW_IDS = 2;
 
     private final CommittedTracks tracks = new CommittedTracks();
 
     private final CommittedIds savedIds = new CommittedIds();
 
     final Outbox outbox = new Outbox();
+    final NewIds newIds = new NewIds();
     LogPosition position = LogPosition.START;
     long epoch;
     long logTime;
@@ -60,6 +63,7 @@ final class ShardState {
         tracks.add(commit);
         Ledger ledger = commit.ledger();
         applyLedger(ledger);
+        newIds.apply(commit, doubt != null);
         ownershipRevision = ledger.ownership() == null
                 ? ownershipRevision
                 : commit.position().sequence();
@@ -110,8 +114,11 @@ final class ShardState {
 
     /** Writes the whole state as it is now, on any thread, as the one record that would build it from nothing. */
     Consumer<ByteWriter> capture() {
-        ByteWriter head = new ByteWriter().putByte(VERSION).putLong(position.index());
+        ByteWriter head = new ByteWriter().putByte(newIds.isEmpty() ? WITHOUT_NEW_IDS : VERSION).putLong(position.index());
         dependencies.write(head.putVarint(position.sequence()).putVarint(epoch).putLong(logTime));
+        if (!newIds.isEmpty()) {
+            newIds.write(head);
+        }
         Consumer<ByteWriter> rows = tracks.capture();
         Consumer<Consumer<IdSet>> ids = savedIds().snapshot();
         var ledger = new Ledger(
@@ -139,6 +146,9 @@ final class ShardState {
         state.epoch = in.getVarint();
         state.logTime = in.getLong();
         state.dependencies = ShardCounters.read(in);
+        if (version > WITHOUT_NEW_IDS) {
+            state.newIds.read(in);
+        }
         state.tracks.restore(in, version > 1);
         Ledger ledger = Ledger.read(in);
         state.applyLedger(ledger);

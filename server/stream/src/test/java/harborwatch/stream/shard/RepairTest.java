@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
     private final Map<Object, Object> toldIds = new HashMap<>();
@@ -50,6 +52,41 @@ class RepairTest {
         assertThat(toldIds)
                 .as("what the tracker can tell a shard that has merged a track into one of these")
                 .isEqualTo(Map.of(before.get(ships.identity[0]), after.get(ships.identity[0])));
+    }
+
+    @ParameterizedTest(name = "from a checkpoint: {0}")
+    @ValueSource(booleans = {false, true})
+    void laterWorkersLearnTheNewIdsForAsLongAsAMergeHolds(boolean fromCheckpoint) {
+        Observations ship = rig.reports("ais", 0, 1, 0);
+        ship.setIdentity(0, "mmsi:240000000");
+        ship.speedMps[0] = 5;
+        ship.courseDeg[0] = 90;
+        rig.replica.onLeader(1);
+        rig.submit(1, ship);
+        rig.verdicts(1, 1, 1);
+        Long before = idsByIdentity().get(ship.identity[0]);
+        rig.nowMs += 5_000;
+        takeOver(ReplicatedLog.TERMS_IN_AN_ERA + 1);
+        Long after = idsByIdentity().get(ship.identity[0]);
+        if (fromCheckpoint) {
+            rig.replica.restore(rig.replica.checkpoint());
+        }
+
+        takeOver(ReplicatedLog.TERMS_IN_AN_ERA + 2);
+        assertThat(toldIds).isEqualTo(Map.of(before, after));
+
+        rig.nowMs += Tracking.CORRECTION_MS + 1_000;
+        takeOver(ReplicatedLog.TERMS_IN_AN_ERA + 3);
+        takeOver(ReplicatedLog.TERMS_IN_AN_ERA + 4);
+        assertThat(toldIds).isEmpty();
+    }
+
+    private void takeOver(long term) {
+        toldIds.clear();
+        rig.appended.clear();
+        rig.replica.onLeader(term);
+        rig.submit(term, new Observations());
+        rig.verdicts(term, term, 0);
     }
 
     private Tracking notingNewIds(Tracking real) {

@@ -8,6 +8,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Correction.Target;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
+import harborwatch.tracking.existence.Counterparts;
 import harborwatch.tracking.existence.Detections;
 import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Part;
@@ -64,6 +65,7 @@ public final class Ghosts {
     private final Borders borders;
     private final AwakeClock clock;
     private final RowCodec codec;
+    private final Counterparts counterparts;
     private final SortedMap<Integer, Message> messages = new TreeMap<>();
     private final List<Track> announced = new ArrayList<>();
     private final Position place = new Position();
@@ -90,6 +92,7 @@ public final class Ghosts {
         this.borders = borders;
         this.clock = clock;
         codec = new RowCodec(tracks);
+        counterparts = new Counterparts(tracks);
     }
 
     /** Has the track's ghosts sent at the end of this step, and not only at its next review. */
@@ -270,6 +273,10 @@ public final class Ghosts {
         var asked = new Target(removal.survivorId, removal.survivorShard);
         Target found = tracks.heirs.follow(asked, territory.self());
         Track survivor = tracks.withId(found.id());
+        if (survivor == null && found.shard() == territory.self()) {
+            survivor = counterparts.survivorOf(ghost, removal);
+            found = survivor == null || survivor.isGhost() ? found : new Target(survivor.id, territory.self());
+        }
         boolean isOurs = survivor != null && !survivor.isGhost();
         if (survivor != null && isOurs) {
             write(survivor, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());

@@ -4,6 +4,7 @@ import harborwatch.model.Correction;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.tracking.Tracking;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.edges.Edges;
@@ -19,14 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out supervisors' corrections. The reports that made a wrong track go on coming, so it is not simply dropped:
- * it goes on taking them under a new id, <i>suppressed</i>, for up to {@link #SUPPRESSED_MS}, or until that is undone.
+ * it goes on taking them under a new id, <i>suppressed</i>, for up to {@link Tracking#CORRECTION_MS}, or until that is undone.
  *
  * <p>A merge says that two tracks are one object, and never that the object is not there. So it holds only while the
  * survivor is being reported, and the two keep together.
  */
 public final class Corrections {
-    /** In case the supervisor was wrong. */
-    private static final long SUPPRESSED_MS = 600_000;
     /** To the track's owner, on to the owner of the one that it is merged into, and once more if either has moved. */
     private static final int MOST_HOPS = 3;
     /** Another shard answers each ghost of a suppressed track with one of the survivor. */
@@ -42,6 +41,7 @@ public final class Corrections {
     private final AwakeClock clock;
     private final Pair pair;
     private final Relics relics;
+    private final Counterparts counterparts;
 
     public Corrections(Tracks tracks, ScanQueue queue, Changes changes, Edges edges, Births births, AwakeClock clock) {
         this.tracks = tracks;
@@ -51,6 +51,7 @@ public final class Corrections {
         this.births = births;
         this.clock = clock;
         pair = new Pair(tracks);
+        counterparts = new Counterparts(tracks);
         relics = new Relics(tracks, changes, clock);
     }
 
@@ -64,8 +65,28 @@ public final class Corrections {
             var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
             track.removal = null;
             changes.touch(track);
+        } else if (removal.survivorId != 0 && isLost(track)) {
+            seekHeir(track, removal);
         } else if (removal.survivorId != 0 && !track.isOverdue(clock.awakeMs())) {
             watchSurvivor(track, removal);
+        }
+    }
+
+    private boolean isLost(Track track) {
+        return !track.hasIdentity() && (Dormancy.holds(track) || Blindness.holds(track, clock.nowMs()));
+    }
+
+    /** Passes a merge on to the new track of an echo that has turned, unseen, with its survivor. */
+    private void seekHeir(Track track, Removal removal) {
+        Track survivor = findSurvivor(track, removal);
+        // Its survivor can only be sought once it has been found itself.
+        removal.checkedAwakeMs = Long.MIN_VALUE;
+        Track heir = survivor == null || !survivor.isLive() ? null : counterparts.heirOf(track, removal, survivor);
+        if (survivor != null && heir != null) {
+            var _ = suppress(heir, Status.MERGED, survivor.id);
+            heir.removal = removal;
+            heir.birthMs = track.birthMs;
+            changes.finish(track, Status.MERGED, heir.id);
         }
     }
 
@@ -85,7 +106,7 @@ public final class Corrections {
 
     /** A suppressed track is born at the time of the order, however old its last report was. */
     private boolean hasRunOut(Track track) {
-        return clock.nowMs() - track.birthMs >= SUPPRESSED_MS;
+        return clock.nowMs() - track.birthMs >= Tracking.CORRECTION_MS;
     }
 
     /** Follows it through further merges, and from shard to shard. */
@@ -115,12 +136,23 @@ public final class Corrections {
         Track survivor = findSurvivor(track, removal);
         if (survivor == null) {
             if (isSurvivorGone(removal)) {
-                restore(track, null);
+                seekSurvivor(track, removal);
             }
         } else if (isSilent(survivor) && track.timeMs > survivor.timeMs) {
             outlive(track, removal, survivor);
         } else if (partedM(track, removal, survivor) > PARTED_M) {
             restore(track, survivor);
+        }
+    }
+
+    private void seekSurvivor(Track track, Removal removal) {
+        Track heir = counterparts.survivorOf(track, removal);
+        if (heir == null) {
+            restore(track, null);
+        } else {
+            removal.survivorId = heir.id;
+            removal.survivorShard = heir.isGhost() ? heir.ghostOf : edges.self();
+            changes.touch(track);
         }
     }
 

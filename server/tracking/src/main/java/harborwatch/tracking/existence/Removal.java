@@ -29,6 +29,15 @@ public final class Removal {
         this.isRelic = isRelic;
     }
 
+    /** From the survivor to the merged track, if the two are less than half a wrap apart. */
+    double gapEastM() {
+        return Math.IEEEremainder(eastM, GAP_WRAP_M);
+    }
+
+    double gapNorthM() {
+        return Math.IEEEremainder(northM, GAP_WRAP_M);
+    }
+
     /** How far a gap is from the first. The first call sets that. */
     double partedM(double gapEastM, double gapNorthM) {
         if (Double.isNaN(eastM)) {
