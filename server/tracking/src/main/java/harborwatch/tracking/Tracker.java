@@ -30,6 +30,7 @@ import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -188,6 +189,11 @@ public final class Tracker implements Tracking {
     @Override
     public void noteOverload() {
         sensors.doubtRhythms();
+    }
+
+    @Override
+    public void noteClosed(IntSet areas) {
+        lifecycle.noteClosed(areas);
     }
 
     @Override

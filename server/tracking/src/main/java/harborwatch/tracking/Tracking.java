@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
 /**
@@ -48,6 +49,9 @@ public interface Tracking {
 
     /** More reports are coming than can be taken, so parts of each sensor's time are being skipped. */
     default void noteOverload() {}
+
+    /** Overload has closed these {@link harborwatch.model.Thinning#areaOf areas} to plots. Call it at each step while that lasts. */
+    default void noteClosed(IntSet areas) {}
 
     List<SensorEstimate> sensorEstimates();
 }

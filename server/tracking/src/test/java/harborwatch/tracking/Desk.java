@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Cells;
 import harborwatch.model.Condition;
 import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
@@ -9,12 +10,14 @@ import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
+import harborwatch.model.Thinning;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.SensorSnapshot;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,6 +138,12 @@ final class Desk {
                 picture.rows().latE7(row),
                 picture.rows().lonE7(row)));
         unapplied.add(nextSeq++);
+    }
+
+    /** Tells the trackers that overload has closed the area of a place. */
+    void close(double eastM, double northM) {
+        Position at = new Position().set(origin.latE7, origin.lonE7).move(eastM, northM);
+        trackers.forEach(tracker -> tracker.noteClosed(IntSet.of(Thinning.areaOf(Cells.leafAt(at.latE7, at.lonE7)))));
     }
 
     void restate(long identity) {

@@ -2,11 +2,14 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Correction.Action;
 import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a deep overload an area is closed for a while, and ships turn unseen. Everything first sails east. */
@@ -32,15 +35,29 @@ class ThinnedWaterTest {
         assertThat(liveIdAt(8 * 88, 210)).isNotEqualTo(id);
     }
 
-    @KnownBug("ships-doubled-in-deep-overload")
     @Test
     void aShipThatComesToTheVeryPlaceOfALostOneDoesNotGetItsId() {
+        assertTwoShipsDoNotSwap(_ -> desk.close(320, 0));
+    }
+
+    @KnownBug("ships-doubled-in-deep-overload")
+    @Test
+    void norDoesItIfTheirWorkerChangesAsTheAreaOpens() {
+        assertTwoShipsDoNotSwap(second -> {
+            desk.close(320, 0);
+            if (second == 65) {
+                desk.failOver(0);
+            }
+        });
+    }
+
+    private void assertTwoShipsDoNotSwap(IntConsumer meanwhile) {
         desk.play(0, CLOSED_S, second -> {
             plot(second, 8 * second, 0);
             plot(second, 8 * second, -150);
         });
         long id = liveIdAt(8 * (CLOSED_S - 2), 0);
-        desk.play(CLOSED_S, 66, _ -> {});
+        desk.play(CLOSED_S, 66, meanwhile);
 
         // Both have edged north.
         desk.play(66, 90, second -> {
@@ -49,6 +66,35 @@ class ThinnedWaterTest {
         });
 
         assertThat(liveIdAt(8 * 88, 0)).isNotEqualTo(id);
+    }
+
+    @ParameterizedTest(name = "{0} m/s, {1} m apart, closed {2} m off")
+    @CsvSource({"8,600,0", "0,60,0", "8,150,30000"})
+    void aShipKeepsItsIdIfNoNeighbourCanHaveComeOrItsAreaWasOpen(int speedMps, int apartM, int closedAtM) {
+        IntConsumer traffic = second -> {
+            plot(second, speedMps * second, 0);
+            plot(second, speedMps * second, -apartM);
+        };
+        desk.play(0, CLOSED_S, traffic);
+        long id = liveIdAt(speedMps * (CLOSED_S - 2), 0);
+        desk.play(CLOSED_S, 66, _ -> desk.close(320, closedAtM));
+
+        desk.play(66, 90, traffic);
+
+        assertThat(liveIdAt(speedMps * 88, 0)).isEqualTo(id);
+    }
+
+    @Test
+    void aMergeOutlastsAClosureThatCostsItsSurvivorItsId() {
+        IntConsumer traffic = second -> IntStream.of(0, 100, 200).forEach(northM -> plot(second, 8 * second, northM));
+        desk.play(0, 30, traffic);
+        desk.correct(Action.MERGE, liveIdAt(8 * 28, 0), liveIdAt(8 * 28, 100), null);
+        desk.play(30, CLOSED_S, traffic);
+        desk.play(CLOSED_S, 66, _ -> desk.close(320, 0));
+
+        desk.play(66, 100, traffic);
+
+        assertThat(desk.liveRows()).hasSize(2).noneMatch(row -> desk.missM(row, 8 * 98, 0) < 30);
     }
 
     @Test

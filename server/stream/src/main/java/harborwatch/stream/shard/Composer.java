@@ -22,6 +22,7 @@ import harborwatch.tracking.Parcel;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -205,9 +206,10 @@ final class Composer {
         sharedCells.receive(shared.ids());
     }
 
-    void noteOverload() {
+    void noteOverload(IntSet closedAreas) {
         if (tracker != null) {
             tracker.noteOverload();
+            tracker.noteClosed(closedAreas);
         }
     }
 

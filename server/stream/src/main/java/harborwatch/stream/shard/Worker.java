@@ -319,7 +319,7 @@ final class Worker {
         record.cutAtMs = lastRecordAtMs;
         record.overlaps = !pending.isEmpty();
         if (queue.isStrained()) {
-            stepper.composer().noteOverload();
+            stepper.composer().noteOverload(queue.plan().thinning().closed());
         }
         long bornBefore = stepper.composer().tracksBorn();
         ByteBuffer entry = stepper.step(record, clusterTime, this::takeStep, earlierIds);

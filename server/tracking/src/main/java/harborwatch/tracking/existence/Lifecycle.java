@@ -22,6 +22,7 @@ import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Queue;
@@ -55,7 +56,7 @@ public final class Lifecycle {
     private static final long QUIET_TO_COAST_MS = 8_000;
     private static final long FIX_SUPPORTS_MS = 12_000;
     /** With no scan to say that an object has gone, its track outlasts the longest storm silence. */
-    private static final long QUIET_TO_END_MS = 75_000;
+    static final long QUIET_TO_END_MS = 75_000;
     /** A ship at anchor reports every three minutes, and may lose two reports. */
     private static final long ANCHORED_QUIET_TO_HIDE_MS = 600_000;
     /** A transponder can drop out for many minutes. Its track waits, hidden, so that the ship keeps its id. */
@@ -84,6 +85,7 @@ public final class Lifecycle {
     private final Suspicion suspicion;
     private final WildFixes wildFixes;
     private final Swaps swaps;
+    private final Closures closures;
     private final Tracing tracing;
     private final Company company;
     private final Surroundings surroundings;
@@ -109,7 +111,8 @@ public final class Lifecycle {
         this.clock = clock;
         surroundings = new Surroundings(tracks, clock);
         swaps = new Swaps(tracks, changes);
-        tracing = new Tracing(tracks, clock);
+        closures = new Closures(clock);
+        tracing = new Tracing(tracks, closures, clock);
         company = new Company(tracks, sensors, changes);
         wildFixes = new WildFixes(tracks);
         suspicion = new Suspicion(tracks, sensors, doubleOdds, clock);
@@ -379,6 +382,17 @@ public final class Lifecycle {
         });
         tracing.inDoubt().forEach(changes::doubtId);
         lost.forEach(this::giveUp);
+    }
+
+    public void noteClosed(IntSet areas) {
+        closures.note(areas);
+    }
+
+    /** Call it before a report is listed on one of our tracks. */
+    public void doubtIfSwapped(Track track, Report report) {
+        if (tracing.mayBeSwapped(track, report)) {
+            changes.doubtId(track);
+        }
     }
 
     /** Downtime is not silence, so it ends no track. But the object has gone on, unwatched. */

@@ -7,6 +7,7 @@ import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -27,15 +28,21 @@ final class Tracing {
     private static final long DISTINCT_MS = 20_000;
     private static final double ERRORS = 3;
     private static final double AT_ANCHOR_INTERVAL_S = 60;
+    /** Of the way that a ship makes unseen, it may end up this much off its course. */
+    private static final double SWERVE_SHARE = 0.75;
+
+    private static final double FAST_SHIP_MPS = 15;
 
     private final Tracks tracks;
     private final AwakeClock clock;
+    private final Closures closures;
     private final Position place = new Position();
     private final Position otherPlace = new Position();
     private final Measurement reach = new Measurement();
     private final Offset gap = new Offset();
 
-    Tracing(Tracks tracks, AwakeClock clock) {
+    Tracing(Tracks tracks, Closures closures, AwakeClock clock) {
+        this.closures = closures;
         this.tracks = tracks;
         this.clock = clock;
     }
@@ -61,11 +68,11 @@ final class Tracing {
     }
 
     private boolean goesByPlace(Track track) {
-        return clock.nowMs() - track.timeMs >= Blindness.UNSEEN_GAPS * track.usualGapMs
-                && !track.hasIdentity()
-                && track.label == null
-                && !track.isRelic()
-                && !track.isInDistress();
+        return clock.nowMs() - track.timeMs >= Blindness.UNSEEN_GAPS * track.usualGapMs && isOnlyAPlace(track);
+    }
+
+    private static boolean isOnlyAPlace(Track track) {
+        return !track.hasIdentity() && track.label == null && !track.isRelic() && !track.isInDistress();
     }
 
     boolean hasLost(Track track) {
@@ -94,6 +101,39 @@ final class Tracing {
                 // A ship that has steered off its course keeps clear of one that lies still.
                 double otherM = isAtRest(track) && !isAtRest(other) ? 0 : strayM(other);
                 if (gap.length() < radiusM + otherM) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** True if a closed area has hidden a ship for so long that a neighbour can have steered to where a plot finds it again. */
+    boolean mayBeSwapped(Track track, Report plot) {
+        if (!Blindness.isLongUnseen(track, plot)
+                || !isOnlyAPlace(track)
+                || track.isSuppressed()
+                || !(closures.hid(track, track.latE7, track.lonE7)
+                        || closures.hid(track, plot.position.latE7, plot.position.lonE7))) {
+            return false;
+        }
+        long foundMs = plot.timeMs;
+        double seconds = (foundMs - track.timeMs) * 1e-3;
+        double widestM = ERRORS * track.errM + SWERVE_SHARE * FAST_SHIP_MPS * seconds;
+        IntArrayList slots = tracks.index.near(
+                track.positionAt(foundMs, place), foundMs, reach.spread(square(widestM), 0, square(widestM)), 1);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null
+                    && other != track
+                    && other.wasEverLive
+                    && !other.isFlying()
+                    && other.birthMs < track.timeMs
+                    && !isMergedInto(other, track)
+                    && !isAtRest(other)) {
+                other.positionAt(foundMs, otherPlace);
+                gap.between(place.latE7, place.lonE7, otherPlace.latE7, otherPlace.lonE7);
+                if (gap.length() < ERRORS * track.errM + SWERVE_SHARE * other.speedMps() * seconds) {
                     return true;
                 }
             }

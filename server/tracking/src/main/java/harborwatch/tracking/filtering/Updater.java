@@ -90,6 +90,7 @@ public final class Updater {
             edges.forward(report, track);
             return;
         }
+        lifecycle.doubtIfSwapped(track, report);
         changes.apply(track, report);
         Rhythm rhythm = report.sensor.rhythm;
         if (report.teaches) {

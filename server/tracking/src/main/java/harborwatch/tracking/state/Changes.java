@@ -129,9 +129,12 @@ public final class Changes {
     }
 
     private void renewId(Track track) {
+        long oldId = track.id;
         closeId(track, Status.ENDED, 0);
         track.version = 0;
         touch(track);
+        // What was merged into it stays so, unless the two then part.
+        tracks.heirs.note(oldId, track.id, Track.NONE);
     }
 
     /** A hidden part's reports are its object's, so they are listed on the track that shows that, if it is ours. */
