@@ -197,7 +197,8 @@ final class Desk {
                     .restore(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
         }
         // A shard keeps these for each new worker.
-        renumbered.forEach((id, newId) -> trackers.get(holders.getOrDefault(id, 0)).noteNewId(id, newId));
+        renumbered.forEach(
+                (id, newId) -> trackers.get(holders.getOrDefault(id, 0)).noteNewId(id, newId));
     }
 
     /** Gives every track a new id, as a repair does in each shard alone. */

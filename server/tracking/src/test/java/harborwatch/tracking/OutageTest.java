@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleFunction;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -45,6 +46,31 @@ class OutageTest {
         var newcomer = new Ship(second -> second < UP_S ? null : new Place(speedMps * UP_S, 700 + second - UP_S));
 
         assertNoIdPasses(List.of(gone, newcomer), (_, _) -> {});
+    }
+
+    @Test
+    void anIdInDoubtDoesNotGoOnInAnotherShard() {
+        var owner = new AtomicInteger();
+        var desk = new Desk(391_000_000, 232_000_000, 2, (_, _) -> owner.get());
+        IntConsumer traffic = second -> {
+            for (int northM = 0; second % 2 == 0 && northM <= 200; northM += 200) {
+                desk.report("radar", 0, northM);
+                desk.stateError(8);
+            }
+        };
+        desk.play(0, DOWN_S, traffic);
+        var before = Set.copyOf(desk.everLive);
+        desk.failOver(1_000L * (UP_S - DOWN_S));
+        desk.step();
+
+        owner.set(1);
+        desk.revision++;
+        desk.play(UP_S, UP_S + 10, _ -> {});
+        desk.play(UP_S + 10, END_S, traffic);
+
+        assertThat(desk.liveRows())
+                .hasSize(2)
+                .noneMatch(row -> before.contains(desk.picture.rows().id(row)));
     }
 
     @ParameterizedTest

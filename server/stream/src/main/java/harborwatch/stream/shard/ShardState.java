@@ -114,7 +114,9 @@ final class ShardState {
 
     /** Writes the whole state as it is now, on any thread, as the one record that would build it from nothing. */
     Consumer<ByteWriter> capture() {
-        ByteWriter head = new ByteWriter().putByte(newIds.isEmpty() ? WITHOUT_NEW_IDS : VERSION).putLong(position.index());
+        ByteWriter head = new ByteWriter()
+                .putByte(newIds.isEmpty() ? WITHOUT_NEW_IDS : VERSION)
+                .putLong(position.index());
         dependencies.write(head.putVarint(position.sequence()).putVarint(epoch).putLong(logTime));
         if (!newIds.isEmpty()) {
             newIds.write(head);

@@ -196,7 +196,8 @@ public final class Edges {
         if (owner != territory.self()
                 && handoffs < MOST_HANDOFFS_PER_STEP
                 && territory.isReachable(owner)
-                && (whole != null || borders.isWellOutside(track, timeMs))) {
+                && (whole != null || borders.isWellOutside(track, timeMs))
+                && !changes.endsInDoubt(track)) {
             release(track, owner, 0);
         }
     }
@@ -230,7 +231,9 @@ public final class Edges {
         tracks.forEach(track -> {
             if (!track.isGhost() && !track.isCandidate() && cells.contains(Cells.leafAt(track.latE7, track.lonE7))) {
                 parcel.movedTiles.add(Patch.TILING.tileAt(track.latE7, track.lonE7));
-                release(track, neighbour, 0);
+                if (!changes.endsInDoubt(track)) {
+                    release(track, neighbour, 0);
+                }
             }
         });
         if (!parcel.movedTiles.isEmpty()) {

@@ -32,7 +32,7 @@ public final class NamelessRelays {
             if (entries.length == 0) {
                 entries = new long[REMEMBERED * WORDS];
             }
-            long message = Relays.hash(report, true);
+            long message = Relays.hash(report);
             int at = entryOf(message);
             entries[at + MESSAGE] = message;
             entries[at + TRACK] = report.takerId;
@@ -47,7 +47,7 @@ public final class NamelessRelays {
         if (entries.length == 0 || !isTelling(report) || report.signals()) {
             return NO_REPEAT;
         }
-        long message = Relays.hash(report, true);
+        long message = Relays.hash(report);
         int at = entryOf(message);
         long place = exactPlace(report);
         long delayMs = report.timeMs - entries[at + TIME];

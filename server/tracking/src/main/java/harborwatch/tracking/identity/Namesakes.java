@@ -47,7 +47,11 @@ public final class Namesakes {
         boolean hasFallenSilent = track.isOverdue(awakeMs)
                 && awakeMs - track.heardAwakeMs > Identities.patienceMs(track)
                 && namesake.identityTimeMs > track.identityTimeMs;
+        // A row does not say who hears a track. It was not in doubt, and each receiver needs time to be heard again.
+        boolean isLearning =
+                track.wasDistinct && track.watchedFor((int) tracks.clock.nowMs()) < Identities.patienceMs(track);
         boolean isHeardByFewer = track.fixSensors != 0
+                && !isLearning
                 && (namesake.fixSensors & ~track.fixSensors) != 0
                 && (namesake.outranks(track) || (track.fixSensors & ~namesake.fixSensors) == 0);
         double reachM = LEAST_REACH_M + LONGEST_LAG_S * Math.max(track.speedMps(), namesake.speedMps());

@@ -21,6 +21,9 @@ public final class Relays {
     /** About 45 m of latitude. */
     private static final int BERTH_E7 = 4_000;
 
+    /** The fourth decimal of a degree. */
+    private static final int STEP_E7 = 1_000;
+
     private static final double ROUGH_SIGMAS = 4;
     private static final double WAKE_M = 50;
     private static final double WAKE_SPREAD = 0.15;
@@ -38,7 +41,7 @@ public final class Relays {
         if (fixes.length == 0) {
             fixes = new long[REMEMBERED];
         }
-        long hash = hash(fix, fix.hasVelocity());
+        long hash = hash(fix);
         fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track, fix);
         Wake.note(track, fix);
         if (isAtRest(fix)) {
@@ -124,10 +127,16 @@ public final class Relays {
         return track.fixSensors != 0 && (track.fixSensors & fix.sensor.bit()) == 0;
     }
 
-    /** A velocity that positions belie has been struck from a fix by the time that it is remembered. */
+    /** A position that a feed has rounded to halfway between two of our steps may have come from below. */
     private boolean wasTakenBy(Track track, Report fix) {
-        return isRemembered(hash(fix, fix.hasVelocity()), track, fix)
-                || (!track.believesVelocities() && isRemembered(hash(fix, false), track, fix));
+        int latE7 = fix.position.latE7;
+        int lonE7 = fix.position.lonE7;
+        int lowLatE7 = Math.floorMod(latE7, STEP_E7) == STEP_E7 / 2 ? latE7 - 1 : latE7;
+        int lowLonE7 = Math.floorMod(lonE7, STEP_E7) == STEP_E7 / 2 ? lonE7 - 1 : lonE7;
+        return isRemembered(hash(fix), track, fix)
+                || (lowLatE7 != latE7 && isRemembered(hash(fix, lowLatE7, lonE7), track, fix))
+                || (lowLonE7 != lonE7 && isRemembered(hash(fix, latE7, lowLonE7), track, fix))
+                || (lowLatE7 != latE7 && lowLonE7 != lonE7 && isRemembered(hash(fix, lowLatE7, lowLonE7), track, fix));
     }
 
     private boolean isRemembered(long hash, Track track, Report fix) {
@@ -186,13 +195,17 @@ public final class Relays {
     }
 
     /** Feeds round a position differently, so where a velocity tells messages apart, four decimals must do. */
-    static long hash(Report fix, boolean withVelocity) {
-        long message = withVelocity
+    static long hash(Report fix) {
+        return hash(fix, fix.position.latE7, fix.position.lonE7);
+    }
+
+    private static long hash(Report fix, int latE7, int lonE7) {
+        long message = fix.statesVelocity
                 ? (long) Report.fingerprint(
-                                        Math.floorDiv(fix.position.latE7 + 500, 1_000),
-                                        Math.floorDiv(fix.position.lonE7 + 500, 1_000))
+                                        Math.floorDiv(latE7 + STEP_E7 / 2, STEP_E7),
+                                        Math.floorDiv(lonE7 + STEP_E7 / 2, STEP_E7))
                                 << Integer.SIZE
-                        ^ Report.fingerprint((int) (fix.velocity.east * 20), (int) (fix.velocity.north * 20))
+                        ^ fix.velocityPrint
                 : fix.fingerprint;
         return HashCommon.murmurHash3(HashCommon.mix(fix.identity) + message);
     }

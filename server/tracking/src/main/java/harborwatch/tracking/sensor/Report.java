@@ -102,6 +102,11 @@ public final class Report {
     /** Of its position as it was sent. */
     public int fingerprint;
 
+    /** Of the velocity as it was stated, even if that is then struck as false. */
+    public int velocityPrint;
+
+    public boolean statesVelocity;
+
     /** True if it lies within the reach of its sensor's known site, and then the way there and its length. */
     boolean isUnderRadar;
 
@@ -147,6 +152,8 @@ public final class Report {
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
         readError(batch, bearingsHold);
         readVelocity(batch.speedMps[row], bearingsHold ? batch.courseDeg[row] : Float.NaN);
+        statesVelocity = hasVelocity();
+        velocityPrint = fingerprint((int) (velocity.east * 20), (int) (velocity.north * 20));
         statesMore = hasVelocity() || !Float.isNaN(altM) || batch.condition[row] != Condition.NONE;
         isUnderRadar = isFused = false;
         if (!hasIdentity() && bearingsHold) {

@@ -128,6 +128,15 @@ public final class Changes {
         idsInDoubt.add(track.id);
     }
 
+    /** No row says that an id is in doubt, so it ends before its track would go to another shard. Returns true if so. */
+    public boolean endsInDoubt(Track track) {
+        boolean isInDoubt = idsInDoubt.contains(track.id);
+        if (isInDoubt) {
+            finish(track, Status.ENDED, 0);
+        }
+        return isInDoubt;
+    }
+
     private void renewId(Track track) {
         long oldId = track.id;
         closeId(track, Status.ENDED, 0);

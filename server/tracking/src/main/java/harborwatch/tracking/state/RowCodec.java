@@ -10,6 +10,7 @@ import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Suspicion;
 import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
@@ -23,7 +24,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * memo 0  factor xx, yx, yy, ux
  *      1  factor uy, uu, vx, vy
  *      2  factor vu, vv; birth time (32 bits)
- *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and flags, identity interval; identity age (16)
+ *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and flags, identity interval; false velocity (1), identity age (15)
  * </pre>
  *
  * A nameless track has its {@link Foresight} in place of the identity interval.
@@ -73,6 +74,8 @@ public final class RowCodec {
 
     private static final double SCORE_UNITS = 4;
     private static final int IDENTITY_AGE_UNIT_MS = 100;
+    /** Above the identity's age: its positions belie the velocity that it states. Releases to 0.9.0 used the bit for ages over 54 minutes. */
+    private static final int BELIED = 0x8000;
     /** The low bits of a birth time span 49.7 days. An older track is written as this old. */
     private static final long OLDEST_MS = 49 * 86_400_000L;
 
@@ -104,7 +107,8 @@ public final class RowCodec {
         writeUpdate(track, rows, row);
         // The id spreads the tracks' turns over the period.
         long period = (track.timeMs + (HashCommon.mix(track.id) >>> 48)) / MEMO_EVERY_MS;
-        long standing = (long) rows.labels(row) << 8
+        long standing = (long) rows.labels(row) << 9
+                | (track.believesVelocities() ? 0 : 256)
                 | (track.isOnlyCalled ? 128 : 0)
                 | Math.min(track.hits, 15) << 3
                 | (track.isLive() ? 4 : 0)
@@ -203,7 +207,7 @@ public final class RowCodec {
             format = track.isRelic() ? RELIC_FORMAT : format;
             rows.setMemo(row, 2, rows.memo(row, 2) | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
         }
-        long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, 0xffff);
+        long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, BELIED - 1);
         rows.setMemo(
                 row,
                 3,
@@ -219,7 +223,7 @@ public final class RowCodec {
                                         | (track.wasEverLive ? EVER_LIVE : 0))
                                 << 32
                         | octet(isNameless(track) ? Foresight.pack(track) : Math.ceil(track.identityIntervalS)) << 40
-                        | identityAge << 48);
+                        | (identityAge | (track.believesVelocities() ? 0 : BELIED)) << 48);
     }
 
     private static long alarmTimes(Track track) {
@@ -289,7 +293,7 @@ public final class RowCodec {
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0 || track.isSuppressed();
         track.identityIntervalS = isNameless(track) ? 0 : octet(counts, 5);
         Foresight.unpack(track, isNameless(track) ? octet(counts, 5) : 0);
-        track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
+        track.identityTimeMs = track.timeMs - (counts >>> 48 & (BELIED - 1)) * IDENTITY_AGE_UNIT_MS;
         tracks.filters.start(
                 track,
                 format == FORMAT ? readBelief(rows, row) : readRoundBelief(rows, row),
@@ -297,6 +301,9 @@ public final class RowCodec {
                 (octet(counts, 0) >> 4) / 15.2);
         track.fixCourse = track.hasIdentity() ? Course.of(track) : null;
         track.lastErrorM = REPORT_ERRORS * track.errM;
+        if ((counts >>> 48 & BELIED) != 0 && track.hasIdentity()) {
+            track.statedVelocity = StatedVelocity.belied(track);
+        }
         tracks.index.follow(track);
         if (known == null) {
             tracks.name(track, rows.id(row));

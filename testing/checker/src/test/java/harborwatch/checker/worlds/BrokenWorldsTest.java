@@ -103,11 +103,21 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, 11_813, "craft-3 late-relay lost-fixes receiver-0 relay turns wrong-velocity");
     }
 
-    @KnownBug("b13-late-relay-shows-ship-again")
     @Test
     void norDoesOneThatAlsoRounds() {
         assertFreeOf(
                 Symptom.TWICE, 11_813, "craft-3 late-relay lost-fixes receiver-0 relay rounding turns wrong-velocity");
+    }
+
+    @KnownBug("b13-late-relay-shows-ship-again")
+    @ParameterizedTest
+    @CsvSource({
+        "520242,craft-13 late-relay no-velocity receiver-0 relay rounding turns",
+        "522659,craft-1 late-relay lost-fixes radar-1 receiver-0 relay",
+        "522966,craft-0 late-relay receiver-0 relay zero-identity"
+    })
+    void norDoesOneWhoseMessagesCannotBeKnownAgain(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
     }
 
     @ParameterizedTest

@@ -5,10 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.checker.worlds.Verdict.Symptom;
 import harborwatch.simulator.small.Recipe;
 import harborwatch.testing.KnownBug;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TakeoverWorldsTest {
+    @ParameterizedTest
+    @CsvSource({
+        "113,craft-2 receiver-0 wrong-velocity",
+        "393,craft-0 late-relay receiver-0 relay speed-changes wrong-velocity",
+        "5404,craft-0 craft-2 lost-fixes receiver-0 receiver-1 shared-identity speed-changes"
+    })
+    void aTakeoverNeitherTrustsAFalseVelocityAgainNorDoubtsANamesake(long seed, String names) {
+        Verdict verdict = new WorldRun(Recipe.only(seed, Set.of(names.split(" "))), Variant.TAKEOVER).judge();
+
+        assertThat(verdict.shows(Symptom.DIFFERS)).as("%s", verdict).isFalse();
+    }
+
     @KnownBug("takeover-changes-some-small-worlds")
     @Test
     void aWorldLooksTheSameAfterATakeover() {
