@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -47,8 +48,14 @@ public final class ClientOptions {
     private @Nullable Path authority;
 
     public HarborClient connect() throws IOException {
+        return connect(List.of());
+    }
+
+    /** Also to some further nodes, which are tried last. */
+    public HarborClient connect(List<URI> others) throws IOException {
         try {
-            List<URI> nodes = nodes();
+            List<URI> nodes =
+                    Stream.concat(nodes().stream(), others.stream()).distinct().toList();
             String first = token();
             return new HarborClient(nodes, tokenFile == null ? () -> first : new TokenFile(tokenFile, first), tls());
         } catch (IllegalArgumentException e) {

@@ -3,7 +3,9 @@ package harborwatch.cli.cluster;
 import harborwatch.cli.access.ClientOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -22,6 +24,11 @@ abstract class AdminCommand implements Callable<Integer> {
 
     abstract void run(Admin admin, PrintWriter out) throws IOException, InterruptedException;
 
+    /** Nodes to turn to once those that the user named have stopped answering. */
+    List<URI> fallbacks(ClientOptions named) throws IOException {
+        return List.of();
+    }
+
     /** The cluster's folder, if the user named one. */
     final Optional<Path> folder() {
         return Optional.ofNullable(
@@ -31,7 +38,7 @@ abstract class AdminCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException, InterruptedException {
         PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
-        try (var admin = new Admin(cluster.connect())) {
+        try (var admin = new Admin(cluster.connect(fallbacks(cluster)))) {
             run(admin, out);
         }
         out.flush();

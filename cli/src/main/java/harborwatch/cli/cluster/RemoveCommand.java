@@ -1,9 +1,11 @@
 package harborwatch.cli.cluster;
 
 import harborwatch.api.cluster.ClusterStatus;
+import harborwatch.cli.access.ClientOptions;
 import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,6 +19,20 @@ import picocli.CommandLine.Parameters;
 final class RemoveCommand extends AdminCommand {
     @Parameters(paramLabel = "NODE")
     private int node;
+
+    /** A removed node stops before it can say so. One that is down may have been removed too, and gets no token. */
+    @Override
+    List<URI> fallbacks(ClientOptions named) throws IOException {
+        try (var admin = new Admin(named.connect())) {
+            ClusterStatus status = admin.status();
+            return status.node() != node
+                    ? List.of()
+                    : status.nodes().stream()
+                            .filter(other -> other.id() != node && other.up())
+                            .map(other -> URI.create(other.url()))
+                            .toList();
+        }
+    }
 
     @Override
     void run(Admin admin, PrintWriter out) throws IOException, InterruptedException {

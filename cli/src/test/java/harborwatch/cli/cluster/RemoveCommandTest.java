@@ -18,12 +18,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RemoveCommandTest {
     private final ClusterFolder folder;
     private final List<HttpServer> servers = new ArrayList<>();
+    private volatile @Nullable HttpServer stopsAfterItsOrder;
 
     RemoveCommandTest(@TempDir Path path) throws IOException {
         folder = ClusterFolder.create(path, Collections.nCopies(5, ClusterFolder.Host.LOCAL), 8400, Map.of());
@@ -86,6 +89,18 @@ final class RemoveCommandTest {
         assertThat(said).containsSubsequence("hears the controller", "node 5 is down");
     }
 
+    @Test
+    void theNodeThatIsRemovedMayBeTheOnlyOneThatWasNamed() throws IOException {
+        String other = serve(view(1, List.of(1, 2, 4, 5), List.of(3)));
+        String leaving = serve(view(1, List.of(1, 2, 3, 4, 5), List.of())
+                .replace("\"node\":1", "\"node\":3")
+                .replace("\"url\":\"\"", "\"url\":\"" + other + "\""));
+        stopsAfterItsOrder = servers.getLast();
+
+        assertThat(run("remove", leaving)).contains("node 3 is removed");
+        assertThat(shutOut()).containsExactly(3);
+    }
+
     private String run(String command, String urls) {
         var output = new StringWriter();
         int status = Main.commandLine()
@@ -119,9 +134,14 @@ final class RemoveCommandTest {
 
     private String serve(String... views) throws IOException {
         var asked = new AtomicInteger();
+        var isOrdered = new AtomicBoolean();
         var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            if (isOrdered.get() && exchange.getHttpContext().getServer().equals(stopsAfterItsOrder)) {
+                throw new IOException("the node has stopped");
+            }
             boolean isPoll = exchange.getRequestMethod().equals("GET");
-            byte[] body = (isPoll ? views[Math.min(asked.getAndIncrement(), views.length - 1)] : "{}").getBytes(UTF_8);
+            int turn = isOrdered.getAndSet(isOrdered.get() || !isPoll) ? asked.getAndIncrement() : 0;
+            byte[] body = (isPoll ? views[Math.min(turn, views.length - 1)] : "{}").getBytes(UTF_8);
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
             exchange.close();
