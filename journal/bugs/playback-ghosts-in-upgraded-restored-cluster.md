@@ -7,4 +7,4 @@
 
 Releases before 0.7.0 did not keep the backup's time, so nothing ended its tracks. Playback now takes the newest restored update on any shard for that time.
 
-A backup of such a cluster still has no end for those tracks. Restored again, they are played back as silent for up to 11 minutes, or 32 in distress.
+A backup of such a cluster [now has that end too](second-restore-of-old-restore-shows-ghosts.md).

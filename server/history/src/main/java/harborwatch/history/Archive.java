@@ -368,7 +368,8 @@ final class Archive {
         for (Chunk chunk : chunks) {
             TrackRows last = chunk.last();
             if (isRestored(block) && !last.status(0).isFinal()) {
-                last.setHead(0, last.version(0), Status.ENDED, last.kind(0), last.flags(0) & TrackRows.FLAG_WAS_SHOWN);
+                int lasting = last.flags(0) & (TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_IDENTITY_CORRECTED);
+                last.setHead(0, last.version(0), Status.ENDED, last.kind(0), lasting);
             }
         }
         return chunks;

@@ -72,21 +72,11 @@ final class AreaScan {
                 .toList();
     }
 
-    /** Releases before 0.7.0 kept no time of a restored backup, so its newest update stands for that. Or 0, if it is not needed. */
+    /** As {@link ShardHistory#newestUndatedTime}, or 0 if it is not needed. */
     long newestRestoredTime() {
-        long minute = view.lastRestoredMinute();
-        if (history.endOfRestoredTracks().isPresent()
-                || minute < Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS) {
-            return 0;
-        }
-        return history.archive
-                .blocksIn(minute, Bbox.WORLD)
-                .longStream()
-                .filter(Archive::isRestored)
-                .flatMap(block -> history.archive.block(minute, block, _ -> true).stream()
-                        .mapToLong(chunk -> chunk.last().time(0)))
-                .max()
-                .orElse(0);
+        return view.lastRestoredMinute() < Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS
+                ? 0
+                : history.newestUndatedTime();
     }
 
     /** Only a track in distress stays on the screens for so long after its last report. */

@@ -1,9 +1,12 @@
 package harborwatch.history;
 
+import com.google.common.primitives.Longs;
 import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.SegmentCopy;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,11 @@ public record BackupItem(
     public static final String TRAILS = "trails";
     public static final String TABLE = "table";
 
+    /** Begins the version of a minute that is no longer open. */
+    static final String FINAL = "final";
+
+    private static final String RESTORED_UNTIL = "-until";
+
     public BackupItem(String id, String version, int parts, long asOf) {
         this(id, version, parts, asOf, null);
     }
@@ -45,6 +53,25 @@ public record BackupItem(
 
     public long segment() {
         return number(3);
+    }
+
+    /** If so, the next backup is likely to replace this version. */
+    public boolean mayChange() {
+        return kind().equals(OBSERVATIONS) ? !SegmentCopy.isWhole(version) : !version.startsWith(FINAL);
+    }
+
+    /** Tells the minute's shard when its restored tracks ended, which it does not know. As a new version, it is copied again. */
+    BackupItem restoredUntil(long time) {
+        return kind().equals(TRAILS) && Minute.of(start()) <= Minute.of(time) + 1
+                ? new BackupItem(id, version + RESTORED_UNTIL + time, parts, asOf)
+                : this;
+    }
+
+    Optional<Phase> endOfRestoredTracks() {
+        return Optional.of(version.lastIndexOf(RESTORED_UNTIL))
+                .filter(at -> at >= 0)
+                .map(at -> Longs.tryParse(version.substring(at + RESTORED_UNTIL.length())))
+                .map(Phase::endAfterBackup);
     }
 
     void write(ByteWriter out) {

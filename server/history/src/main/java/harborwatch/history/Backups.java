@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
@@ -82,6 +83,7 @@ public final class Backups {
             var expiries = new ArrayList<Expiry>();
             long trailsFrom = 0;
             Gaps gaps = Gaps.NONE;
+            var undated = new LongSummaryStatistics();
             for (ByteBuffer answer : shards.askEach(new Question.BackupItems())) {
                 var in = new ByteReader(answer);
                 for (int left = in.getCount(); left > 0; left--) {
@@ -90,6 +92,10 @@ public final class Backups {
                 expiries.add(new Expiry(in.getVarint(), in.getVarint()));
                 trailsFrom = Math.max(trailsFrom, in.getVarint());
                 gaps = gaps.and(Gaps.read(in));
+                undated.accept(in.getVarint());
+            }
+            if (undated.getMax() > 0) {
+                items.replaceAll(item -> item.restoredUntil(undated.getMax()));
             }
             return new Listing(items, expiries, trailsFrom, gaps);
         });

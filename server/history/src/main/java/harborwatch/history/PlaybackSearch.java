@@ -69,8 +69,8 @@ final class PlaybackSearch {
             long lastMs = Chunk.lastTimeOf(track.points());
             var span = new Period(from, Math.min(to, Math.max(newest, lastMs)));
             List<Period> shown = presence.shownIn(span);
-            if (!shown.isEmpty()
-                    || track.points().stream().anyMatch(point -> point.time() >= from && point.time() <= to)) {
+            // Late reports also give points to a time at which their track was on no screen.
+            if (!shown.isEmpty()) {
                 playback.tracks()
                         .add(presence.phaseAt(to)
                                 .map(phase -> inPhase(track, phase))
@@ -104,7 +104,7 @@ final class PlaybackSearch {
 
     private static Gaps.Missing gapsOf(List<Answer> answers) {
         long start = Math.max(answers.stream().mapToLong(Answer::oldest).min().orElseThrow(), droppedBefore(answers));
-        return holesOf(answers).ofTrails(start);
+        return holesOf(answers).ofTrails(start, Presence.SILENT_MINUTES_IN_DISTRESS * Minute.LENGTH_MS);
     }
 
     private static Gaps holesOf(List<Answer> answers) {

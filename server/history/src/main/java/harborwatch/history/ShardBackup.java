@@ -57,7 +57,7 @@ final class ShardBackup {
         }
         bytesByMinute.forEach((minute, bytes) -> {
             String id = "%s-%013d-%d".formatted(BackupItem.TRAILS, minute * Minute.LENGTH_MS, shard);
-            String version = open.contains(minute) ? "open" + sequence : "final" + bytes;
+            String version = open.contains(minute) ? "open" + sequence : BackupItem.FINAL + bytes;
             if (bytes > 0) {
                 items.add(new BackupItem(id, version, (int) Math.ceilDiv(bytes, BYTES_PER_PART), sequence));
             }
@@ -67,7 +67,7 @@ final class ShardBackup {
         out.putVarint(history.observations.expiredBelow()).putVarint(history.observations.completeFrom());
         out.putVarint(history.archive.droppedBefore(view.logTime()));
         history.gaps().write(out);
-        return out.view();
+        return out.putVarint(history.newestUndatedTime()).view();
     }
 
     /** Empty if the item has expired. */
@@ -83,7 +83,9 @@ final class ShardBackup {
         } else {
             // A track stays in its part also if the minute becomes final between two reads.
             long number = Minute.of(item.start());
-            List<Chunk> chunks = chunks(number, id -> Math.floorMod(HashCommon.murmurHash3(id), item.parts()) == part);
+            Optional<Phase> end = history.endOfRestoredTracks().or(item::endOfRestoredTracks);
+            List<Chunk> chunks =
+                    chunks(number, end, id -> Math.floorMod(HashCommon.murmurHash3(id), item.parts()) == part);
             if (!history.archive.has(number) && view.minutes().stream().noneMatch(open -> open.number == number)) {
                 return ByteBuffer.allocate(0);
             }
@@ -92,11 +94,11 @@ final class ShardBackup {
         return out.view();
     }
 
-    private List<Chunk> chunks(long number, LongPredicate wanted) {
+    private List<Chunk> chunks(long number, Optional<Phase> endOfRestored, LongPredicate wanted) {
         var chunks = new ArrayList<Chunk>();
         if (number <= view.lastArchivedMinute()) {
             for (long block : history.archive.blocksIn(number, Bbox.WORLD)) {
-                Optional<Phase> end = history.endOfRestoredTracks().filter(_ -> Archive.isRestored(block));
+                Optional<Phase> end = endOfRestored.filter(_ -> Archive.isRestored(block));
                 for (Chunk chunk : history.archive.block(number, block, wanted)) {
                     chunks.add(end.map(chunk::endedBy).orElse(chunk));
                 }

@@ -5,6 +5,7 @@ import harborwatch.history.gaps.Origin;
 import harborwatch.history.observations.Holdings;
 import harborwatch.history.observations.ObservationStore;
 import harborwatch.history.observations.OldCheckpoint;
+import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.commit.Commit;
@@ -156,6 +157,21 @@ public final class ShardHistory implements CommitListener {
     /** The cluster that showed a restored track is gone, so the track ended with its backup. */
     Optional<Phase> endOfRestoredTracks() {
         return Optional.of(origin.asOf()).filter(asOf -> asOf > 0).map(Phase::endAfterBackup);
+    }
+
+    /** Releases before 0.7.0 kept no time of a restored backup, so its newest update on any shard stands for that. Else 0. */
+    long newestUndatedTime() {
+        if (endOfRestoredTracks().isPresent()) {
+            return 0;
+        }
+        long minute = archive.lastRestoredMinute();
+        return archive.blocksIn(minute, Bbox.WORLD)
+                .longStream()
+                .filter(Archive::isRestored)
+                .flatMap(block -> archive.block(minute, block, _ -> true).stream()
+                        .mapToLong(chunk -> chunk.last().time(0)))
+                .max()
+                .orElse(0);
     }
 
     void onRestored(Origin backup) {

@@ -12,12 +12,12 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -318,16 +318,43 @@ final class PlaybackTest {
 
     @Test
     void aCasualtyThatIsSilentFromBeforeAGapUntilTheBackupIsShownAfterIt() {
-        assertThat(shownAfterAGap(Emergency.DISTRESS)).containsOnlyKeys(1L);
+        assertThat(playedAfterAGap(Emergency.DISTRESS).shown()).containsOnlyKeys(1L);
     }
 
     @Test
-    @KnownBug("silent-ship-lost-after-gap-in-restore")
-    void soIsAnyOtherShip() {
-        assertThat(shownAfterAGap(Emergency.NONE)).containsOnlyKeys(1L);
+    void theTimeInWhichAnyOtherShipIsInDoubtIsNotClaimed() {
+        Playback playback = playedAfterAGap(Emergency.NONE);
+
+        assertThat(playback.gaps()).containsExactly(Period.before(START), new Period(at(60), at(700) - 1));
+        assertThat(playback.oldest()).isEqualTo(at(700));
     }
 
-    private Map<Long, List<Period>> shownAfterAGap(Emergency emergency) {
+    @Test
+    void norIsTheSilenceOfACasualtyThatWasHeardOnlyInTheGapButAllAfterItIs() {
+        var other = new Ship(2);
+        var casualty = new Ship(1);
+        casualty.emergency = Emergency.DISTRESS;
+        while (second < 2_400) {
+            other.report();
+            if (second == 119) {
+                casualty.report();
+            } else if (second == 119 + 1_800) {
+                casualty.become(Status.ENDED);
+            }
+            tick();
+        }
+        Map<Long, List<Period>> before = play(Bbox.WORLD, 0, 2_399, 1).shown();
+        restoreAllBut(at(60));
+        node.backups
+                .restoreGaps(Gaps.inTrails(new Period(at(60), at(120) - 1)), at(2_400))
+                .join();
+
+        Playback after = play(Bbox.WORLD, 0, 2_399, 1);
+        assertThat(before.get(1L)).singleElement().matches(after.gaps().getLast()::encloses);
+        assertThat(after.oldest()).isEqualTo(at(120 + 32 * 60));
+    }
+
+    private Playback playedAfterAGap(Emergency emergency) {
         var silent = new Ship(1);
         silent.emergency = emergency;
         silent.report();
@@ -338,12 +365,21 @@ final class PlaybackTest {
         node.backups
                 .restoreGaps(Gaps.inTrails(new Period(at(60), at(120) - 1)), at(300))
                 .join();
-        return play(Bbox.WORLD, 130, 150, 1).shown();
+        return play(Bbox.WORLD, 130, 150, 1);
     }
 
     /** Releases before 0.7.0 did not note it. */
     @Test
     void withoutTheTimeOfABackupItsTracksEndWithItsNewestUpdate() {
+        restoreWithNoTime();
+
+        assertThat(play(Bbox.WORLD, 0, 400, 1).shown().values())
+                .hasSize(2)
+                .containsOnly(List.of(new Period(START, at(200))));
+        assertThat(play(Bbox.WORLD, 201, 400, 1).tracks()).isEmpty();
+    }
+
+    private void restoreWithNoTime() {
         var silent = new Ship(1);
         var busy = new Ship(2);
         silent.report();
@@ -352,11 +388,64 @@ final class PlaybackTest {
             tick();
         }
         restoreAllBut(0);
+    }
 
-        assertThat(play(Bbox.WORLD, 0, 400, 1).shown().values())
+    @Test
+    void andSoTheyDoAfterASecondRestore() {
+        restoreWithNoTime();
+        node.commit(at(750));
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(at(800));
+            old.copyTo(node);
+        }
+
+        assertThat(play(Bbox.WORLD, 0, 800, 1).shown().values())
                 .hasSize(2)
                 .containsOnly(List.of(new Period(START, at(200))));
-        assertThat(play(Bbox.WORLD, 201, 400, 1).tracks()).isEmpty();
+    }
+
+    @Test
+    void aRestoredTrackStillSaysThatItsIdentityWasCorrected() {
+        new Ship(1).report();
+        int flags = TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_IDENTITY_CORRECTED;
+        node.shards.getFirst().updates.setHead(0, 1, Status.LIVE, Kind.VESSEL, flags | TrackRows.FLAG_COASTING);
+        tick();
+        restoreAllBut(0);
+
+        Trail trail = node.history
+                .trail(1, OptionalLong.empty(), OptionalLong.empty())
+                .join()
+                .orElseThrow();
+        assertThat(trail.track().last().flags(0)).isEqualTo(flags);
+    }
+
+    /** Plots that the tracker has merged are stored, since their reports count for the survivor. */
+    @Test
+    void aPlotThatWasMergedUnseenIsNotPlayedBack() {
+        var ship = new Ship(1);
+        ship.report();
+        new Ship(2).report();
+        TrackRows rows = node.shards.getFirst().updates;
+        rows.setHead(1, 1, Status.MERGED, Kind.VESSEL, 0);
+        node.shards.getFirst().revisions.add(1, at(0), Degrees.toE7(39), Degrees.toE7(23), 0, 0, Float.NaN);
+        tick();
+        tick();
+
+        assertThat(play(Bbox.WORLD, 0, 1, 1).tracks()).extracting(Chunk::id).containsExactly(1L);
+    }
+
+    @Test
+    void norIsATrackBeforeItWasFirstShown() {
+        while (second < 20) {
+            tick();
+        }
+        new Ship(1).report();
+        node.shards.getFirst().revisions.add(0, at(5), Degrees.toE7(39), Degrees.toE7(23), 0, 0, Float.NaN);
+        tick();
+
+        assertThat(play(Bbox.WORLD, 0, 10, 1).tracks()).isEmpty();
+        assertThat(play(Bbox.WORLD, 0, 20, 1).tracks().getFirst().points()).hasSize(2);
     }
 
     private void restoreAllBut(long minute) {

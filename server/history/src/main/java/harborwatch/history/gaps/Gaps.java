@@ -49,8 +49,26 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
         return missing(keptFrom, observations);
     }
 
-    public Missing ofTrails(long keptFrom) {
-        return missing(keptFrom, trails);
+    /**
+     * A silent track is played back from an earlier minute, so a hole leaves the time after it in doubt too. No track
+     * outlasts an outage.
+     *
+     * @param silenceMs the longest for which a track is shown with no report
+     */
+    public Missing ofTrails(long keptFrom, long silenceMs) {
+        return missing(
+                keptFrom,
+                trails.stream()
+                        .map(hole -> hole.from() == 0 ? hole : withDoubtAfter(hole, silenceMs))
+                        .toList());
+    }
+
+    private Period withDoubtAfter(Period hole, long silenceMs) {
+        long end = outages.stream()
+                .filter(outage -> outage.to() >= hole.to())
+                .mapToLong(outage -> outage.from() - 1)
+                .reduce(hole.to() + silenceMs, Math::min);
+        return new Period(hole.from(), Math.max(hole.to(), end));
     }
 
     /**
