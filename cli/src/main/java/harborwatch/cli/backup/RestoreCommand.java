@@ -62,7 +62,7 @@ public final class RestoreCommand implements Callable<Integer> {
             Gaps gaps = manifest.gaps();
             int whole = 0;
             for (BackupItem item : inOrder(manifest.items())) {
-                if (load(item, manifest, folder, client)) {
+                if (load(item, manifest, folder, source, client)) {
                     whole++;
                 } else if (skipsDamaged) {
                     out.println(item.id() + " is damaged or missing.");
@@ -105,13 +105,14 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     /** Loads the parts that are intact. True if all are. */
-    private static boolean load(BackupItem item, Manifest manifest, BackupFolder folder, HarborClient client)
+    private static boolean load(
+            BackupItem item, Manifest manifest, BackupFolder folder, RestoreSource source, HarborClient client)
             throws IOException, InterruptedException {
         String request = "/v1/restore/%s?complete_from=%d&backup_time=%d"
                 .formatted(item.id(), manifest.completeFrom(), manifest.time());
         boolean isWhole = true;
         for (Path file : folder.filesOf(item).toList()) {
-            Optional<byte[]> content = folder.read(file);
+            Optional<byte[]> content = source.read(file);
             if (content.isPresent()) {
                 Retries.patiently(() -> client.post(request, content.get()));
             }

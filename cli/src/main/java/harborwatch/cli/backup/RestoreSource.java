@@ -17,11 +17,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds one state of a backup's folder still for a restore, also between its tries, while backups go on adding to it. */
 final class RestoreSource implements AutoCloseable {
     private final BackupFolder folder;
+    private final HomeCopy home;
     /** Tells this restore's pins from those of restores into other clusters. */
     private final String mark;
     /** The pins that this run made, and no cluster depends on. */
@@ -32,6 +34,7 @@ final class RestoreSource implements AutoCloseable {
 
     RestoreSource(BackupFolder folder, List<URI> target) {
         this.folder = folder;
+        home = new HomeCopy(folder);
         mark = Hashing.sha256().hashString(target.toString(), UTF_8).toString().substring(0, 8);
     }
 
@@ -39,14 +42,11 @@ final class RestoreSource implements AutoCloseable {
     Manifest newest() throws IOException {
         while (true) {
             Manifest manifest = folder.requireManifest();
-            List<Path> earlier = folder.pins();
+            List<Path> earlier = pins();
             try {
-                inUse = folder.pin(manifest, mark);
+                use(folder.pin(manifest, mark), earlier);
             } catch (IOException e) {
-                return withoutWriting();
-            }
-            if (!earlier.contains(inUse)) {
-                spare.add(inUse);
+                return withoutWriting(earlier);
             }
             // A backup looks for pins after it has replaced the manifest, so one of the two sees the other.
             if (folder.requireManifest().equals(manifest)) {
@@ -55,13 +55,37 @@ final class RestoreSource implements AutoCloseable {
         }
     }
 
-    /** In a folder that takes no pin, backups are kept out instead. */
-    private Manifest withoutWriting() throws IOException {
+    /** In a folder that takes no pin, backups are kept out instead, and the next try relies on a {@link HomeCopy}. */
+    private Manifest withoutWriting(List<Path> earlier) throws IOException {
         if (Files.isReadable(folder.lock())) {
             lock = FileChannel.open(folder.lock());
             var _ = lock.lock(0, Long.MAX_VALUE, true);
         }
-        return folder.requireManifest();
+        Manifest manifest = folder.requireManifest();
+        try {
+            use(home.pin(manifest, mark), earlier);
+        } catch (IOException e) {
+            folder.warnings()
+                    .accept("Neither the backup's folder nor your home folder can be written to (" + e.getMessage()
+                            + "). If this is interrupted, let no backup run until it has finished.");
+        }
+        return manifest;
+    }
+
+    private void use(Path pin, List<Path> earlier) {
+        inUse = pin;
+        if (!earlier.contains(pin)) {
+            spare.add(pin);
+        }
+    }
+
+    private List<Path> pins() throws IOException {
+        return Stream.concat(folder.pins().stream(), home.pins().stream()).toList();
+    }
+
+    /** Empty if the file is missing, damaged or unreadable. */
+    Optional<byte[]> read(Path file) {
+        return folder.read(file).or(() -> home.read(file));
     }
 
     /** Begins with the newest backup, or carries on with the one that the cluster has begun. Returns which. */
@@ -72,7 +96,7 @@ final class RestoreSource implements AutoCloseable {
             return newest;
         } catch (RefusedException refusal) {
             // Another restore may have begun with the same backup, and still needs its pin.
-            List<Path> ownFirst = folder.pins().stream()
+            List<Path> ownFirst = pins().stream()
                     .sorted(Comparator.comparing(pin -> !isOwn(pin)))
                     .toList();
             for (Path pin : ownFirst) {
@@ -88,7 +112,7 @@ final class RestoreSource implements AutoCloseable {
 
     /** Lets the next backup delete what only this restore, or an earlier try at it, needed. */
     void onFinished() throws IOException {
-        folder.pins().stream().filter(pin -> pin.equals(inUse) || isOwn(pin)).forEach(spare::add);
+        pins().stream().filter(pin -> pin.equals(inUse) || isOwn(pin)).forEach(spare::add);
     }
 
     private boolean isOwn(Path pin) {
@@ -104,6 +128,7 @@ final class RestoreSource implements AutoCloseable {
                 folder.warnings().accept(pin + " is no longer needed, but cannot be deleted");
             }
         }
+        home.deleteUnlessPinned();
         if (lock != null) {
             lock.close();
         }

@@ -8,7 +8,6 @@ import com.sun.net.httpserver.HttpServer;
 import harborwatch.cli.Main;
 import harborwatch.history.BackupItem;
 import harborwatch.history.gaps.Gaps;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class RestoreCommandTest {
     private final BackupFolder folder;
     private final Path token;
+    private final Path home;
+    private final String realHome = System.getProperty("user.home");
     private final HttpServer cluster;
     private final List<String> loaded = new CopyOnWriteArrayList<>();
     private volatile String begun = "";
@@ -37,6 +38,8 @@ final class RestoreCommandTest {
     RestoreCommandTest(@TempDir Path work) throws IOException {
         folder = new BackupFolder(work.resolve("backup"), _ -> {});
         Files.createDirectories(folder.parts());
+        home = work.resolve("home");
+        System.setProperty("user.home", home.toString());
         token = Files.writeString(work.resolve("token"), "token");
         cluster = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answer);
         cluster.start();
@@ -46,6 +49,7 @@ final class RestoreCommandTest {
     @AfterEach
     void stop() {
         cluster.stop(0);
+        System.setProperty("user.home", realHome);
     }
 
     @Test
@@ -87,15 +91,16 @@ final class RestoreCommandTest {
     }
 
     @Test
-    @KnownBug("read-only-restore-cannot-resume")
     void soDoesOneThatCannotWriteToTheFolder() throws IOException {
         blockThePin();
         carriesOnAfterMoreBackups();
+        assertThat(home.resolve(".harbor-watch/restores")).isEmptyDirectory();
     }
 
     @Test
-    void aFolderThatCannotBeWrittenToIsRestored() throws IOException {
+    void aFolderThatCannotBeWrittenToIsRestoredEvenWithNoHomeFolder() throws IOException {
         blockThePin();
+        Files.createFile(home);
         Files.createFile(folder.lock());
 
         assertThat(restore()).isZero();
