@@ -23,22 +23,26 @@ import java.util.stream.Collectors;
  * rest, when the operator says so.
  *
  * @param grants oldest first
+ * @param format the backup's
  */
-public record BackedUpTokens(List<Grant> grants) {
+public record BackedUpTokens(List<Grant> grants, int format) {
     public static BackedUpTokens in(Path path, Consumer<String> warnings) {
         var folder = new BackupFolder(path, warnings);
         var table = new HashMap<String, String>();
-        for (BackupItem item : folder.requireManifest().items()) {
+        Manifest manifest = folder.requireManifest();
+        for (BackupItem item : manifest.items()) {
             if (areIn(item)) {
                 folder.read(item)
                         .orElseThrow(() -> new UserError("the backup's tokens are damaged or missing; issue new ones"))
                         .forEach(part -> table.putAll(Change.readTable(new ByteReader(part))));
             }
         }
-        return new BackedUpTokens(table.entrySet().stream()
-                .map(entry -> Grant.decode(entry.getKey(), entry.getValue()))
-                .sorted(Comparator.comparingLong(Grant::issuedAt))
-                .toList());
+        return new BackedUpTokens(
+                table.entrySet().stream()
+                        .map(entry -> Grant.decode(entry.getKey(), entry.getValue()))
+                        .sorted(Comparator.comparingLong(Grant::issuedAt))
+                        .toList(),
+                manifest.format());
     }
 
     static boolean areIn(BackupItem item) {
@@ -53,12 +57,13 @@ public record BackedUpTokens(List<Grant> grants) {
             }
         }
         return new BackedUpTokens(
-                grants.stream().filter(grant -> !ids.contains(grant.id())).toList());
+                grants.stream().filter(grant -> !ids.contains(grant.id())).toList(), format);
     }
 
     public void letInto(HarborClient client) throws IOException, InterruptedException {
         Map<String, String> table = grants.stream().collect(Collectors.toMap(Grant::hash, Grant::encode));
         byte[] content = ByteWriter.bytesOf(out -> Change.writeTable(out, table));
-        Retries.patiently(() -> client.post("/v1/restore/" + BackupEndpoints.TOKENS_ITEM, content));
+        Retries.patiently(
+                () -> client.post("/v1/restore/" + BackupEndpoints.TOKENS_ITEM + "?backup_format=" + format, content));
     }
 }

@@ -30,8 +30,8 @@ import java.util.stream.Stream;
  * SHA-256 of its name and content. The manifest is replaced last, so an interrupted backup leaves the one before it whole.
  */
 record BackupFolder(Path path, Consumer<String> warnings) {
-    /** Format 1 has no gaps, and one version of each item. */
-    static final int FORMAT = 2;
+    /** Format 1 has no gaps, and one version of each item. A release that reads only 2 would drop the names of 3. */
+    static final int FORMAT = 3;
 
     /** Nothing can be restored without the manifest, so it is kept twice. The copy is written first. */
     private static final String MANIFEST = "manifest";

@@ -71,6 +71,7 @@ final class HttpFront implements AutoCloseable {
             PrometheusRegistry metrics,
             Contact contact,
             FoundingToken foundingToken,
+            BooleanSupplier ranBefore070,
             InstantSource clock,
             WarmUp warmUp)
             throws IOException {
@@ -102,7 +103,8 @@ final class HttpFront implements AutoCloseable {
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(
                         cluster.self(), config.data(), data.history(), cluster.controller(), clock, metrics),
-                new BackupEndpoints(config.clusterId(), data.backups(), cluster.controller(), tokens, clock),
+                new BackupEndpoints(
+                        config.clusterId(), ranBefore070, data.backups(), cluster.controller(), tokens, clock),
                 new ObservationEndpoints(data.history()),
                 new HistoryEndpoints(data.history(), data.picture(), data.names()),
                 sensors,

@@ -7,6 +7,7 @@ import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
+import harborwatch.control.plan.GroupReport;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
@@ -123,7 +124,12 @@ public final class Node implements Closeable {
                 DISK_READ_THREADS,
                 Thread.ofPlatform().name("log-read-", 1).daemon().factory()));
         InstantSource clock = () -> Instant.ofEpochMilli(gossip.clock().bestEstimateMs());
-        var names = new NameDirectory(controller, clock);
+        var names = new NameDirectory(
+                controller,
+                clock,
+                () -> gossip.lastReport(Topology.CONTROLLER)
+                        .map(GroupReport::epoch)
+                        .orElse(0L));
         data = DataPath.create(config, peers, gossip, shards, names);
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         var metrics = new PrometheusRegistry();
@@ -161,6 +167,7 @@ public final class Node implements Closeable {
                 metrics,
                 contact,
                 new FoundingToken(config.id(), config.adminTokenSha256(), hasData, controller),
+                provenance::isFromEarlierRelease,
                 clock,
                 warmUp);
     }

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
+import harborwatch.api.http.ApiException;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
 import harborwatch.control.state.Change;
@@ -136,11 +137,26 @@ public final class Tokens {
         return all().stream().collect(Collectors.toMap(Grant::hash, Grant::encode));
     }
 
-    /** Takes what {@link #encodeAll} gave, in this cluster or another. What was revoked here stays so. */
-    public CompletableFuture<Void> addAll(Map<String, String> encoded) {
+    /**
+     * Takes what {@link #encodeAll} gave, in this cluster or another. What was revoked here stays so.
+     *
+     * @param mayBeRevokedUnmarked whether any may have been revoked here by a release before 0.7.0, which kept no mark
+     */
+    public CompletableFuture<Void> addAll(Map<String, String> encoded, boolean mayBeRevokedUnmarked) {
         var others = new HashMap<>(encoded);
         others.keySet().removeIf(hash -> hash.equals(founding.hash()) || isRevoked(hash));
-        others.forEach(Grant::decode);
+        List<String> unknown = others.entrySet().stream()
+                .map(entry -> Grant.decode(entry.getKey(), entry.getValue()))
+                .filter(grant -> issued(grant.hash()) == null)
+                .map(Grant::id)
+                .sorted()
+                .toList();
+        if (!unknown.isEmpty() && (mayBeRevokedUnmarked || revoked().size() >= REVOKED_KEPT)) {
+            throw new ApiException(
+                    409,
+                    "no token was restored: this cluster does not remember every revocation, so these may have been revoked here."
+                            + " Issue new ones for those that are still needed: " + String.join(",", unknown));
+        }
         return registry.update(TOKENS, others, Set.of());
     }
 
@@ -167,9 +183,12 @@ public final class Tokens {
     }
 
     private Set<String> oldestRevoked() {
-        List<String> revoked =
-                everIssued().map(Grant::hash).filter(this::isRevoked).toList();
+        List<String> revoked = revoked();
         return Set.copyOf(revoked.subList(0, Math.max(0, revoked.size() + 1 - REVOKED_KEPT)));
+    }
+
+    private List<String> revoked() {
+        return everIssued().map(Grant::hash).filter(this::isRevoked).toList();
     }
 
     private List<Expected> stillValid(Grant grant) {

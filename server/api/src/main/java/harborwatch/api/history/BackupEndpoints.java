@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +62,7 @@ public final class BackupEndpoints implements Endpoints {
     private final Registry registry;
     private final Tokens tokens;
     private final InstantSource clock;
+    private final BooleanSupplier ranBefore070;
     private final Permits reads = new Permits(READS_AT_ONCE);
 
     /**
@@ -77,7 +79,15 @@ public final class BackupEndpoints implements Endpoints {
             long trailsFrom,
             Gaps gaps) {}
 
-    public BackupEndpoints(String cluster, Backups backups, Registry registry, Tokens tokens, InstantSource clock) {
+    /** {@code ranBefore070} is whether a release before 0.7.0 founded the cluster. */
+    public BackupEndpoints(
+            String cluster,
+            BooleanSupplier ranBefore070,
+            Backups backups,
+            Registry registry,
+            Tokens tokens,
+            InstantSource clock) {
+        this.ranBefore070 = ranBefore070;
         this.cluster = cluster;
         this.backups = backups;
         this.registry = registry;
@@ -190,6 +200,12 @@ public final class BackupEndpoints implements Endpoints {
         long completeFrom = Params.time(request, "complete_from").orElse(0);
         long asOf = Params.time(request, "backup_time").orElse(0);
         byte[] content = Params.body(request);
+        if (id.equals(TOKENS_ITEM)) {
+            boolean bothAreOld = Params.number(request, "backup_format", 1, Integer.MAX_VALUE, 2) == 1
+                    && ranBefore070.getAsBoolean();
+            answerWhen(request, tokens.addAll(Change.readTable(new ByteReader(content)), bothAreOld));
+            return;
+        }
         answerWhen(
                 request,
                 request.vertx()
@@ -204,7 +220,7 @@ public final class BackupEndpoints implements Endpoints {
             return backups.restoreGaps(origin.gaps(), origin.asOf());
         }
         return id.startsWith(TABLE_PREFIX)
-                ? loadTable(tableOf(id), Change.readTable(new ByteReader(content)))
+                ? registry.update(tableOf(id), Change.readTable(new ByteReader(content)), Set.of())
                 : backups.restore(id, content, completeFrom, asOf);
     }
 
@@ -214,10 +230,6 @@ public final class BackupEndpoints implements Endpoints {
 
     private Map<String, String> table(String name) {
         return name.equals(TOKENS) ? tokens.encodeAll() : registry.table(name);
-    }
-
-    private CompletableFuture<Void> loadTable(String name, Map<String, String> entries) {
-        return name.equals(TOKENS) ? tokens.addAll(entries) : registry.update(name, entries, Set.of());
     }
 
     private static String tableOf(String id) {

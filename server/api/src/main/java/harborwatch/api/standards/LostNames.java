@@ -1,6 +1,5 @@
 package harborwatch.api.standards;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,8 +46,7 @@ public final class LostNames {
         }
 
         Sighting lastHeard() {
-            long minute = Duration.ofMinutes(last.heardMinute()).toMillis();
-            return new Sighting(Math.max(minute, lastRenaming()), last.text());
+            return new Sighting(Math.max(last.heardMs(), lastRenaming()), last.text());
         }
     }
 
@@ -75,10 +73,7 @@ public final class LostNames {
         StoredName was = StoredName.decode(held.get(key));
         StoredName is = StoredName.decode(current.get(key));
         return !current.containsKey(key)
-                || (key.startsWith(NameDirectory.HULL)
-                        && was != null
-                        && is != null
-                        && was.heardMinute() > is.heardMinute());
+                || (key.startsWith(NameDirectory.HULL) && was != null && is != null && was.heardMs() > is.heardMs());
     }
 
     private void keep(String key) {
@@ -99,8 +94,9 @@ public final class LostNames {
             for (PastName name : merged) {
                 all = name.after(all);
             }
-            long minute = Duration.ofMillis(merged.getLast().until()).toMinutes();
-            lost.put(NameDirectory.PAST + identity, new StoredName(minute, NameChange.NOBODY, all).encode());
+            lost.put(
+                    NameDirectory.PAST + identity,
+                    StoredName.ofPast(merged.getLast().until(), all).encode());
         }
     }
 
@@ -135,7 +131,7 @@ public final class LostNames {
         String heldText = earlier.last().text();
         boolean differ = !heldText.equals(later.last().text());
         List<Sighting> all = earlier.renamings();
-        // A cluster that saw the name give way knows better than the minute, which may be from a fast clock.
+        // A cluster that saw the name give way knows better than its time, which may be from a fast clock.
         if (differ && !later.hadAfter(earlier.lastRenaming(), heldText)) {
             all.add(earlier.lastHeard());
         }

@@ -24,22 +24,23 @@ final class NameChange {
     private static final Duration FLIGHT_HOLD = Duration.ofHours(1);
     private static final String FLIGHT_KEYS = NameDirectory.CALLSIGN + "icao:";
 
-    static final String NOBODY = "-".repeat(StoredName.HOLDER_LENGTH);
-
     final Map<String, String> puts = new HashMap<>();
 
     private final Map<String, String> table;
     private final long nowMs;
     private final long nowMinute;
+    private final long unbrokenSinceMs;
     /** Those that were found to need no change, or to allow none. */
     private final Set<String> unwritten = new HashSet<>();
 
     private Set<String> validHolders = Set.of();
 
-    NameChange(Map<String, String> table, long nowMs) {
+    /** @param unbrokenSinceMs the table may have lost changes before this time, but none since */
+    NameChange(Map<String, String> table, long nowMs, long unbrokenSinceMs) {
+        this.unbrokenSinceMs = unbrokenSinceMs;
         this.table = table;
         this.nowMs = nowMs;
-        nowMinute = Duration.ofMillis(nowMs).toMinutes();
+        nowMinute = StoredName.minuteOf(nowMs);
     }
 
     /** Returns the names that are refused in whole or part. */
@@ -75,11 +76,16 @@ final class NameChange {
             // Every change is copied to every node, so a hold is renewed only when half of it has run.
             boolean isRecent = age(old).compareTo(holdOf(key).dividedBy(2)) < 0;
             if (own ? same && isRecent : caller.role() != Role.ADMIN) {
-                unwritten.add(key);
+                if (same && old.heardMs() < unbrokenSinceMs) {
+                    // A backup may hold a later name that the cluster has lost. This shows which was heard last.
+                    puts.put(key, old.heardAgainAt(nowMs).encode());
+                } else {
+                    unwritten.add(key);
+                }
                 return same;
             }
         }
-        puts.put(key, new StoredName(nowMinute, holderOf(caller), text).encode());
+        puts.put(key, new StoredName(nowMs, holderOf(caller), text).encode());
         if (old != null && !old.text().equals(text) && !key.startsWith(NameDirectory.HULL)) {
             keepForPlayback(key, old.text());
         }
@@ -90,7 +96,7 @@ final class NameChange {
         String pastKey = NameDirectory.PAST + key.substring(1);
         StoredName earlier = StoredName.decode(puts.getOrDefault(pastKey, table.get(pastKey)));
         String all = new PastName(key.substring(0, 1), nowMs, text).after(earlier == null ? "" : earlier.text());
-        puts.put(pastKey, new StoredName(nowMinute, NOBODY, all).encode());
+        puts.put(pastKey, StoredName.ofPast(nowMs, all).encode());
     }
 
     /**
@@ -98,7 +104,7 @@ final class NameChange {
      * most, so that one which floods the table loses its own.
      */
     Set<String> keysToForget() {
-        record Row(String key, String identity, String holder, long heardMinute) {}
+        record Row(String key, String identity, String holder, long heldMinute) {}
         List<Row> rows = table.entrySet().stream()
                 .filter(entry -> !unwritten.contains(entry.getKey()))
                 .map(entry -> {
@@ -108,7 +114,7 @@ final class NameChange {
                             entry.getKey(),
                             entry.getKey().substring(1),
                             holder,
-                            stored == null ? nowMinute : stored.heardMinute());
+                            stored == null ? nowMinute : stored.heldMinute());
                 })
                 .toList();
         Map<String, Long> held = rows.stream()
@@ -117,7 +123,7 @@ final class NameChange {
         return rows.stream()
                 .sorted(Comparator.<Row, Boolean>comparing(row -> !row.key.startsWith(NameDirectory.PAST))
                         .thenComparingLong(row -> -held.getOrDefault(row.holder, Long.MAX_VALUE))
-                        .thenComparingLong(Row::heardMinute)
+                        .thenComparingLong(Row::heldMinute)
                         .thenComparing(Row::identity))
                 .limit(rows.size() / 10)
                 .map(Row::key)
@@ -129,7 +135,7 @@ final class NameChange {
     }
 
     private Duration age(StoredName stored) {
-        return Duration.ofMinutes(nowMinute - stored.heardMinute());
+        return Duration.ofMinutes(nowMinute - stored.heldMinute());
     }
 
     private static Duration holdOf(String key) {

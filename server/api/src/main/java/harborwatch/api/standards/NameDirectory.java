@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +58,14 @@ public final class NameDirectory implements Names {
     private Table loaded = Table.EMPTY;
     private long bytes;
 
+    /** For a registry whose leader never changes. */
     public NameDirectory(Registry registry, InstantSource clock) {
+        this(registry, clock, () -> 0);
+    }
+
+    public NameDirectory(Registry registry, InstantSource clock, LongSupplier controllerTerm) {
         this.registry = registry;
-        writer = new NameWriter(registry, clock, this::isFull);
+        writer = new NameWriter(registry, clock, controllerTerm, this::isFull);
         registry.watch(TABLE, this::catchUp);
         catchUp();
     }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -43,9 +44,13 @@ final class NameWriter {
     private final InstantSource clock;
     private final BooleanSupplier isFull;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private final LongSupplier controllerTerm;
     private boolean isWriting;
+    private long term = -1;
+    private long termSinceMs;
 
-    NameWriter(Registry registry, InstantSource clock, BooleanSupplier isFull) {
+    NameWriter(Registry registry, InstantSource clock, LongSupplier controllerTerm, BooleanSupplier isFull) {
+        this.controllerTerm = controllerTerm;
         this.registry = registry;
         this.clock = clock;
         this.isFull = isFull;
@@ -107,9 +112,20 @@ final class NameWriter {
         throw new ApiException(503, "others keep changing these names, or the registry is full; send this again");
     }
 
+    /** Records are lost only to a new leader of the controller, or while this node is down. */
+    private synchronized long unbrokenSince(long nowMs) {
+        long current = controllerTerm.getAsLong();
+        if (current != term || nowMs < termSinceMs) {
+            term = current;
+            termSinceMs = nowMs;
+        }
+        return termSinceMs;
+    }
+
     private boolean tryToWrite(List<Waiting> batch, boolean copyIsCurrent) {
         Map<String, String> table = registry.table(NameDirectory.TABLE);
-        var change = new NameChange(table, clock.millis());
+        long nowMs = clock.millis();
+        var change = new NameChange(table, nowMs, unbrokenSince(nowMs));
         var expected = new LinkedHashSet<Expected>();
         var answers = new ArrayList<Runnable>();
         for (Waiting one : batch) {

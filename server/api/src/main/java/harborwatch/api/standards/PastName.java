@@ -1,6 +1,5 @@
 package harborwatch.api.standards;
 
-import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -50,7 +49,7 @@ record PastName(String part, long until, String text) {
     }
 
     private String encode() {
-        String time = Strings.padStart(Long.toString(until, RADIX), TIME_END - 1, '0');
+        String time = StoredName.digits(until, TIME_END - 1);
         return String.format(Locale.ROOT, "%s%s%03d%s", part, time, text.length(), text);
     }
 }

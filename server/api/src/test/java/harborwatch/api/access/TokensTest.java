@@ -1,10 +1,13 @@
 package harborwatch.api.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.api.FakeNode;
+import harborwatch.api.http.ApiException;
 import harborwatch.control.registry.Tables;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -79,9 +82,24 @@ final class TokensTest {
         tokens.add(admin(0)).join();
         Map<String, String> backup = tokens.encodeAll();
         tokens.revoke(admin(0)).join();
-        tokens.addAll(backup).join();
+        tokens.addAll(backup, false).join();
 
         assertThat(tokens.isValid(admin(0).hash())).isFalse();
+    }
+
+    @Test
+    void norOneThatAnOldReleaseRevokedByForgettingIt() {
+        Tokens tokens = start(1, NEW);
+        tokens.add(admin(1)).join();
+        Map<String, String> kept = tokens.encodeAll();
+        var backup = new HashMap<>(kept);
+        backup.put(admin(0).hash(), admin(0).encode());
+
+        assertThatThrownBy(() -> tokens.addAll(backup, true).join())
+                .isInstanceOf(ApiException.class)
+                .hasMessageEndingWith(": " + admin(0).id());
+        tokens.addAll(kept, true).join();
+        assertThat(tokens.encodeAll()).isEqualTo(kept);
     }
 
     @Test
@@ -94,6 +112,9 @@ final class TokensTest {
 
         assertThat(cluster.table(Tables.TOKENS)).hasSize(1000);
         assertThat(tokens.all()).hasSize(1);
+        assertThatThrownBy(() -> tokens.addAll(Map.of(admin(0).hash(), admin(0).encode()), false)
+                        .join())
+                .isInstanceOf(ApiException.class);
     }
 
     private Tokens start(int node, String hashInFile) {

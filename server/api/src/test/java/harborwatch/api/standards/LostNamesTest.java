@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.model.Name;
-import harborwatch.testing.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +23,13 @@ class LostNamesTest {
     }
 
     @Test
-    @KnownBug("reheard-name-not-restored")
     void butNotOverTheOldOneIfThatWasPostedAgain() {
         assertThat(LostNames.between(backup, at(10), posted(oldDisk, 20, "ARGO")))
                 .doesNotContainKey(NameDirectory.NAME + SHIP);
     }
 
     private static Map<String, String> posted(Map<String, String> table, int minute, String name) {
-        var change = new NameChange(table, at(minute));
+        var change = new NameChange(table, at(minute), at(minute));
         var _ = change.add(new NameWriter.Post(List.of(new Name(SHIP, name, null)), FEED, List.of(FEED), () -> {}));
         var next = new HashMap<>(table);
         next.putAll(change.puts);

@@ -25,6 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two nodes, each of which learns of the other's changes only when it asks the controller for something. */
 @Timeout(60)
@@ -36,6 +38,7 @@ class NameWriterTest {
     private final AtomicInteger changes = new AtomicInteger();
     private volatile CompletableFuture<Void> controllerIsFree = CompletableFuture.allOf();
     private volatile long nowMs = System.currentTimeMillis();
+    private volatile long term;
     private final Node one = new Node();
     private final Node other = new Node();
 
@@ -47,6 +50,56 @@ class NameWriterTest {
         assertThat(one.put(NORTH, named(1, "FIRST"), named(2, "OTHER")).join()).isEmpty();
 
         assertThat(committedName(1)).isEqualTo("FIRST");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void aNameThatIsPostedAgainAfterALossOutranksTheLostOneInABackup(boolean restarts, boolean byItsHolder) {
+        var right = new Name(identity(1), "ARGO", "SV1", new Hull(70, 100, 20));
+        long start = nowMs;
+        one.put(NORTH, right).join();
+        Map<String, Table> oldDisk = Map.copyOf(committed);
+        nowMs = start + 1;
+        one.put(NORTH, new Name(identity(1), "GARBLED", "XX9", new Hull(30, 10, 2)))
+                .join();
+        Map<String, String> backup = one.table(NameDirectory.TABLE);
+        long backedUpAt = start + 1;
+        nowMs = start + 2;
+        committed.putAll(oldDisk);
+        term = restarts ? 0 : 1;
+        Node node = restarts ? new Node() : one;
+        node.sync().join();
+
+        assertThat(node.put(byItsHolder ? NORTH : SOUTH, right).join()).isEmpty();
+
+        Map<String, String> lost = LostNames.between(backup, backedUpAt, node.table(NameDirectory.TABLE));
+        node.update(NameDirectory.TABLE, lost, Set.of()).join();
+        assertThat(node.directory.findAt(Identity.mmsi(1), nowMs)).isEqualTo(right);
+        assertThat(node.directory.findAt(Identity.mmsi(1), backedUpAt))
+                .extracting(Name::name)
+                .isEqualTo("GARBLED");
+    }
+
+    @Test
+    void aRepeatIsWrittenOnceInATermAndRenewsNoHoldOfAnother() {
+        one.put(NORTH, named(1, "FIRST")).join();
+        long start = nowMs;
+        term = 1;
+        for (int hour = 1; hour < 48; hour++) {
+            nowMs = start + hour * 3_600_000L;
+            one.put(SOUTH, named(1, "FIRST")).join();
+        }
+        assertThat(changes).hasValue(2);
+        assertThat(one.put(SOUTH, named(1, "SECOND")).join()).isNotEmpty();
+
+        nowMs = start + 48 * 3_600_000L;
+        assertThat(one.put(SOUTH, named(1, "SECOND")).join()).isEmpty();
+    }
+
+    @Test
+    void theFormatOfEarlierReleasesIsRead() {
+        assertThat(StoredName.decode("230000000aaaaaaARGO"))
+                .isEqualTo(new StoredName(30_000_000 * 60_000L, 30_000_000, "aaaaaa", "ARGO"));
     }
 
     @Test
@@ -142,7 +195,7 @@ class NameWriterTest {
     private final class Node implements Registry {
         private final Map<String, Table> copy = new ConcurrentHashMap<>();
         private final List<Runnable> watchers = new ArrayList<>();
-        final NameDirectory directory = new NameDirectory(this, () -> Instant.ofEpochMilli(nowMs));
+        final NameDirectory directory = new NameDirectory(this, () -> Instant.ofEpochMilli(nowMs), () -> term);
 
         CompletableFuture<List<Name>> put(Grant caller, Name... names) {
             return directory.writer().put(new NameWriter.Post(List.of(names), caller, List.of(NORTH, SOUTH), () -> {
