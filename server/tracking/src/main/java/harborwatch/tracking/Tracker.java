@@ -231,7 +231,7 @@ public final class Tracker implements Tracking {
             lifecycle.endUntraceable();
         }
         if (edges.haveMoved() || wasDown) {
-            tracks.forEach(tracks.alarms::wake);
+            tracks.forEach(tracks.timers::wake);
         }
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);

@@ -221,7 +221,7 @@ final class BerthAssigner {
         Offset place = mooring.area.placeOf(track.latE7, track.lonE7);
         if (hasLostItsShip(mooring, place)) {
             mooring.markSpare(clock.awakeMs());
-            tracks.alarms.wake(track);
+            tracks.timers.wake(track);
             Score.discredit(track);
             return;
         }
@@ -233,7 +233,7 @@ final class BerthAssigner {
                 && clock.awakeMs() - SETTLING_MS > mooring.underWayAwakeMs
                 && mooring.area.berthing.isWellKnown(place.east, place.north)) {
             mooring.markSpare(clock.awakeMs());
-            tracks.alarms.wake(track);
+            tracks.timers.wake(track);
             track.score = (float) (Math.min(track.score, Score.TO_HIDE) - SPARE_PENALTY);
         }
     }
@@ -291,7 +291,7 @@ final class BerthAssigner {
                 Score.TO_HIDE + SCORE_PER_EVIDENCE * (berth.evidence - Berthing.TO_HOLD),
                 Score.TOP - SCORE_PER_ABSENCE * mooring.absence);
         if (track.score < Score.TO_SHOW) {
-            tracks.alarms.wake(track);
+            tracks.timers.wake(track);
         }
     }
 }

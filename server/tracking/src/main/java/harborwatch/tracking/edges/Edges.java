@@ -256,7 +256,7 @@ public final class Edges {
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
             Track twin = format == Parcel.BARE_FORMAT ? null : readNote(track, format, in);
             changes.touch(track);
-            tracks.alarms.alert(track);
+            tracks.timers.alert(track);
             ghosts.announce(track);
             // The twin may have ended, or be on its way to the sender. Then the track is simply ours.
             if (twin != null && !twin.isGhost()) {

@@ -129,7 +129,7 @@ public final class Ghosts {
             tracks.remove(ghost);
         } else {
             ghost.restsUntilAwakeMs = clock.awakeMs() + Vigilance.routineMs(ghost);
-            setAlarm(ghost);
+            setTimer(ghost);
         }
     }
 
@@ -169,7 +169,7 @@ public final class Ghosts {
         for (Track track : announced) {
             track.isAnnounced = false;
             if (tracks.holds(track) && !track.isGhost()) {
-                send(track, audienceOf(track), Math.max(REVIEW_MS, tracks.alarms.leftMs(track)));
+                send(track, audienceOf(track), Math.max(REVIEW_MS, tracks.timers.leftMs(track)));
             }
         }
         announced.clear();
@@ -229,11 +229,11 @@ public final class Ghosts {
         tracks.setOwner(ghost, owner);
         ghost.heardAwakeMs = clock.awakeMs();
         ghost.renewalAwakeMs = clock.awakeMs() + renewalMs;
-        setAlarm(ghost);
+        setTimer(ghost);
     }
 
-    private void setAlarm(Track ghost) {
-        tracks.alarms.set(ghost, Math.min(ghost.restsUntilAwakeMs, lapseAwakeMs(ghost)));
+    private void setTimer(Track ghost) {
+        tracks.timers.set(ghost, Math.min(ghost.restsUntilAwakeMs, lapseAwakeMs(ghost)));
     }
 
     private static long lapseAwakeMs(Track ghost) {
@@ -301,7 +301,7 @@ public final class Ghosts {
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
             if (track != null) {
-                tracks.alarms.alert(track);
+                tracks.timers.alert(track);
             }
         }
     }
@@ -310,7 +310,7 @@ public final class Ghosts {
     private void answerNamesake(Track ghost) {
         Track namesake = tracks.holders.namesake(ghost);
         if (namesake != null && !namesake.isGhost()) {
-            tracks.alarms.wake(namesake);
+            tracks.timers.wake(namesake);
             if (namesake.isLive() && (!ghost.isLive() || ghost.hits == 1)) {
                 write(namesake, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());
             }

@@ -99,7 +99,7 @@ public final class Corrections {
         } else if (survivor != null && !survivor.isGhost() && relics.isBelied(relic, survivor)) {
             undo(relic, survivor);
         } else {
-            tracks.alarms.wake(relic);
+            tracks.timers.wake(relic);
             edges.ghosts.renew(relic, Tuning.REVIEW_MS);
         }
     }

@@ -225,12 +225,12 @@ final class Duplicates {
             if ((shares || verdict == Verdict.SELDOM_SEEN_TOGETHER) && (junior || other.isGhost())) {
                 inQuestion = true;
             } else if (shares || verdict == Verdict.SELDOM_SEEN_TOGETHER) {
-                tracks.alarms.alert(other);
+                tracks.timers.alert(other);
             }
             if (verdict == Verdict.UNRESOLVED) {
                 inQuestion = true;
                 (junior ? track : other).doubtedAwakeMs = clock.awakeMs();
-                tracks.alarms.wake(other);
+                tracks.timers.wake(other);
             }
         }
         track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
@@ -299,7 +299,7 @@ final class Duplicates {
                 pair.of(beacon, other);
                 if (pair.isClose() || mayLagBehind(other)) {
                     other.doubtedAwakeMs = clock.awakeMs();
-                    tracks.alarms.wake(other);
+                    tracks.timers.wake(other);
                 }
             }
         }
@@ -438,7 +438,7 @@ final class Duplicates {
             return false;
         }
         ship.doubtedAwakeMs = clock.awakeMs();
-        tracks.alarms.alert(ship);
+        tracks.timers.alert(ship);
         return true;
     }
 

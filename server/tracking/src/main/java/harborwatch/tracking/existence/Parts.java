@@ -142,7 +142,7 @@ final class Parts {
                 hide(junior, peer);
             } else if (match != Match.NONE) {
                 doubt(junior, peer);
-                tracks.alarms.wake(junior);
+                tracks.timers.wake(junior);
                 isInQuestion = true;
             }
         }

@@ -70,7 +70,7 @@ public final class Vigilance {
 
     /** Most such tracks are clutter, and it takes a radar's turn to show that. */
     void noteNewPlot(Track track) {
-        tracks.alarms.set(track, clock.awakeMs() + FIRST_REVIEW_MS);
+        tracks.timers.set(track, clock.awakeMs() + FIRST_REVIEW_MS);
     }
 
     /** Call it for each report that has moved a track on. */
@@ -79,7 +79,7 @@ public final class Vigilance {
         if (track.isAtEase && track.restsUntilAwakeMs > clock.awakeMs()) {
             putOff(track);
         } else {
-            tracks.alarms.wake(track);
+            tracks.timers.wake(track);
         }
     }
 
@@ -90,11 +90,11 @@ public final class Vigilance {
         long restMs = Math.min(dormancyMs(track), untilHiddenMs < 0 ? Long.MAX_VALUE : untilHiddenMs + REVIEW_MS / 2);
         if (restMs > REVIEW_MS) {
             track.restsUntilAwakeMs = 0;
-            tracks.alarms.setDormant(track, awakeMs + restMs);
+            tracks.timers.setDormant(track, awakeMs + restMs);
             return restMs;
         }
         if (!mayRest(track)) {
-            tracks.alarms.wake(track);
+            tracks.timers.wake(track);
             return REVIEW_MS;
         }
         restMs = routineMs(track);
@@ -107,7 +107,7 @@ public final class Vigilance {
     public void wakeWhereSensorsResume() {
         LongSet tiles = sensors.takeResumedTiles();
         if (!tiles.isEmpty()) {
-            tracks.alarms.wakeDormantIn(tiles);
+            tracks.timers.wakeDormantIn(tiles);
         }
     }
 
@@ -166,7 +166,7 @@ public final class Vigilance {
     private void putOff(Track track) {
         long overdueAwakeMs = track.heardAwakeMs + track.overdueMs();
         long searchAwakeMs = track.searchedAwakeMs + searchRestMs(track);
-        tracks.alarms.set(track, Math.min(track.restsUntilAwakeMs, Math.min(overdueAwakeMs, searchAwakeMs)));
+        tracks.timers.set(track, Math.min(track.restsUntilAwakeMs, Math.min(overdueAwakeMs, searchAwakeMs)));
     }
 
     /** A double of a track that is alone is a newcomer, which searches for itself, or else it takes that track's plots. */

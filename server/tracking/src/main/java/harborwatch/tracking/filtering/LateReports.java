@@ -147,7 +147,7 @@ public final class LateReports {
         track.lateAwakeMs = clock.awakeMs();
         track.trailGain += (float) gain;
         if (awaitsRefilter(track)) {
-            tracks.alarms.wake(track);
+            tracks.timers.wake(track);
         }
         if (track.trailGain >= GAIN_AT_ONCE) {
             due.add(track);

@@ -83,7 +83,7 @@ public final class Changes {
     }
 
     public void touch(Track track) {
-        tracks.alarms.wake(track);
+        tracks.timers.wake(track);
         openRow(track);
     }
 
@@ -249,7 +249,7 @@ public final class Changes {
                 }
             }
             if (holder != null) {
-                tracks.alarms.wake(holder);
+                tracks.timers.wake(holder);
             }
             tracks.holders.bind(track, fix.identity, fix.identityText);
             Identities.begin(track, fix);

@@ -63,7 +63,7 @@ public final class Prefetch {
         }
         for (int i = 0; i < slots.size(); i++) {
             int slot = slots.getInt(i);
-            sum += tracks.detections.fetch(slot) + tracks.tallies.fetch(slot) + tracks.alarms.fetch(slot);
+            sum += tracks.detections.fetch(slot) + tracks.tallies.fetch(slot) + tracks.timers.fetch(slot);
         }
         checksum += sum;
     }

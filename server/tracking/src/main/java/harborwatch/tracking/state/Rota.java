@@ -18,7 +18,7 @@ public final class Rota {
     private static final int REVIEWS_AT_ONCE = 32;
     private static final Tiling TILING = new Tiling(16);
 
-    private final Alarms alarms;
+    private final Timers timers;
     private final IntArrayList[] slotsByTurn = new IntArrayList[TURNS];
     private final IntArrayList turnOfSlot = new IntArrayList();
     private final IntArrayList placeOfSlot = new IntArrayList();
@@ -28,8 +28,8 @@ public final class Rota {
 
     private int next;
 
-    Rota(Alarms alarms) {
-        this.alarms = alarms;
+    Rota(Timers timers) {
+        this.timers = timers;
         Arrays.setAll(slotsByTurn, _ -> new IntArrayList());
     }
 
@@ -69,7 +69,7 @@ public final class Rota {
 
     private void findDue(IntArrayList slots) {
         for (; next < slots.size() && due.size() < REVIEWS_AT_ONCE; next++) {
-            if (alarms.isDue(slots.getInt(next))) {
+            if (timers.isDue(slots.getInt(next))) {
                 due.add(slots.getInt(next));
             }
         }

@@ -33,7 +33,7 @@ public final class Tracks {
     public final AwakeClock clock;
     public final RadarCover radarCover;
     public final Census census;
-    public final Alarms alarms;
+    public final Timers timers;
     public final Rota rota;
     public final Prefetch prefetch = new Prefetch(this);
 
@@ -50,8 +50,8 @@ public final class Tracks {
         this.clock = clock;
         index = new TrackIndex(this, clock);
         index.reserve(bySlot.length);
-        alarms = new Alarms(clock);
-        rota = new Rota(alarms);
+        timers = new Timers(clock);
+        rota = new Rota(timers);
         census = new Census(this, clock);
         radarCover = new RadarCover(clock);
     }
@@ -81,7 +81,7 @@ public final class Tracks {
         bySlot[slot] = track;
         detections.clear(track);
         tallies.clear(track);
-        alarms.wake(track);
+        timers.wake(track);
         rota.enter(track);
         return track;
     }

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
 /** When each slot is next due for a review. Kept apart from the tracks, so that one which rests is not even read. */
-public final class Alarms {
+public final class Timers {
     private static final int DORMANT = 1;
 
     private final AwakeClock clock;
@@ -16,7 +16,7 @@ public final class Alarms {
     /** The tile of {@link Patch} in which each dormant track was last seen. */
     private long[] tiles = new long[16];
 
-    Alarms(AwakeClock clock) {
+    Timers(AwakeClock clock) {
         this.clock = clock;
     }
 
@@ -63,7 +63,7 @@ public final class Alarms {
         return dueMs[track.slot] - (int) clock.awakeMs();
     }
 
-    /** Rounds are a second apart, so an alarm goes off in the nearest. */
+    /** Rounds are a second apart, so a timer goes off in the nearest. */
     public boolean isDue(int slot) {
         return dueMs[slot] - (int) clock.awakeMs() < Tuning.REVIEW_MS / 2;
     }
