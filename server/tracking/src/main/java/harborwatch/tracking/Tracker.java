@@ -118,7 +118,7 @@ public final class Tracker implements Tracking {
             // A track's silence counts up to an outage, but not through it.
             track.heardAwakeMs -= snapshot.outage().awakeMsBetween(track.timeMs, stoppedMs);
             Steadiness.resume(
-                    track, clock.awakeMs() - snapshot.outage().awakeMsBetween(track.identityTimeMs, stoppedMs));
+                    track, clock.awakeMs() - snapshot.outage().awakeMsBetween(track.transponder.heardMs, stoppedMs));
         }
     }
 

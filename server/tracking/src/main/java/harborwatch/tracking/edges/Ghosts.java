@@ -193,10 +193,10 @@ public final class Ghosts {
     void writeNote(Track track, ByteWriter out) {
         long vouchedForMs = Math.max(0, track.vouchedUntilAwakeMs - clock.awakeMs());
         out.putVarint(vouchedForMs << 2
-                | (track.fixSensors == 0 ? 0 : HAS_RECEIVERS)
+                | (track.transponder.receivers == 0 ? 0 : HAS_RECEIVERS)
                 | (track.believesVelocities() ? 0 : BELIED));
-        if (track.fixSensors != 0) {
-            out.putLong(track.fixSensors);
+        if (track.transponder.receivers != 0) {
+            out.putLong(track.transponder.receivers);
         }
         tracks.detections.write(
                 track, out.putVarint(Hull.pack(track)).putVarint(track.part == null ? 0 : track.part.peerId));
@@ -205,7 +205,7 @@ public final class Ghosts {
     void readNote(Track track, ByteReader in) {
         long standing = in.getVarint();
         track.vouchedUntilAwakeMs = clock.awakeMs() + (standing >> 2);
-        track.fixSensors = (standing & HAS_RECEIVERS) == 0 ? 0 : in.getLong();
+        track.transponder.receivers = (standing & HAS_RECEIVERS) == 0 ? 0 : in.getLong();
         track.statedVelocity = (standing & BELIED) == 0 ? null : StatedVelocity.belied(track);
         Hull.unpack(track, in.getVarint());
         if (track.hasEcho()) {
@@ -334,7 +334,7 @@ public final class Ghosts {
                     ? around
                     : Ints.concat(around, new int[] {shard});
         }
-        return mayHaveNamesake && track.timeMs - track.identityTimeMs < NAMESAKE_SEARCH_MS
+        return mayHaveNamesake && track.timeMs - track.transponder.heardMs < NAMESAKE_SEARCH_MS
                 ? borders.neighboursWithin(track, NAMESAKE_SEARCH_M)
                 : near;
     }

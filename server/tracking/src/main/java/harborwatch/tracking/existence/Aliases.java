@@ -43,7 +43,8 @@ final class Aliases {
         }
         return track.kind == Kind.DRONE
                 && other.kind == Kind.DRONE
-                && ((track.fixSensors & other.fixSensors) == 0 || isRadioAddress(track) != isRadioAddress(other))
+                && ((track.transponder.receivers & other.transponder.receivers) == 0
+                        || isRadioAddress(track) != isRadioAddress(other))
                 && !family(track).equals(family(other));
     }
 

@@ -49,11 +49,11 @@ public final class Antennas {
     /** True if plots have held a ship's track on its hull, at a place from which a fix lies off by a residual. */
     public boolean explain(Track ship, Report fix, Measurement residual) {
         if (ship.identity != fix.identity
-                || ship.timeMs <= ship.identityTimeMs
+                || ship.timeMs <= ship.transponder.heardMs
                 || Hull.reachM(ship) == 0
                 || !Identities.followsItsLastFix(ship, fix)
                 || !tracks.detections.hasSeenSince(
-                        ship, Math.max(ship.identityTimeMs, fix.timeMs - Sightings.WINDOW_MS))) {
+                        ship, Math.max(ship.transponder.heardMs, fix.timeMs - Sightings.WINDOW_MS))) {
             return false;
         }
         way.at(ship.echoEastM - residual.east, ship.echoNorthM - residual.north)
@@ -68,9 +68,9 @@ public final class Antennas {
             ship.moveAntenna(residual.east, residual.north);
             return true;
         }
-        if (ship.hasEcho() && fix.timeMs > ship.identityTimeMs) {
+        if (ship.hasEcho() && fix.timeMs > ship.transponder.heardMs) {
             way.at(ship.echoEastM, ship.echoNorthM).spread(residual.ee, residual.en, residual.nn);
-            boolean wasLedOff = ship.timeMs > ship.identityTimeMs
+            boolean wasLedOff = ship.timeMs > ship.transponder.heardMs
                     && residual.length() > LED_OFF_M
                     && Identities.followsItsLastFix(ship, fix);
             boolean wasAnothers = wasLedOff || !isOnlyEcho(fix.position, fix.timeMs, way.length(), ship, ship);
@@ -103,7 +103,7 @@ public final class Antennas {
                 || !Hull.mayHaveEchoAt(ship, way)) {
             return false;
         }
-        Course fix = ship.fixCourse;
+        Course fix = ship.transponder.fix;
         if (fix != null && Math.max(fix.speedMps(), ship.speedMps() - 2 * ship.errMps) > Motion.ANCHORED_MPS) {
             return isStated || Hull.liesOnKeel(ship, way, maySlew);
         }

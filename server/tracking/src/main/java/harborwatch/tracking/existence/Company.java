@@ -105,7 +105,8 @@ public final class Company {
     private boolean isAloneAgain(Track casualty) {
         Track companion = tracks.withId(casualty.companionId);
         boolean hasDrawnOff = companion != null && gapM(casualty, companion) > PARTED * reachM(casualty);
-        return hasDrawnOff || Math.max(casualty.identityTimeMs, casualty.distressMs) > casualty.companyMs + ALONE_MS;
+        return hasDrawnOff
+                || Math.max(casualty.transponder.heardMs, casualty.distressMs) > casualty.companyMs + ALONE_MS;
     }
 
     private static double gapM(Track casualty, Track other) {

@@ -142,7 +142,7 @@ final class Duplicates {
         Track namesake = track.wasEverLive ? null : tracks.holders.namesake(track);
         boolean resumes = namesake != null
                 && namesake.isOnScreen()
-                && track.identityIntervalS > 0
+                && track.transponder.intervalS > 0
                 && !track.lastFixWasFarOff
                 && !Casualties.areApart(track, namesake)
                 && successions.lostPredecessor(track, new IntArrayList()) == namesake;

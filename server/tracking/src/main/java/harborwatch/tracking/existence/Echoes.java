@@ -97,13 +97,13 @@ final class Echoes {
                 || !Hull.mayBeShip(track)
                 || track.lastErrorM > COARSE_M
                 || track.isMoored()
-                || (ship.identityIntervalS > 0 && !Identities.isFresh(ship, clock.nowMs()))
+                || (ship.transponder.intervalS > 0 && !Identities.isFresh(ship, clock.nowMs()))
                 || !Identities.liesWhereItsFixLeads(ship)
                 || tracks.holders.namesake(ship) != null
                 || !pair.of(ship, track).moveAsOne()) {
             return false;
         }
-        boolean isOnItsHull = (ship.identityIntervalS > 0 || Hull.isStatedLong(ship))
+        boolean isOnItsHull = (ship.transponder.intervalS > 0 || Hull.isStatedLong(ship))
                 && Identities.isFresh(ship, clock.nowMs())
                 && Antennas.mayLeadToEcho(ship, pair.gap, true);
         if (!isOnItsHull && !swingsWith(track, ship)) {
@@ -128,7 +128,7 @@ final class Echoes {
      * minutes later. Where radars see nearly every ship, one that they miss is the echo that lies still close by.
      */
     private boolean swingsWith(Track track, Track ship) {
-        return ship.identityIntervalS == 0
+        return ship.transponder.intervalS == 0
                 && ship.kind == Kind.VESSEL
                 && Math.max(ship.speedMps(), track.speedMps()) < Tuning.AT_REST_MPS
                 && track.mooring == null

@@ -120,7 +120,7 @@ public final class Hull {
 
     /** Call it before a fix is noted. A hull points off its course by no more than that has lately turned. */
     static void noteTurn(Track ship, Report fix) {
-        Course last = ship.fixCourse;
+        Course last = ship.transponder.fix;
         if (last == null || fix.timeMs <= last.timeMs() || ship.headingDeg() >= 0 || reachM(ship) == 0) {
             return;
         }
@@ -222,7 +222,7 @@ public final class Hull {
 
     /** True for a place close to the line of the keel, by the heading or else the course of the ship's last fix. */
     static boolean liesOnKeel(Track ship, Measurement gap, boolean maySlew) {
-        Course fix = ship.fixCourse;
+        Course fix = ship.transponder.fix;
         double bearing = ship.headingDeg() >= 0 || fix == null
                 ? bearingRad(ship, gap, maySlew)
                 : slewed(ship, Math.atan2(fix.eastMps(), fix.northMps()), gap, maySlew);

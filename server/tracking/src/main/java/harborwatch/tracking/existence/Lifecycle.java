@@ -489,7 +489,7 @@ public final class Lifecycle {
             return false;
         }
         boolean missed = track.isFlying()
-                ? track.identityTimeMs < track.timeMs
+                ? track.transponder.heardMs < track.timeMs
                         || tracks.detections.hasAny(track)
                         || quietMs > LOST_TRANSPONDER_MS
                 : track.missesInARow > 0;
@@ -503,9 +503,9 @@ public final class Lifecycle {
         if (track.isLoneFix()) {
             return true;
         }
-        if (track.identityIntervalS > 0
+        if (track.transponder.intervalS > 0
                 && tracks.holders.namesake(track) == null
-                && track.identityTimeMs >= track.timeMs) {
+                && track.transponder.heardMs >= track.timeMs) {
             return true;
         }
         int repeatsNeeded = track.isFlying() ? FAST_REPEATS : SLOW_REPEATS;
@@ -513,14 +513,14 @@ public final class Lifecycle {
                 && track.hits >= HITS_TO_SHOW
                 && (track.repeats >= repeatsNeeded
                         || track.spanMs() >= SPAN_WITHOUT_REPEATS_MS
-                        || track.identityIntervalS > 0);
+                        || track.transponder.intervalS > 0);
     }
 
     /** A transponder supports its track while it keeps time, but not for long after radars have lost the object. */
     private static boolean isSupportedByFixes(Track track, long quietMs) {
         long nowMs = track.timeMs + quietMs;
-        boolean recently = track.identityIntervalS > 0 && nowMs - track.identityTimeMs < FIX_SUPPORTS_MS;
-        boolean alone = track.identityTimeMs >= track.timeMs;
+        boolean recently = track.transponder.intervalS > 0 && nowMs - track.transponder.heardMs < FIX_SUPPORTS_MS;
+        boolean alone = track.transponder.heardMs >= track.timeMs;
         return alone ? track.hasIdentity() || track.label != null : recently && Identities.isFresh(track, nowMs);
     }
 
@@ -563,14 +563,15 @@ public final class Lifecycle {
         if (track.speedMps() < Motion.ANCHORED_MPS + track.errMps) {
             return ANCHORED_QUIET_TO_HIDE_MS;
         }
-        return Math.max(QUIET_TO_END_MS, (long) (3_500 * (track.identityIntervalS > 0 ? track.identityIntervalS : 60)));
+        return Math.max(
+                QUIET_TO_END_MS, (long) (3_500 * (track.transponder.intervalS > 0 ? track.transponder.intervalS : 60)));
     }
 
     private void flag(Track track, long quietMs) {
         var _ = swaps.undo(track);
         Track namesake = tracks.holders.namesake(track);
         boolean coasting = quietMs > Math.max(QUIET_TO_COAST_MS, track.overdueMs())
-                && !(Identities.isFresh(track, track.timeMs + quietMs) && track.identityTimeMs >= track.timeMs);
+                && !(Identities.isFresh(track, track.timeMs + quietMs) && track.transponder.heardMs >= track.timeMs);
         int flags = (coasting ? TrackRows.FLAG_COASTING : 0)
                 | (namesake != null && namesake.isLive() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0);
         if (flags != track.flags) {

@@ -277,7 +277,7 @@ final class Parts {
         whole.score = (float) Math.max(whole.score, Score.TO_SHOW);
         whole.plots = Math.max(whole.plots, track.plots);
         whole.plotAwakeMs = Math.max(whole.plotAwakeMs, track.plotAwakeMs);
-        Course fix = whole.fixCourse;
+        Course fix = whole.transponder.fix;
         if (fix == null || track.hits < Tuning.CONVERGED_HITS || fix.speedMps() < Motion.ANCHORED_MPS) {
             return;
         }

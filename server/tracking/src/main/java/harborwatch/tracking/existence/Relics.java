@@ -50,7 +50,7 @@ final class Relics {
         return holder != null
                 && survivor.identity != relic.identity
                 && holder.isLive()
-                && holder.identityTimeMs > relic.birthMs;
+                && holder.transponder.heardMs > relic.birthMs;
     }
 
     /**
@@ -70,7 +70,7 @@ final class Relics {
             former.heardAwakeMs = clock.awakeMs() - (clock.nowMs() - former.timeMs);
             former.status = Status.LIVE;
             former.wasEverLive = true;
-            Steadiness.resume(former, former.heardAwakeMs - (former.timeMs - former.identityTimeMs));
+            Steadiness.resume(former, former.heardAwakeMs - (former.timeMs - former.transponder.heardMs));
             changes.touch(former);
             tracks.index.follow(former);
         }
@@ -102,9 +102,9 @@ final class Relics {
         to.score = from.score;
         to.lastErrorM = from.lastErrorM;
         to.usualGapMs = from.usualGapMs;
-        to.namedMs = to.identityTimeMs = from.identityTimeMs;
-        to.identityIntervalS = from.identityIntervalS;
-        to.fixCourse = from.fixCourse;
+        to.transponder.firstMs = to.transponder.heardMs = from.transponder.heardMs;
+        to.transponder.intervalS = from.transponder.intervalS;
+        to.transponder.fix = from.transponder.fix;
         to.vouchedUntilAwakeMs = from.vouchedUntilAwakeMs;
     }
 }

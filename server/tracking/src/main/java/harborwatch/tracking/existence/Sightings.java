@@ -198,7 +198,7 @@ final class Sightings {
     private boolean mayBeFixesOf(Track fixes, Track plots) {
         return fixes.hasIdentity()
                 && !plots.hasIdentity()
-                && square(pair.gap.east) + square(pair.gap.north) < square(fixes.fixReachM + 2 * plots.errM)
+                && square(pair.gap.east) + square(pair.gap.north) < square(fixes.transponder.reachM + 2 * plots.errM)
                 && !tracks.detections.hasSeenSince(fixes, plots.timeMs - WINDOW_MS)
                 && tracks.detections.hasAny(plots);
     }

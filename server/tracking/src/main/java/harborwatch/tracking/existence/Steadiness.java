@@ -73,7 +73,7 @@ public final class Steadiness {
             return false;
         }
         // One fix of an object that is shown elsewhere agrees with nothing, even once that one's ghost has lapsed.
-        if ((track.identityIntervalS == 0 || track.lastFixWasFarOff) && isShownElsewhere(track, tracks)) {
+        if ((track.transponder.intervalS == 0 || track.lastFixWasFarOff) && isShownElsewhere(track, tracks)) {
             track.vouchedUntilAwakeMs = 0;
             return false;
         }

@@ -42,7 +42,7 @@ final class Successions {
         Detections.Overlap overlap =
                 tracks.detections.overlap(silent, fed, sensors, laterMs + Sightings.WINDOW_MS, Tuning.LEAST_SCANS);
         return overlap.both() < Sightings.SCANS_TO_PROVE
-                && (overlap.either() >= Tuning.LEAST_SCANS || fed.identityTimeMs >= fed.timeMs);
+                && (overlap.either() >= Tuning.LEAST_SCANS || fed.transponder.heardMs >= fed.timeMs);
     }
 
     /** The nearest once-shown track that has had no report since this one began, and could have turned into it. */

@@ -148,9 +148,9 @@ public final class Suspicion {
         }
         return Identities.isFresh(track, clock.nowMs())
                 && tracks.holders.namesake(track) == null
-                && track.lastFixFitted
-                && (track.identityIntervalS > 0 || track.speedSquared() < 1)
-                && (clock.nowMs() - track.identityTimeMs < FIX_HOLDS_MS
+                && track.transponder.hasFitted
+                && (track.transponder.intervalS > 0 || track.speedSquared() < 1)
+                && (clock.nowMs() - track.transponder.heardMs < FIX_HOLDS_MS
                         || (tracks.filters.stillness(track) > 0.9 && !track.isMoored()));
     }
 }

@@ -143,8 +143,8 @@ final class Tracing {
 
     /** True for a named ship that is slow but free to move, so that a neighbour may have come to its place in a downtime. */
     boolean mayHaveDrifted(Track track) {
-        boolean reportsOften = track.identityIntervalS > 0
-                && track.identityIntervalS < AT_ANCHOR_INTERVAL_S
+        boolean reportsOften = track.transponder.intervalS > 0
+                && track.transponder.intervalS < AT_ANCHOR_INTERVAL_S
                 && Identities.isFresh(track, track.timeMs);
         return track.hasIdentity()
                 && wasDown(track)

@@ -297,7 +297,7 @@ public final class Updater {
             tracks.filters.update(track, report.timeMs, place, report.velocity, 0);
         }
         if (track.leap != null
-                && (report.hasIdentity() ? track.lastFixFitted : track.leap.isBorneOutBy(contest.evidence))) {
+                && (report.hasIdentity() ? track.transponder.hasFitted : track.leap.isBorneOutBy(contest.evidence))) {
             track.leap = null;
         }
         if (!inClutter
@@ -330,7 +330,7 @@ public final class Updater {
         boolean isBorneOut = track.lastFixWasFarOff || followsLastFix;
         double seconds = Math.max(1, (report.timeMs - track.timeMs) * 1e-3);
         double missM = gate.residual.length();
-        track.lastFixFitted = gate.distanceSquared < FITTING_SQUARED && missM < FITTING_M;
+        track.transponder.hasFitted = gate.distanceSquared < FITTING_SQUARED && missM < FITTING_M;
         // After a long silence the gate is so wide that a wild fix can fit it.
         boolean offCourse = !track.isLive()
                 && (track.hits > 1 || report.hasVelocity())
@@ -345,7 +345,7 @@ public final class Updater {
             return gate.distanceSquared;
         }
         boolean ledAstrayByPlots =
-                isBorneOut && track.timeMs > track.identityTimeMs && (followsLastFix || !report.isErrorAssumed());
+                isBorneOut && track.timeMs > track.transponder.heardMs && (followsLastFix || !report.isErrorAssumed());
         if (ledAstrayByPlots) {
             tracks.filters.loosen(track, gate.residual.length(), Filters.LOOSE_MPS);
             track.correctedMs = report.timeMs;

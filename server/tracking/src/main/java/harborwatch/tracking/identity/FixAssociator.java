@@ -98,7 +98,7 @@ public final class FixAssociator {
         // A cancellation that is passed on only repeats a position, and is no sign of life.
         isRelayed |= fix.cancels() && fix.statesSignalAge && !fix.hasVelocity();
         isRelayed |= track != null && Identities.addsNothingAtRest(track, fix);
-        Course fixBefore = track == null ? null : track.fixCourse;
+        Course fixBefore = track == null ? null : track.transponder.fix;
         if (track == null) {
             track = births.start(fix, contest.unopposed(0));
         } else if (!isRelayed) {
@@ -195,7 +195,7 @@ public final class FixAssociator {
     /** On a slow link every fix is behind a track that radars feed. It cannot move the track, but it names it. */
     private void hearIfBehind(Track track, Report fix) {
         boolean isNews = track.hasIdentity()
-                ? track.identity == fix.identity && fix.timeMs > track.identityTimeMs + Identities.ECHO_MS
+                ? track.identity == fix.identity && fix.timeMs > track.transponder.heardMs + Identities.ECHO_MS
                 : track.isOnScreen();
         boolean namesACasualty = fix.signals() && !track.hasIdentity();
         if (!track.isGhost()
@@ -213,7 +213,7 @@ public final class FixAssociator {
         boolean fitsWell = false;
         for (Track holder = first; holder != null; holder = holder.nextWithIdentity) {
             if (Identities.isEcho(holder, fix) && holder.isLive() && edges.mayTake(holder, fix)) {
-                holder.fixSensors |= fix.sensor.bit();
+                holder.transponder.receivers |= fix.sensor.bit();
                 fix.sensor.isPrompt |= fix.velocity.length() > Motion.ANCHORED_MPS;
                 return holder;
             }
@@ -227,15 +227,15 @@ public final class FixAssociator {
             boolean isPlain = follows && movesAlike(holder, fix);
             boolean isStrangers = Relays.isFromAStranger(holder, fix) && !fix.sensor.isPrompt;
             if ((isStrangers || !(isPlain || carriesOn(holder, fix))) && tracks.relays.isRepeat(holder, fix)) {
-                holder.relayedFix = Course.of(fix, holder);
-                holder.relayKey = fix.sensor.key;
+                holder.transponder.relayedFix = Course.of(fix, holder);
+                holder.transponder.relayKey = fix.sensor.key;
                 isSurelyOld = !follows && !fix.sensor.isPrompt && holder.lastSensorKey != fix.sensor.key;
                 isRelayed = true;
                 return holder;
             }
             if (!follows
                     && tracks.relays.seemsOld(holder, fix)
-                    && (!carriesOn(holder, fix) || (isStrangers && fix.sensor.key == holder.relayKey))) {
+                    && (!carriesOn(holder, fix) || (isStrangers && fix.sensor.key == holder.transponder.relayKey))) {
                 isRelayed = true;
                 return holder;
             }
@@ -269,10 +269,10 @@ public final class FixAssociator {
 
     /** A ferry comes back to places where it has been. */
     private static boolean carriesOn(Track track, Report fix) {
-        return track.fixCourse != null
+        return track.transponder.fix != null
                 && track.nextWithIdentity == null
-                && fix.timeMs - track.fixCourse.timeMs() > SHARE_OF_INTERVAL * 1000 * track.identityIntervalS
-                && Dissent.leadsTo(track.fixCourse, Course.of(fix, track));
+                && fix.timeMs - track.transponder.fix.timeMs() > SHARE_OF_INTERVAL * 1000 * track.transponder.intervalS
+                && Dissent.leadsTo(track.transponder.fix, Course.of(fix, track));
     }
 
     private static boolean movesAlike(Track track, Report fix) {
@@ -322,11 +322,11 @@ public final class FixAssociator {
     }
 
     private static boolean contradictsLastFix(Track track, Report fix) {
-        return track.fixCourse != null
+        return track.transponder.fix != null
                 && track.identity == fix.identity
                 && isSharp(fix)
                 && track.believesVelocities()
-                && Identities.contradict(track.fixCourse, Course.of(fix, track));
+                && Identities.contradict(track.transponder.fix, Course.of(fix, track));
     }
 
     /** True if an object could have got from its track to a fix, by any manoeuvre. */

@@ -30,7 +30,7 @@ public final class Holders {
             if (holder != track
                     && (found == null
                             || (holder.isLive()
-                                    && (!found.isLive() || holder.identityTimeMs > found.identityTimeMs)))) {
+                                    && (!found.isLive() || holder.transponder.heardMs > found.transponder.heardMs)))) {
                 found = holder;
             }
         }

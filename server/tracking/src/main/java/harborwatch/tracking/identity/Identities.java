@@ -70,8 +70,8 @@ public final class Identities {
 
     /** True if the track's own transponder is still reporting, as of a time. */
     public static boolean isFresh(Track track, long timeMs) {
-        double intervalS = track.identityIntervalS > 0 ? track.identityIntervalS : FIRST_INTERVAL_S;
-        return track.hasIdentity() && timeMs - track.identityTimeMs < 2_500 * intervalS + 2_000;
+        double intervalS = track.transponder.intervalS > 0 ? track.transponder.intervalS : FIRST_INTERVAL_S;
+        return track.hasIdentity() && timeMs - track.transponder.heardMs < 2_500 * intervalS + 2_000;
     }
 
     /** For how long after a fix its transponder's silence is no sign that the object has gone. */
@@ -83,53 +83,60 @@ public final class Identities {
         if (isAtRest && track.kind == Kind.VESSEL) {
             return FIX_AT_REST_HOLDS_MS;
         }
-        return track.identityIntervalS > 0 ? (long) (2_500 * track.identityIntervalS) + 2_000 : FIX_UNDER_WAY_HOLDS_MS;
+        return track.transponder.intervalS > 0
+                ? (long) (2_500 * track.transponder.intervalS) + 2_000
+                : FIX_UNDER_WAY_HOLDS_MS;
     }
 
     /** As {@link #isFresh}, but allowing for a transponder that has just slowed its reports. */
     static boolean isBeingHeard(Track track, long timeMs) {
-        return isFresh(track, timeMs) || (track.fixCourse != null && holdsAt(track.fixCourse, timeMs));
+        return isFresh(track, timeMs) || (track.transponder.fix != null && holdsAt(track.transponder.fix, timeMs));
     }
 
     public static boolean hadAFixLast(Track track) {
-        return (track.hasIdentity() && track.identityTimeMs >= track.timeMs) || track.claimTimeMs >= track.timeMs;
+        return (track.hasIdentity() && track.transponder.heardMs >= track.timeMs) || track.claimTimeMs >= track.timeMs;
     }
 
     /** True if stray plots have flung a slow ship's track off at the speed of an aircraft. */
     public static boolean outrunsItsShip(Track track) {
         return track.kind == Kind.VESSEL
                 && track.isFlying()
-                && track.timeMs > track.identityTimeMs
-                && track.fixCourse != null
-                && track.fixCourse.speedMps() < track.speedMps() / 3
+                && track.timeMs > track.transponder.heardMs
+                && track.transponder.fix != null
+                && track.transponder.fix.speedMps() < track.speedMps() / 3
                 && track.believesVelocities();
     }
 
     /** Silence is normal for a track that only its own transponder feeds. */
     public static boolean reportsItself(Track track, long timeMs) {
-        return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && isFresh(track, timeMs);
+        return track.transponder.heardMs >= track.timeMs && track.missesInARow == 0 && isFresh(track, timeMs);
     }
 
     /** True for a second reception of a transmission that the track already has. */
     public static boolean isEcho(Track track, Report fix) {
-        if (track.lastFixTimeWasCut && track.isFlying() && fix.sensorTimeMs % 1000 != 0) {
+        if (track.transponder.wasTimeCut && track.isFlying() && fix.sensorTimeMs % 1000 != 0) {
             // This reception says where in that second the aircraft was there.
             return false;
         }
         // A row does not hold the fingerprints, and a wild fix that came again must not seem to confirm itself.
-        boolean mayBeForgotten = track.lastFix == 0
+        boolean mayBeForgotten = track.transponder.lastPrint == 0
                 && !track.isLive()
                 && track.identity == fix.identity
-                && track.identityTimeMs - fix.timeMs < ECHO_MS;
-        boolean echoesFixBefore = fix.fingerprint == track.fixBefore
-                && (track.lastFix == 0 || 1_000 * track.identityIntervalS < 2 * ECHO_MS || !isUpToDate(track, fix));
-        return (fix.fingerprint == track.lastFix || echoesFixBefore || mayBeForgotten || isRounded(track, fix))
-                && fix.timeMs - Math.max(track.identityTimeMs, track.claimTimeMs) < ECHO_MS;
+                && track.transponder.heardMs - fix.timeMs < ECHO_MS;
+        boolean echoesFixBefore = fix.fingerprint == track.transponder.printBefore
+                && (track.transponder.lastPrint == 0
+                        || 1_000 * track.transponder.intervalS < 2 * ECHO_MS
+                        || !isUpToDate(track, fix));
+        return (fix.fingerprint == track.transponder.lastPrint
+                        || echoesFixBefore
+                        || mayBeForgotten
+                        || isRounded(track, fix))
+                && fix.timeMs - Math.max(track.transponder.heardMs, track.claimTimeMs) < ECHO_MS;
     }
 
     /** A ship reports every 2 s at most, so another receiver's fix of the same second and place is the last one, rounded. */
     private static boolean isRounded(Track track, Report fix) {
-        Course last = track.fixCourse;
+        Course last = track.transponder.fix;
         return last != null
                 && fix.kind == Kind.VESSEL
                 && track.identity == fix.identity
@@ -140,7 +147,7 @@ public final class Identities {
 
     /** False for a fix that says itself that it is older than the track's last. */
     static boolean isUpToDate(Track track, Report fix) {
-        return fix.timeMs > track.identityTimeMs - ECHO_MS;
+        return fix.timeMs > track.transponder.heardMs - ECHO_MS;
     }
 
     /** True if the track is some other transponder's than the fix's. */
@@ -193,9 +200,9 @@ public final class Identities {
 
     /** True if plots may have carried a track onto the object that another transponder's newer fix has claimed. */
     public static boolean isDisplacedBy(Track track, Track other) {
-        return track.timeMs > track.identityTimeMs
-                && other.identityTimeMs > track.identityTimeMs
-                && (track.identityTimeMs < other.correctedMs || !isFresh(track, other.timeMs))
+        return track.timeMs > track.transponder.heardMs
+                && other.transponder.heardMs > track.transponder.heardMs
+                && (track.transponder.heardMs < other.correctedMs || !isFresh(track, other.timeMs))
                 && !liesWhereItsFixLeads(track);
     }
 
@@ -228,7 +235,7 @@ public final class Identities {
         Course course = Course.of(ship);
         return hasSharpFixes(ship)
                 && isFresh(ship, timeMs)
-                && ship.identityIntervalS > 0
+                && ship.transponder.intervalS > 0
                 && course.distanceTo(timeMs, latE7, lonE7) > toleranceM(course, timeMs) + 2 * errorM;
     }
 
@@ -243,7 +250,7 @@ public final class Identities {
 
     /** True if plots have just begun to take a track away from where its last fix had it at rest. */
     static boolean seemsToLeaveItsBerth(Track track, Course fix) {
-        if (track.timeMs <= track.identityTimeMs
+        if (track.timeMs <= track.transponder.heardMs
                 || fix.speedMps() > Tuning.AT_REST_MPS
                 || !holdsAt(fix, track.timeMs)) {
             return false;
@@ -258,13 +265,13 @@ public final class Identities {
 
     /** True if a track lies where the last fix of a named one leads. */
     public static boolean liesWhereFixLeads(Track track, Track named) {
-        Course fix = named.fixCourse;
+        Course fix = named.transponder.fix;
         return fix != null && holdsAt(fix, track.timeMs) && fix.distanceTo(track) < toleranceM(fix, track.timeMs);
     }
 
     /** True if a fix lies where the track's last one leads. Then it is not wild, wherever plots have put the track. */
     public static boolean followsItsLastFix(Track track, Report fix) {
-        Course last = track.fixCourse;
+        Course last = track.transponder.fix;
         return last != null
                 && track.identity == fix.identity
                 && fix.timeMs > last.timeMs()
@@ -274,7 +281,7 @@ public final class Identities {
 
     /** True for a rough fix that agrees with the sharp ones by which its ship lies at rest. Its errors would only drag the track. */
     static boolean addsNothingAtRest(Track track, Report fix) {
-        Course last = track.fixCourse;
+        Course last = track.transponder.fix;
         return last != null
                 && track.identity == fix.identity
                 && track.isLive()
@@ -303,23 +310,23 @@ public final class Identities {
         // Two sensors that merely disagree about one object would each feed a track too.
         return (areSharp && lastFixesContradict(track, namesake))
                 || ((areSharp || mayShareAReceiver(track, namesake))
-                        && hasReportedSince(track, namesake.namedMs)
-                        && hasReportedSince(namesake, track.namedMs)
+                        && hasReportedSince(track, namesake.transponder.firstMs)
+                        && hasReportedSince(namesake, track.transponder.firstMs)
                         && (Course.of(track).distanceTo(namesake) > RESOLUTION_M + MISTIMING_S * track.speedMps()
                                 || !movesAt(track, namesake.eastMps, namesake.northMps)));
     }
 
     /** Once one of the two has fallen silent, its transponder's position may rather have jumped. */
     private static boolean lastFixesContradict(Track track, Track namesake) {
-        return track.fixCourse != null
-                && namesake.fixCourse != null
-                && isDue(track, track.fixCourse, namesake.identityTimeMs)
-                && isDue(namesake, namesake.fixCourse, track.identityTimeMs)
-                && contradict(track.fixCourse, namesake.fixCourse);
+        return track.transponder.fix != null
+                && namesake.transponder.fix != null
+                && isDue(track, track.transponder.fix, namesake.transponder.heardMs)
+                && isDue(namesake, namesake.transponder.fix, track.transponder.heardMs)
+                && contradict(track.transponder.fix, namesake.transponder.fix);
     }
 
     private static boolean isDue(Track track, Course fix, long timeMs) {
-        return isFresh(track, timeMs) || (track.identityIntervalS == 0 && fix.speedMps() < Tuning.AT_REST_MPS);
+        return isFresh(track, timeMs) || (track.transponder.intervalS == 0 && fix.speedMps() < Tuning.AT_REST_MPS);
     }
 
     /**
@@ -341,25 +348,27 @@ public final class Identities {
     }
 
     private static boolean mayShareAReceiver(Track track, Track other) {
-        return track.fixSensors == 0 || other.fixSensors == 0 || (track.fixSensors & other.fixSensors) != 0;
+        return track.transponder.receivers == 0
+                || other.transponder.receivers == 0
+                || (track.transponder.receivers & other.transponder.receivers) != 0;
     }
 
     static boolean hasSharpFixes(Track track) {
-        return track.fixReachM < RESOLUTION_M && !flies(track.kind, track.identity);
+        return track.transponder.reachM < RESOLUTION_M && !flies(track.kind, track.identity);
     }
 
     private static boolean hasReportedSince(Track track, long timeMs) {
-        return track.identityIntervalS > 0 && track.identityTimeMs > timeMs + ECHO_MS;
+        return track.transponder.intervalS > 0 && track.transponder.heardMs > timeMs + ECHO_MS;
     }
 
     /** True if a track lives on plots, while its transponder has gone on reporting on a namesake. */
     static boolean hasLostTo(Track track, Track namesake) {
-        long behindMs = namesake.identityTimeMs - track.identityTimeMs;
+        long behindMs = namesake.transponder.heardMs - track.transponder.heardMs;
         return namesake.isLive()
-                && track.timeMs > track.identityTimeMs
+                && track.timeMs > track.transponder.heardMs
                 && !restsAtItsFix(track)
                 && (haveSwapped(track, namesake)
-                        ? behindMs > 1_200 * track.identityIntervalS + ECHO_MS
+                        ? behindMs > 1_200 * track.transponder.intervalS + ECHO_MS
                         : behindMs > 0 && !isFresh(track, track.timeMs));
     }
 
@@ -373,7 +382,7 @@ public final class Identities {
         long patienceMs =
                 track.speedSquared() < 4 ? track.overdueMs() : Math.min(track.overdueMs(), 2 * namesake.overdueMs());
         double seconds = (namesake.timeMs - track.timeMs) * 1e-3;
-        return namesake.identityTimeMs - track.timeMs >= patienceMs
+        return namesake.transponder.heardMs - track.timeMs >= patienceMs
                 && distanceM(track, namesake) < SWAP_M + 3 * namesake.speedMps() * seconds
                 && !areTwoTransponders(track, namesake);
     }
@@ -400,7 +409,8 @@ public final class Identities {
 
     /** True if a track that has just earned an identity is on the holder's object, and the holder is not. */
     public static boolean succeeds(Track track, Report fix, Track holder) {
-        boolean silentSinceClaim = track.claimedIdentity == fix.identity && holder.identityTimeMs < track.claimTimeMs;
+        boolean silentSinceClaim =
+                track.claimedIdentity == fix.identity && holder.transponder.heardMs < track.claimTimeMs;
         return !holder.isGhost()
                 && track.hits > 0
                 && (followsItsLastFix(holder, fix)
@@ -413,7 +423,7 @@ public final class Identities {
     private static boolean hasSailedFrom(Track holder, Track track, Report fix) {
         if (holder.isGhost()
                 || holder.isInDistress()
-                || holder.timeMs <= holder.identityTimeMs
+                || holder.timeMs <= holder.transponder.heardMs
                 || holder.timeMs >= track.birthMs
                 || track.hits < 2
                 || holder.speedMps() > Tuning.AT_REST_MPS
@@ -428,8 +438,8 @@ public final class Identities {
 
     /** A ship at rest is silent for minutes, so fixes elsewhere meanwhile are a second transponder's. */
     private static boolean restsAtItsFix(Track track) {
-        return track.fixCourse != null
-                && track.fixCourse.speedMps() < Tuning.AT_REST_MPS
+        return track.transponder.fix != null
+                && track.transponder.fix.speedMps() < Tuning.AT_REST_MPS
                 && liesWhereItsFixLeads(track);
     }
 
@@ -444,24 +454,24 @@ public final class Identities {
     public static void begin(Track track, Report fix) {
         if (track.claimedIdentity == fix.identity && fix.timeMs - track.claimTimeMs > SLOW_CLAIM_MS) {
             // The claim was its first fix, and the third may be minutes away.
-            track.identityIntervalS = (float) Math.min((fix.timeMs - track.claimTimeMs) * 1e-3, LONGEST_INTERVAL_S);
+            track.transponder.intervalS = (float) Math.min((fix.timeMs - track.claimTimeMs) * 1e-3, LONGEST_INTERVAL_S);
         }
         track.claimedIdentity = Identity.NONE;
-        track.namedMs = track.identityTimeMs = fix.timeMs;
-        track.fixCourse = Course.of(fix, track);
-        track.fixSensors = 0;
+        track.transponder.firstMs = track.transponder.heardMs = fix.timeMs;
+        track.transponder.fix = Course.of(fix, track);
+        track.transponder.receivers = 0;
     }
 
     /** Notes a fix of the track's own transponder. */
     public static void note(Track track, Report fix) {
-        if (fix.timeMs > track.identityTimeMs) {
-            double intervalS = Math.min((fix.timeMs - track.identityTimeMs) * 1e-3, LONGEST_INTERVAL_S);
-            track.identityIntervalS = (float) Math.max(intervalS, 0.8 * track.identityIntervalS);
-            track.identityTimeMs = fix.timeMs;
+        if (fix.timeMs > track.transponder.heardMs) {
+            double intervalS = Math.min((fix.timeMs - track.transponder.heardMs) * 1e-3, LONGEST_INTERVAL_S);
+            track.transponder.intervalS = (float) Math.max(intervalS, 0.8 * track.transponder.intervalS);
+            track.transponder.heardMs = fix.timeMs;
         }
-        track.fixSensors |= fix.sensor.bit();
-        if (fix.timeMs == track.identityTimeMs) {
-            track.fixCourse = Course.of(fix, track);
+        track.transponder.receivers |= fix.sensor.bit();
+        if (fix.timeMs == track.transponder.heardMs) {
+            track.transponder.fix = Course.of(fix, track);
         }
     }
 

@@ -39,7 +39,7 @@ final class LastWord {
 
     /** Call it for each fix, with the track of ours that it was listed on, and that track's last fix before it. */
     void review(Report fix, Track taker, @Nullable Course fixBefore) {
-        if (!tracks.holds(taker) || fix.timeMs < taker.identityTimeMs) {
+        if (!tracks.holds(taker) || fix.timeMs < taker.transponder.heardMs) {
             return;
         }
         boolean liesOnIt = missM(taker, fix) < toleranceM(taker, fix);
@@ -56,10 +56,10 @@ final class LastWord {
         if (shown == null || shown.isGhost() || fix.isLate()) {
             return;
         }
-        Course origin = shown == taker ? fixBefore : shown.fixCourse;
+        Course origin = shown == taker ? fixBefore : shown.transponder.fix;
         if (shown == taker && liesOnIt) {
-            if (shown.dissent != null && shown.dissent.isAnsweredBy(shown)) {
-                shown.dissent = null;
+            if (shown.transponder.dissent != null && shown.transponder.dissent.isAnsweredBy(shown)) {
+                shown.transponder.dissent = null;
             }
         } else if (origin != null) {
             hear(shown, origin, fix, taker);
@@ -67,38 +67,38 @@ final class LastWord {
     }
 
     private void hear(Track shown, Course origin, Report fix, Track taker) {
-        Dissent before = shown.dissent;
+        Dissent before = shown.transponder.dissent;
         if (before == null) {
-            shown.dissent = Dissent.of(origin, fix, taker);
+            shown.transponder.dissent = Dissent.of(origin, fix, taker);
             return;
         }
         if (isRepeatOf(before.last(), fix)) {
             return;
         }
         Dissent dissent = before.with(fix, taker, origin);
-        shown.dissent = dissent;
+        shown.transponder.dissent = dissent;
         if (!dissent.isProven()) {
             return;
         }
         // A track that is still fed is on some object. If that is not the transponder's, Swaps frees the name.
-        boolean tookIt = taker == shown && shown.identityTimeMs == fix.timeMs;
-        boolean isFed =
-                shown.timeMs > Math.max(shown.identityTimeMs, before.last().timeMs())
-                        || (!tookIt && shown.identityTimeMs > dissent.first().timeMs());
+        boolean tookIt = taker == shown && shown.transponder.heardMs == fix.timeMs;
+        boolean isFed = shown.timeMs
+                        > Math.max(shown.transponder.heardMs, before.last().timeMs())
+                || (!tookIt && shown.transponder.heardMs > dissent.first().timeMs());
         boolean isNew = taker.identity == fix.identity && !taker.isOnScreen() && !taker.wasEverLive;
         if (!isFed && (tookIt || dissent.isWithinReach())) {
             if (isNew) {
                 changes.mergeInto(taker, shown, false);
             }
-            shown.relayedFix = null;
+            shown.transponder.relayedFix = null;
             overrule(shown, dissent, fix);
         } else if (isNew) {
-            taker.identityIntervalS = (fix.timeMs - before.last().timeMs()) * 1e-3f;
+            taker.transponder.intervalS = (fix.timeMs - before.last().timeMs()) * 1e-3f;
             overrule(taker, dissent, fix);
         } else {
             return;
         }
-        shown.dissent = null;
+        shown.transponder.dissent = null;
         if (dissent.proof() == Dissent.Proof.BY_POSITIONS && fix.hasVelocity()) {
             endStrays(fix);
         }

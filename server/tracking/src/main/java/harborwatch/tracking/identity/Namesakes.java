@@ -31,10 +31,10 @@ public final class Namesakes {
                 && namesake.isLive()
                 && !track.isWithheld()
                 && track.label == null
-                && namesake.identityTimeMs - track.timeMs
-                        > 1_000 * Math.max(OUTLIVED_S, OUTLIVED_FIXES * namesake.identityIntervalS)
+                && namesake.transponder.heardMs - track.timeMs
+                        > 1_000 * Math.max(OUTLIVED_S, OUTLIVED_FIXES * namesake.transponder.intervalS)
                 && (!track.wasEverLive || track.hits < Tuning.SETTLED_HITS)
-                && (namesake.identityTimeMs - track.timeMs > SLOWEST_FLIGHT_MS
+                && (namesake.transponder.heardMs - track.timeMs > SLOWEST_FLIGHT_MS
                         || Course.of(namesake).distanceTo(track) < WILDEST_M);
     }
 
@@ -46,14 +46,14 @@ public final class Namesakes {
         }
         boolean hasFallenSilent = track.isOverdue(awakeMs)
                 && awakeMs - track.heardAwakeMs > Identities.patienceMs(track)
-                && namesake.identityTimeMs > track.identityTimeMs;
+                && namesake.transponder.heardMs > track.transponder.heardMs;
         // A row does not say who hears a track. It was not in doubt, and each receiver needs time to be heard again.
         boolean isLearning =
                 track.wasDistinct && track.watchedFor((int) tracks.clock.nowMs()) < Identities.patienceMs(track);
-        boolean isHeardByFewer = track.fixSensors != 0
+        boolean isHeardByFewer = track.transponder.receivers != 0
                 && !isLearning
-                && (namesake.fixSensors & ~track.fixSensors) != 0
-                && (namesake.outranks(track) || (track.fixSensors & ~namesake.fixSensors) == 0);
+                && (namesake.transponder.receivers & ~track.transponder.receivers) != 0
+                && (namesake.outranks(track) || (track.transponder.receivers & ~namesake.transponder.receivers) == 0);
         double reachM = LEAST_REACH_M + LONGEST_LAG_S * Math.max(track.speedMps(), namesake.speedMps());
         return hasFallenSilent || (isHeardByFewer && Course.of(namesake).distanceTo(track) < reachM);
     }

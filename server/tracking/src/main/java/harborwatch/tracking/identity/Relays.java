@@ -55,7 +55,7 @@ public final class Relays {
         // A transponder whose position has frozen repeats its own last fix.
         return Identities.isBeingHeard(holder, fix.timeMs)
                 && (isFromAStranger(holder, fix)
-                        || (fix.fingerprint != holder.lastFix && !isSharperAtRest(holder, fix)))
+                        || (fix.fingerprint != holder.transponder.lastPrint && !isSharperAtRest(holder, fix)))
                 && Identities.isUpToDate(holder, fix)
                 && !Identities.isEcho(holder, fix)
                 && wasTakenBy(holder, fix);
@@ -63,7 +63,7 @@ public final class Relays {
 
     /** The fixes of a ship at rest are all alike, and a rough one in between does not show that it has left. */
     private static boolean isSharperAtRest(Track holder, Report fix) {
-        Course last = holder.fixCourse;
+        Course last = holder.transponder.fix;
         return last != null
                 && isAtRest(fix)
                 && Report.isFarRougher(last.errM(), fix.errorM)
@@ -87,8 +87,8 @@ public final class Relays {
                 || !isAtRest(fix)
                 || track.lastSensorKey == fix.sensor.key
                 || !track.believesVelocities()
-                || track.fixCourse == null
-                || track.fixCourse.speedMps() < Motion.ANCHORED_MPS) {
+                || track.transponder.fix == null
+                || track.transponder.fix.speedMps() < Motion.ANCHORED_MPS) {
             return false;
         }
         for (int tile = 0; tile < 9; tile++) {
@@ -113,8 +113,8 @@ public final class Relays {
     }
 
     private static boolean followsARepeat(Track track, Report fix) {
-        Course repeat = track.relayedFix;
-        if (repeat == null || fix.sensor.key != track.relayKey) {
+        Course repeat = track.transponder.relayedFix;
+        if (repeat == null || fix.sensor.key != track.transponder.relayKey) {
             return false;
         }
         double seconds = Math.abs(fix.timeMs - repeat.timeMs()) * 1e-3;
@@ -124,7 +124,7 @@ public final class Relays {
     }
 
     static boolean isFromAStranger(Track track, Report fix) {
-        return track.fixSensors != 0 && (track.fixSensors & fix.sensor.bit()) == 0;
+        return track.transponder.receivers != 0 && (track.transponder.receivers & fix.sensor.bit()) == 0;
     }
 
     /** A position that a feed has rounded to halfway between two of our steps may have come from below. */
@@ -170,8 +170,8 @@ public final class Relays {
     static boolean trails(Track track, Report call, Track casualty) {
         return casualty.wake != null
                 && casualty.wake.beganBefore(track)
-                && track.fixSensors == call.sensor.bit()
-                && (casualty.fixSensors & ~call.sensor.bit()) != 0
+                && track.transponder.receivers == call.sensor.bit()
+                && (casualty.transponder.receivers & ~call.sensor.bit()) != 0
                 && Identities.hadAFixLast(track)
                 && track.label == null
                 && Identities.isBeingHeard(casualty, call.timeMs)

@@ -49,7 +49,7 @@ public final class Swaps {
 
     /** No ship takes another's berth while that is still leaving it, so one that lies there never left. */
     private @Nullable Track leftAtItsBerth(Track track) {
-        Course fix = track.fixCourse;
+        Course fix = track.transponder.fix;
         if (fix == null || !Identities.seemsToLeaveItsBerth(track, fix)) {
             return null;
         }

@@ -30,7 +30,7 @@ public final class WildFixes {
         }
         // One can land on a track of clutter, or on one that was lost long ago.
         if (Identities.hadAFixLast(track)
-                && (track.identityIntervalS == 0
+                && (track.transponder.intervalS == 0
                         || (track.lastFixWasFarOff && (hasNamesake || shouldHaveBeenSeen(track))))) {
             return true;
         }
@@ -39,18 +39,20 @@ public final class WildFixes {
 
     /** True if a track shares another's identity by one fix, and has since had only a few plots, which may be false. */
     public boolean mayHaveLedClutter(Track track) {
-        if (!track.hasIdentity() || track.identityIntervalS > 0 || track.hits >= HITS_BEYOND_CLUTTER) {
+        if (!track.hasIdentity() || track.transponder.intervalS > 0 || track.hits >= HITS_BEYOND_CLUTTER) {
             return false;
         }
         Track namesake = tracks.holders.namesake(track);
-        return namesake != null && namesake.isLive() && (namesake.identityIntervalS > 0 || namesake.outranks(track));
+        return namesake != null
+                && namesake.isLive()
+                && (namesake.transponder.intervalS > 0 || namesake.outranks(track));
     }
 
     /** True for a moving track that one fix has named, and that scan after scan has missed since. */
     public static boolean isBeliedByScans(Track track) {
         return track.missesInARow >= MISSES_TO_BELIE
                 && track.hasIdentity()
-                && track.identityTimeMs - track.namedMs < Identities.ECHO_MS
+                && track.transponder.heardMs - track.transponder.firstMs < Identities.ECHO_MS
                 && track.speedMps() > Motion.ANCHORED_MPS;
     }
 

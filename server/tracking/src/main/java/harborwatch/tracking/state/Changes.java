@@ -229,10 +229,10 @@ public final class Changes {
     }
 
     private void hear(Track track, Report fix) {
-        track.fixReachM = (float) fix.reachM();
-        track.lastFixTimeWasCut = fix.sensorTimeMs % 1000 == 0;
-        track.fixBefore = track.lastFix;
-        track.lastFix = fix.fingerprint;
+        track.transponder.reachM = (float) fix.reachM();
+        track.transponder.wasTimeCut = fix.sensorTimeMs % 1000 == 0;
+        track.transponder.printBefore = track.transponder.lastPrint;
+        track.transponder.lastPrint = fix.fingerprint;
         if (!track.hasIdentity()) {
             Track holder = tracks.holders.first(fix.identity);
             if (!Identities.claims(track, fix, holder)) {
@@ -275,7 +275,7 @@ public final class Changes {
             heir.birthMs = holder.birthMs;
             heir.wasEverLive = true;
             tracks.labels.set(heir, holder.label);
-            heir.identityIntervalS = holder.identityIntervalS;
+            heir.transponder.intervalS = holder.transponder.intervalS;
             if (!heir.hasIdentity()) {
                 copyFixes(holder, heir);
             }
@@ -297,16 +297,16 @@ public final class Changes {
         }
         tracks.holders.unbind(holder);
         tracks.labels.set(holder, null);
-        holder.fixCourse = null;
+        holder.transponder.fix = null;
         holder.outline = Outline.NONE;
         if (holder.hasEcho()) {
             holder.moveAntenna(holder.echoEastM, holder.echoNorthM);
             tracks.index.follow(holder);
         }
-        holder.dissent = null;
+        holder.transponder.dissent = null;
         holder.wake = null;
         holder.vouchedUntilAwakeMs = 0;
-        holder.identityIntervalS = 0;
+        holder.transponder.intervalS = 0;
         holder.condition = Condition.NONE;
         holder.distressMs = holder.saidMs = 0;
         holder.hasCompany = false;
@@ -323,13 +323,13 @@ public final class Changes {
         to.isOnlyCalled = from.isOnlyCalled && (to.isOnlyCalled || !to.hasIdentity());
         if (!to.hasIdentity()) {
             tracks.holders.bind(to, from.identity, from.identityText);
-            to.namedMs = from.namedMs;
+            to.transponder.firstMs = from.transponder.firstMs;
         }
-        to.identityTimeMs = from.identityTimeMs;
-        to.identityIntervalS = Math.max(to.identityIntervalS, from.identityIntervalS);
-        to.fixCourse = from.fixCourse;
+        to.transponder.heardMs = from.transponder.heardMs;
+        to.transponder.intervalS = Math.max(to.transponder.intervalS, from.transponder.intervalS);
+        to.transponder.fix = from.transponder.fix;
         to.outline = from.outline;
-        to.fixSensors = from.fixSensors;
+        to.transponder.receivers = from.transponder.receivers;
         to.wake = to.wake == null ? from.wake : to.wake;
         to.statedVelocity = from.statedVelocity;
         to.hits = Math.max(to.hits, from.hits);
@@ -423,7 +423,8 @@ public final class Changes {
         }
         Hull.merge(merged, survivor, takesOver);
         survivor.isOnlyCalled &= merged.isOnlyCalled || !merged.hasIdentity();
-        if (merged.hasIdentity() && (!survivor.hasIdentity() || merged.identityTimeMs > survivor.identityTimeMs)) {
+        if (merged.hasIdentity()
+                && (!survivor.hasIdentity() || merged.transponder.heardMs > survivor.transponder.heardMs)) {
             copyFixes(merged, survivor);
         }
         if (Conditions.statesAny(merged.condition)) {
@@ -451,7 +452,7 @@ public final class Changes {
         if ((track.leap == null) != (other.leap == null)) {
             return track.leap == null;
         }
-        boolean fixesAreSharp = Math.max(track.fixReachM, other.fixReachM) < SHARP_FIX_REACH_M;
+        boolean fixesAreSharp = Math.max(track.transponder.reachM, other.transponder.reachM) < SHARP_FIX_REACH_M;
         return (track.hasIdentity() != other.hasIdentity() && fixesAreSharp)
                 ? track.hasIdentity()
                 : track.score + Math.min(track.hits, 15) > other.score + Math.min(other.hits, 15);

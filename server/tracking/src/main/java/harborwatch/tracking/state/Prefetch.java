@@ -114,7 +114,7 @@ public final class Prefetch {
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
             if (track != null) {
-                sum += track.fixCourse == null ? 0 : Float.floatToRawIntBits(track.fixCourse.eastMps());
+                sum += track.transponder.fix == null ? 0 : Float.floatToRawIntBits(track.transponder.fix.eastMps());
                 sum += track.patch == null ? 0 : (int) track.patch.plotAwakeMs;
                 sum += track.isMoored() ? 1 : 0;
             }

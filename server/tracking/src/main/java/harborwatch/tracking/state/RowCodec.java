@@ -207,7 +207,7 @@ public final class RowCodec {
             format = track.isRelic() ? RELIC_FORMAT : format;
             rows.setMemo(row, 2, rows.memo(row, 2) | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
         }
-        long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, BELIED - 1);
+        long identityAge = Math.clamp((track.timeMs - track.transponder.heardMs) / IDENTITY_AGE_UNIT_MS, 0, BELIED - 1);
         rows.setMemo(
                 row,
                 3,
@@ -222,7 +222,8 @@ public final class RowCodec {
                                         | (flies(track) ? KIND_INFERRED : 0)
                                         | (track.wasEverLive ? EVER_LIVE : 0))
                                 << 32
-                        | octet(isNameless(track) ? Foresight.pack(track) : Math.ceil(track.identityIntervalS)) << 40
+                        | octet(isNameless(track) ? Foresight.pack(track) : Math.ceil(track.transponder.intervalS))
+                                << 40
                         | (identityAge | (track.believesVelocities() ? 0 : BELIED)) << 48);
     }
 
@@ -283,23 +284,23 @@ public final class RowCodec {
         readAlarm(track, keepsAlarm ? rows.memo(row, 1) : 0, keepsAlarm ? field(rows.memo(row, 2), 0) : 0);
 
         long counts = rows.memo(row, 3);
-        track.namedMs = track.birthMs = readBirth(rows.memo(row, 2), format, track.timeMs);
+        track.transponder.firstMs = track.birthMs = readBirth(rows.memo(row, 2), format, track.timeMs);
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
         track.missesInARow = octet(counts, 4) & (DEMOTED - 1);
         // The track of a lone fix lies exactly on it.
-        track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
+        track.transponder.printBefore = Report.fingerprint(track.latE7, track.lonE7);
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0 || track.isSuppressed();
-        track.identityIntervalS = isNameless(track) ? 0 : octet(counts, 5);
+        track.transponder.intervalS = isNameless(track) ? 0 : octet(counts, 5);
         Foresight.unpack(track, isNameless(track) ? octet(counts, 5) : 0);
-        track.identityTimeMs = track.timeMs - (counts >>> 48 & (BELIED - 1)) * IDENTITY_AGE_UNIT_MS;
+        track.transponder.heardMs = track.timeMs - (counts >>> 48 & (BELIED - 1)) * IDENTITY_AGE_UNIT_MS;
         tracks.filters.start(
                 track,
                 format == FORMAT ? readBelief(rows, row) : readRoundBelief(rows, row),
                 octet(counts, 1) / 255.0,
                 (octet(counts, 0) >> 4) / 15.2);
-        track.fixCourse = track.hasIdentity() ? Course.of(track) : null;
+        track.transponder.fix = track.hasIdentity() ? Course.of(track) : null;
         track.lastErrorM = REPORT_ERRORS * track.errM;
         if ((counts >>> 48 & BELIED) != 0 && track.hasIdentity()) {
             track.statedVelocity = StatedVelocity.belied(track);

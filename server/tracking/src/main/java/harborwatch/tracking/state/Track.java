@@ -10,7 +10,7 @@ import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.identity.Dissent;
+import harborwatch.tracking.identity.Transponder;
 import harborwatch.tracking.identity.Wake;
 import harborwatch.tracking.sensor.Report;
 import org.jspecify.annotations.Nullable;
@@ -112,9 +112,6 @@ public final class Track extends Vitals {
     /** Set once a report has stated its velocity. */
     public @Nullable StatedVelocity statedVelocity;
 
-    /** Set while its transponder's fixes lie elsewhere. */
-    public @Nullable Dissent dissent;
-
     /** Its row says that it is dormant; see {@code Dormancy}. */
     public boolean wasGivenUp;
 
@@ -123,6 +120,9 @@ public final class Track extends Vitals {
 
     /** The time of the position with which it came from another shard, if that had shown it there. */
     public long handedOverMs = Long.MIN_VALUE;
+
+    /** Blank while the track has no identity. */
+    public Transponder transponder = new Transponder();
 
     public @Nullable Track nextWithIdentity;
     /** False if no other track has its identity. */
@@ -152,9 +152,6 @@ public final class Track extends Vitals {
     public long companionId;
     public long companyMs;
 
-    /** The times of its first fix and of its newest. */
-    public long namedMs;
-
     /** Set while it is hidden as a part of an object that another track shows. */
     public @Nullable Part part;
     /** Until when it is taken to lie among too many others to be long; see {@code Room}. */
@@ -162,34 +159,14 @@ public final class Track extends Vitals {
     /** Its hull, as {@link harborwatch.model.Outline} packs it. */
     public int outline;
 
-    public long identityTimeMs;
-    /** Where its last fix put it. */
-    public @Nullable Course fixCourse;
-    /** The last of its fixes that a relay has repeated, at the time of the repeat. */
-    public @Nullable Course relayedFix;
-
-    public int relayKey;
     /** Set while it is in distress and its transponder reports. */
     public @Nullable Wake wake;
-    /** The sensors that have heard its transponder, by {@code Sensor.bit}; none for a track that was read from a row. */
-    public long fixSensors;
-
-    public float identityIntervalS;
 
     /** An identity that one report has claimed for this track, while another track holds it. */
     public long claimedIdentity = Identity.NONE;
 
     public long claimTimeMs;
-    /** Fingerprints of the last two positions, by which a second reception of one transmission is known. */
-    public int lastFix;
 
-    public int fixBefore;
-    /** Its time was in whole seconds. */
-    public boolean lastFixTimeWasCut;
-
-    public boolean lastFixFitted = true;
-    /** How far from its object the last fix may have been. */
-    public float fixReachM;
     /** When its fixes last put it on an object that may have a track already. */
     public long correctedMs;
 
@@ -202,10 +179,7 @@ public final class Track extends Vitals {
 
     /** Reads fields from all over the object. The JVM lays them out by size, and in this order within a size. */
     int fetch() {
-        return fetchVitals()
-                + (int) (renewalAwakeMs + identityTimeMs)
-                + Float.floatToRawIntBits(trailGain + fixReachM)
-                + (fixCourse == null ? 0 : 1);
+        return fetchVitals() + (int) (renewalAwakeMs + transponder.heardMs) + Float.floatToRawIntBits(trailGain);
     }
 
     /** Starts its clocks. */
