@@ -110,6 +110,7 @@ final class Intake {
     private int stepWork;
 
     private int takenRows;
+    private int allowedRows = Integer.MAX_VALUE;
     private final SlowStart freshRows = new SlowStart();
     /** For how long every step has left rows behind. */
     private long backloggedMs;
@@ -173,6 +174,11 @@ final class Intake {
         return plan;
     }
 
+    /** From now on a step saves at most so many rows, besides distress. The others wait, and are refused when their time is up. */
+    void allow(int mostRows) {
+        allowedRows = mostRows;
+    }
+
     Stream<Batch> waiting() {
         return Stream.concat(urgent.stream(), senders.values().stream().flatMap(queue -> queue.batches.stream()));
     }
@@ -215,7 +221,8 @@ final class Intake {
         });
         // The others fill the step up. They always get some of it, since their refusals and distress wait in line.
         int fullWork = Math.min(Math.max(stepRows, stepWork + stepRows / 4), MOST_STEP_ROWS);
-        while (batches > urgent.size() && stepWork < fullWork) {
+        for (int before = -1; slices.size() > before && batches > urgent.size() && stepWork < fullWork; ) {
+            before = slices.size();
             var turns = senders.entrySet().stream()
                     .filter(sender -> !sender.getValue().batches.isEmpty())
                     .toList();
@@ -347,7 +354,11 @@ final class Intake {
     /** Takes from a queue until the step has so much work. */
     private void serve(Queue queue, int untilWork, long longestWaitMs, List<Slice> slices, long nowMs) {
         while (!queue.batches.isEmpty() && stepWork < untilWork) {
-            take(queue, untilWork, longestWaitMs - (nowMs - queue.batches.element().arrivedAtMs), slices, nowMs);
+            long leftMs = longestWaitMs - (nowMs - queue.batches.element().arrivedAtMs);
+            if (leftMs >= 0 && takenRows >= allowedRows) {
+                return;
+            }
+            take(queue, untilWork, leftMs, slices, nowMs);
         }
     }
 
@@ -360,7 +371,8 @@ final class Intake {
         boolean takesAll = batch.submit.isResent() ? leftMs >= 0 : thinning.isEmpty() && leftMs >= STALE_SOONER_MS;
         int from = batch.next;
         Verdict run = Verdict.SAVED;
-        for (; batch.next < batch.rows() && stepWork < untilWork; batch.next++) {
+        int untilRows = leftMs >= 0 ? allowedRows : Integer.MAX_VALUE;
+        for (; batch.next < batch.rows() && stepWork < untilWork && takenRows < untilRows; batch.next++) {
             boolean isTaken = takesAll
                     || (leftMs >= 0 && isWanted(batch, batch.next, thinning))
                     || queue.distress.passes(rows, batch.next, nowMs);
