@@ -28,7 +28,9 @@ enum ObservationField {
     TO_STERN_M,
     TO_PORT_M,
     TO_STARBOARD_M,
-    SIGNAL_AGE_MS;
+    SIGNAL_AGE_MS,
+    /** Known only so that it can be refused. */
+    BEARING_DEG;
 
     static final ObservationField[] ALL = values();
 

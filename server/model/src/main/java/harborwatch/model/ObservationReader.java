@@ -101,6 +101,9 @@ public final class ObservationReader {
                 case TO_BOW_M, TO_STERN_M, TO_PORT_M, TO_STARBOARD_M ->
                     into.outline[row] = withDistance(into.outline[row], field, in.number());
                 case SIGNAL_AGE_MS -> into.signalAgeMs[row] = signalAgeMs(in);
+                case BEARING_DEG ->
+                    throw new FormatException("bearing_deg makes this a bearing from lat and lon, and only"
+                            + " positions are understood; send the object's own lat and lon without it");
             }
             present |= 1 << field.ordinal();
         }

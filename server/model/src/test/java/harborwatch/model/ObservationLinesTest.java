@@ -61,7 +61,7 @@ class ObservationLinesTest {
                 "\"time\":\"2027-01-04 22:15:03.12z\"",
                 "\"time\":1799100903120.4",
                 "\"seq\":1.0",
-                "\"alt_m\":null,\"identity\":\"\",\"kind\":\"Unknown\"",
+                "\"alt_m\":null,\"bearing_deg\":null,\"identity\":\"\",\"kind\":\"Unknown\"",
                 "\"extra\":{\"lat\":[95,{\"seq\":-1}]}",
                 "\"err_minor_m\":3"
             })
@@ -93,6 +93,8 @@ class ObservationLinesTest {
             "time":NaN | time must be a number, not NaN
             "seq":Infinity | seq must be a whole number
             "lat":1.2.3 | not valid JSON
+            "bearing_deg":71.5,"err_deg":2 | bearing_deg makes this a bearing
+            "bearing_deg":"71","note":1 | bearing_deg makes this a bearing
             "scan":-1 | scan -1 is outside
             "x":1}{"y":2 | more follows the object
             """)
