@@ -1,0 +1,72 @@
+package harborwatch.model.alert;
+
+import harborwatch.model.Emergency;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of an alert, which is one occurrence that the watch must see to. Times are the cluster's.
+ *
+ * @param emergency {@link Emergency#NONE} unless it is a call of distress
+ * @param track 0 if none is known
+ * @param sensor the one whose report raised it
+ * @param place where it was raised, or where its craft was first found
+ * @param isActive its condition still holds, for all that is known
+ * @param isStale nothing has confirmed its condition for a long time
+ * @param isLost its track has ended
+ * @param doubt why it may be false, in words for the watch
+ * @param text the words of the call, which are the caller's and may be anything
+ * @param count for the one alert that stands for a storm of them, how many calls that is so far; else 0
+ * @param notes the oldest first
+ * @param into the alert that it was merged into when it closed, or 0
+ * @param escalatedIn the last version in which its priority rose or its emergency changed. An action on an older one is refused.
+ */
+public record Alert(
+        long id,
+        long version,
+        Origin origin,
+        Cause on,
+        Priority priority,
+        Emergency emergency,
+        long track,
+        @Nullable String identity,
+        @Nullable String sensor,
+        long raisedMs,
+        @Nullable Place place,
+        boolean isActive,
+        boolean isStale,
+        boolean isLost,
+        @Nullable String doubt,
+        @Nullable String text,
+        long count,
+        @Nullable Mark acknowledged,
+        List<Note> notes,
+        @Nullable Mark closed,
+        long into,
+        long escalatedIn) {
+    /** Who signs what no person did. */
+    public static final String SYSTEM = "system";
+
+    /** The commit that published a version, and its log time. */
+    public record Origin(int shard, long sequence, long timeMs) {}
+
+    public record Mark(String by, long timeMs) {}
+
+    public record Note(String by, long timeMs, String text) {}
+
+    public Alert {
+        notes = List.copyOf(notes);
+    }
+
+    public boolean isClosed() {
+        return closed != null;
+    }
+
+    public boolean wasOpenIn(long fromMs, long toMs) {
+        return raisedMs <= toMs && (closed == null || closed.timeMs >= fromMs);
+    }
+
+    public AlertDraft draft() {
+        return new AlertDraft(this);
+    }
+}

@@ -1,0 +1,36 @@
+package harborwatch.model.alert;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of an {@link AlertCommand}, once that is committed.
+ *
+ * @param alert the one concerned, if any, as it was after the command
+ */
+public record AlertOutcome(Result result, @Nullable Alert alert) {
+    /** The ordinals are sent. */
+    public enum Result {
+        /** The action is saved, now or before. */
+        DONE,
+        /** The priority has risen, or the emergency has changed, since the version that the action names. */
+        ESCALATED,
+        /** It cannot be closed while it is active. */
+        STILL_ACTIVE,
+        /** No shard has the alert. */
+        UNKNOWN,
+        /** The call or mention has an alert, at its craft's track. */
+        PLACED,
+        /** It has an alert, and its craft has no track yet. */
+        LISTED,
+        /** The cancellation is saved; or the call has been cancelled, or its alert closed. */
+        OVER,
+        /** Two craft have the cancellation's identity, so it ended nothing. */
+        AMBIGUOUS,
+        /** Its sender has too many open alerts. It is counted in the alert of that storm, and must be sent again. */
+        FULL
+    }
+
+    public static AlertOutcome of(Result result) {
+        return new AlertOutcome(result, null);
+    }
+}

@@ -1,0 +1,38 @@
+package harborwatch.model.alert;
+
+import harborwatch.model.Emergency;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A craft's word on its distress, as a sensor heard it. Hearing the same one again changes nothing.
+ *
+ * @param emergency {@link Emergency#NONE} unless it is a call
+ * @param identity it has this, a place, or both
+ * @param saidMs when it was made: by its sender's clock if that states a time, and else {@code latestMs}
+ * @param latestMs when it reached the cluster, less the age that it states. No clock but the cluster's comes into this.
+ * @param text the words, if it came as a text
+ */
+public record Signal(
+        Type type,
+        Emergency emergency,
+        String sensor,
+        @Nullable String identity,
+        long saidMs,
+        long latestMs,
+        @Nullable Place place,
+        @Nullable String text) {
+    /** The ordinals are stored. */
+    public enum Type {
+        CALL,
+        CANCELLATION,
+        /** A text that speaks of distress, and may or may not be a call. */
+        MENTION
+    }
+
+    public Signal {
+        if ((type == Type.CALL) == (emergency == Emergency.NONE) || (identity == null && place == null)) {
+            throw new IllegalArgumentException(
+                    "a signal needs an identity or a place, and an emergency only if it is a call: " + type);
+        }
+    }
+}
