@@ -56,6 +56,13 @@ public final class WorldsCommand implements Callable<Integer> {
     private Set<String> without = Set.of();
 
     @Option(
+            names = "--with",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Effects that come only on request, such as spoofed-fixes, frozen-fixes or shore-echoes.")
+    private Set<String> with = Set.of();
+
+    @Option(
             names = "--only",
             paramLabel = "NAME",
             split = ",",
@@ -96,7 +103,7 @@ public final class WorldsCommand implements Callable<Integer> {
         if (worlds < 1 || threads < 1 || shrink < 0) {
             throw new UserError("--worlds and --threads must be at least 1, and --shrink at least 0");
         }
-        Sets.union(only, without).forEach(WorldsCommand::requireKnown);
+        Sets.union(with, Sets.union(only, without)).forEach(WorldsCommand::requireKnown);
         if (lines) {
             ObservationJson.write(firstWorld().observations(), System.out);
             System.out.flush();
@@ -117,7 +124,9 @@ public final class WorldsCommand implements Callable<Integer> {
     }
 
     private Recipe recipe(long seed) {
-        return only.isEmpty() ? Recipe.without(seed, without) : Recipe.only(seed, Sets.difference(only, without));
+        Recipe usual =
+                only.isEmpty() ? Recipe.without(seed, without) : Recipe.only(seed, Sets.difference(only, without));
+        return usual.with(with);
     }
 
     private WorldRun firstWorld() {

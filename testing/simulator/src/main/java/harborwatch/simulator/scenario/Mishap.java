@@ -18,6 +18,12 @@ public enum Mishap {
     SECOND_TRANSPONDERS(Long.MAX_VALUE),
     /** One ship in twenty has the same factory identity. This holds from the start. */
     FACTORY_IDENTITY(Long.MAX_VALUE),
+    /** Of fifty transponders, one each is spoofed, is led away, freezes, repeats an old velocity, or changes its MMSI. */
+    FAULTY_TRANSPONDERS(Long.MAX_VALUE),
+    /** The middle receiver is a hub, which also passes on other frames 5 s late, dated as they come. */
+    LAGGING_RECEIVER(Long.MAX_VALUE),
+    /** Of five ships at anchor, one has an echo that comes and goes, and one a quay that gives echoes near it. */
+    FICKLE_ECHOES(Long.MAX_VALUE),
     /**
      * Ships have hulls, transponders their bad habits, and radars their shadows; some radars are slow, on boats, or
      * moved. Half of the aircraft have no identity. This holds from the start.

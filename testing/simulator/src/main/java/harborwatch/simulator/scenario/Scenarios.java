@@ -47,6 +47,9 @@ public final class Scenarios {
         add("outage", SMALL, n -> mixed(n).with(Mishap.OUTAGE));
         add("delayed-relays", SMALL, n -> mixed(n).with(Mishap.DELAYED_RELAYS));
         add("second-transponders", SMALL, n -> mixed(n).with(Mishap.SECOND_TRANSPONDERS));
+        add("faulty-transponders", SMALL, n -> mixed(n).with(Mishap.FAULTY_TRANSPONDERS));
+        add("lagging-receiver", SMALL, n -> mixed(n).with(Mishap.LAGGING_RECEIVER));
+        add("fickle-echoes", SMALL, n -> mixed(n).with(Mishap.FICKLE_ECHOES));
         add("factory-identity", SMALL, n -> mixed(n).with(Mishap.FACTORY_IDENTITY));
         add(
                 "harbor-without-radar",

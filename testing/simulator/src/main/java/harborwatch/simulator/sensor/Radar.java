@@ -4,6 +4,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Quirks;
+import harborwatch.simulator.small.Fading;
 import harborwatch.simulator.world.Coast;
 import harborwatch.simulator.world.Craft;
 import harborwatch.simulator.world.Plane;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -31,6 +33,7 @@ final class Radar implements Sensor {
     private static final double SECTOR_MS = 100;
     private static final double SHORTEST_SPLIT_HULL_M = 100;
     private static final double SPLIT_SHARE = 0.15;
+    private static final int FICKLE_ONE_IN = 5;
     private static final double KNOCK_RAD = Math.toRadians(0.7);
     private static final double SQUALL_SIDE_M = 4_000;
     private static final double SQUALL_NEAR_Y = 2_000;
@@ -154,9 +157,31 @@ final class Radar implements Sensor {
                 && random.nextDouble() < DETECTION) {
             double bearing = Math.atan2(-dx, -dy) + Math.PI;
             int index = Math.min((int) (bearing / TURN_RAD * sectors.size()), sectors.size() - 1);
-            if (!mounting.hides(bearing)) {
+            if (!mounting.hides(bearing) && !hasFaded(craft, nowMs)) {
                 addEchoes(craft, bearing, sectors.get(index));
             }
+        }
+    }
+
+    private boolean isFickle(Craft craft, int lot, long nowMs) {
+        return craft.id() % FICKLE_ONE_IN == lot && craft.isAtAnchor() && context.suffers(Mishap.FICKLE_ECHOES, nowMs);
+    }
+
+    /** Every radar loses the ship at once. */
+    private boolean hasFaded(Craft craft, long nowMs) {
+        return isFickle(craft, 0, nowMs)
+                && Fading.draw(new SplittableRandom(craft.id())).hides(nowMs);
+    }
+
+    /** The quay lies in one place for every radar, and gives an echo in some scans. */
+    private void quayEcho(Echo ship) {
+        var shore = new SplittableRandom(ship.craft.id());
+        double awayM = shore.nextDouble(100, 500);
+        double angle = shore.nextDouble(TURN_RAD);
+        if (random.nextDouble() < shore.nextDouble(0.05, 0.4)) {
+            double x = ship.craft.xAt(ship.timeMs) + awayM * Math.sin(angle) + RANGE_ERROR_M * random.nextGaussian();
+            double y = ship.craft.yAt(ship.timeMs) + awayM * Math.cos(angle) + RANGE_ERROR_M * random.nextGaussian();
+            describe(feed.report(ship.timeMs, x, y, Truth.NOBODY, Double.NaN), ship.range, x, y);
         }
     }
 
@@ -190,6 +215,9 @@ final class Radar implements Sensor {
             describe(feed.report(echo.timeMs, x, y, echo.craft.id(), Math.sqrt(dx * dx + dy * dy)), range, x, y);
             if (random.nextDouble() < clutterShare) {
                 falsePlot(echo.bearingAtStart);
+            }
+            if (isFickle(echo.craft, 1, nowMs)) {
+                quayEcho(echo);
             }
         }
         if (isMiddle && context.suffers(Mishap.HEAVY_RAIN, nowMs)) {

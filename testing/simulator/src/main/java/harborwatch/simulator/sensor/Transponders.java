@@ -4,6 +4,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.small.Pose;
 import harborwatch.simulator.world.Coast;
 import harborwatch.simulator.world.Craft;
 import harborwatch.simulator.world.Plane;
@@ -11,9 +12,12 @@ import harborwatch.simulator.world.Plane.Point;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -28,6 +32,9 @@ final class Transponders implements Sensor {
     private static final long[] RELAY_DELAYS_MS = {Mishap.START_MS, 120_000};
     private static final int FACTORY_IDENTITY_ONE_IN = 20;
     private static final long SECOND_TRANSPONDER_MS = 10_000;
+    private static final long HUB_LAG_MS = 5_000;
+    /** Added to the number of a ship that changes its MMSI. */
+    private static final int RENUMBERED = 250_000;
 
     private final Feed.Context context;
     private final Scenario scenario;
@@ -36,11 +43,15 @@ final class Transponders implements Sensor {
     private final List<Receiver> receivers = new ArrayList<>();
     private final List<Feed> stations;
     private final List<Relay> relays = new ArrayList<>();
+    private final List<Relay> hubs = new ArrayList<>();
     private final Craft[] carriers;
     private final Habits[] habits;
     private final long[] nextFixMs;
     /** The carrier whose identity each one uses: nearly always itself. */
     private final int[] namesake;
+
+    /** By object. They draw from a stream of their own, so the other reports stay as they are without them. */
+    private final Map<Integer, Failing> failings = new HashMap<>();
 
     private long nextSendMs;
 
@@ -95,6 +106,15 @@ final class Transponders implements Sensor {
                     .toArray();
             Arrays.stream(ships).forEach(ship -> namesake[ship] = ships[0]);
         }
+        if (scenario.mishaps().contains(Mishap.LAGGING_RECEIVER) && count > 0) {
+            hubs.add(new Relay(receivers.get(count / 2).feed(), HUB_LAG_MS, new ArrayDeque<>()));
+        }
+        if (scenario.mishaps().contains(Mishap.FAULTY_TRANSPONDERS)) {
+            var own = new SplittableRandom(scenario.seed());
+            for (Craft craft : carriers) {
+                failings.put(craft.id(), new Failing(context.startMs() + Mishap.START_MS, own));
+            }
+        }
         if (scenario.mishaps().contains(Mishap.DELAYED_RELAYS)) {
             for (long delayMs : RELAY_DELAYS_MS) {
                 var feed = new Feed("relay-" + (relays.size() + 1), false, context);
@@ -113,7 +133,9 @@ final class Transponders implements Sensor {
             while (nextFixMs[carrier] <= nowMs) {
                 Craft craft = carriers[carrier];
                 if (craft.isPresent(nextFixMs[carrier])) {
-                    transmit(craft, carriers[namesake[carrier]].id(), fix(craft, habits[carrier], nextFixMs[carrier]));
+                    Fix fix = fix(craft, habits[carrier], nextFixMs[carrier]);
+                    transmit(craft, carriers[namesake[carrier]].id() + (isRenamed(craft, fix) ? RENUMBERED : 0), fix);
+                    holdOtherFrame(craft, carrier);
                     if (habits[carrier].hasSecondIdentity()) {
                         transmitAgain(craft, nextFixMs[carrier]);
                     }
@@ -125,6 +147,22 @@ final class Transponders implements Sensor {
         receivers.forEach(receiver -> receiver.feed().send(nowMs));
         stations.forEach(station -> station.send(nowMs));
         relays.forEach(relay -> passOn(relay, nowMs));
+        hubs.forEach(hub -> passOn(hub, nowMs));
+    }
+
+    private boolean isRenamed(Craft craft, Fix fix) {
+        Failing failing = failings.get(craft.id());
+        return failing != null && craft.kind() == Kind.VESSEL && failing.isRenamedAt(fix.timeMs());
+    }
+
+    /** A flight sends more positions than any one receiver decodes. */
+    private void holdOtherFrame(Craft craft, int carrier) {
+        long timeMs = nextFixMs[carrier];
+        if (craft.kind() != Kind.VESSEL && context.suffers(Mishap.LAGGING_RECEIVER, timeMs)) {
+            Fix frame = fix(craft, habits[carrier], timeMs);
+            var message = new Message(craft.id(), craft.kind(), carriers[namesake[carrier]].id(), frame);
+            hubs.forEach(hub -> hub.held.add(message));
+        }
     }
 
     private void transmitAsShipIfDue(Craft craft, long timeMs) {
@@ -184,15 +222,19 @@ final class Transponders implements Sensor {
         Point velocity = craft.velocityAt(timeMs);
         double vx = velocity.x() + 0.1 * random.nextGaussian();
         double vy = velocity.y() + 0.1 * random.nextGaussian();
-        float speedMps = Math.round(Math.sqrt(vx * vx + vy * vy) * 10) / 10f;
+        var sent = new Pose(x, y, vx, vy, 0);
+        Failing failing = failings.get(craft.id());
+        sent = failing == null || wild ? sent : failing.spoil(sent, timeMs);
+        boolean isFalse = wild || (failing != null && failing.misplacesAt(timeMs));
+        float speedMps = Math.round(sent.speedMps() * 10) / 10f;
         float altM = (float) Math.rint(craft.altM() + ALTITUDE_ERROR_M * random.nextGaussian());
         return new Fix(
                 timeMs,
-                x,
-                y,
-                wild ? Double.NaN : errorM,
+                sent.x(),
+                sent.y(),
+                isFalse ? Double.NaN : errorM,
                 speedMps,
-                plane.bearingDeg(x, y, vx, vy),
+                plane.bearingDeg(sent.x(), sent.y(), sent.vx(), sent.vy()),
                 altM,
                 headingDeg,
                 craft.isAtAnchor(),

@@ -81,14 +81,48 @@ public enum Effect {
     /** Some of them come up to 28 s late. */
     STRAGGLERS(0.15, SHOWN),
     /** The sensor is silent for up to 28 s, and then sends what it held. */
-    BACKLOG(0.1, SHOWN);
+    BACKLOG(0.1, SHOWN),
+
+    /** For a spell, the transponder's position jumps 300 m to 50 km. */
+    SPOOFED_FIXES(POSITIONS),
+    /** For a spell, its position is led slowly away. */
+    DRIFTING_FIXES(POSITIONS),
+    /** For a spell, it repeats one position. */
+    FROZEN_FIXES(POSITIONS),
+    /** It goes on repeating an old speed and course. This is {@link #FROZEN_VELOCITY} for most craft. */
+    STUCK_VELOCITY(POSITIONS),
+    /** A ship changes its MMSI between two reports. */
+    NEW_IDENTITY(POSITIONS),
+    /** A gateway gives one identity to all the craft of a kind. */
+    PLACEHOLDER_IDENTITY(POSITIONS),
+    /** A hub merges in a receiver that is 2 to 20 s behind, and dates its messages as they come. */
+    LAGGING_RECEIVER(POSITIONS),
+    /** Quays give echoes now and then, 100 to 500 m from a ship at rest. */
+    SHORE_ECHOES(POSITIONS),
+    /** An echo is there for 15 to 60 s, and then fades for 20 to 90 s. */
+    FADING_ECHOES(SHOWN);
+
+    private static final double CHANCE_ON_REQUEST = 0.7;
 
     private final double chance;
     private final Invariant invariant;
+    private final boolean isOnRequest;
 
     Effect(double chance, Invariant invariant) {
         this.chance = chance;
         this.invariant = invariant;
+        isOnRequest = false;
+    }
+
+    /** For one that a recipe must ask for, so that the worlds of a seed stay as they are without it. */
+    Effect(Invariant invariant) {
+        chance = CHANCE_ON_REQUEST;
+        this.invariant = invariant;
+        isOnRequest = true;
+    }
+
+    boolean isOnRequest() {
+        return isOnRequest;
     }
 
     double chance() {

@@ -7,6 +7,8 @@ import harborwatch.simulator.small.Sighting.Worth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A radar, or a camera, of any make: from one on a quay to one that watches the air from 100 km. */
@@ -49,6 +51,8 @@ final class Scanner {
 
     /** {@code offM} is how far a merge has taken it from its craft. */
     private record Echo(@Nullable Body body, long timeMs, Pose at, Worth worth, double offM, Dice noise) {}
+
+    private record Quay(Pose at, double detection, Dice noise) {}
 
     Scanner(Dice dice, String sensor, Scene scene, boolean watchesAir) {
         this.dice = dice;
@@ -97,12 +101,21 @@ final class Scanner {
 
     void watch(List<Body> bodies, long fromMs, long untilMs) {
         List<Dice> noises = bodies.stream().map(body -> dice.of(body.name())).toList();
+        List<Fading> fadings = bodies.stream().map(Scanner::fadingOf).toList();
+        List<Quay> quays = bodies.stream().flatMap(this::quaysBeside).toList();
         Dice sea = dice.of("sea");
         long scan = fromMs;
         for (long startMs = sea.nextLong(periodMs); startMs < untilMs; startMs += periodAt(startMs), scan++) {
             var echoes = new ArrayList<Echo>();
             for (int index = 0; index < bodies.size(); index++) {
-                light(bodies.get(index), startMs, noises.get(index), echoes);
+                if (!fadings.get(index).hides(startMs)) {
+                    light(bodies.get(index), startMs, noises.get(index), echoes);
+                }
+            }
+            for (Quay quay : quays) {
+                if (quay.noise.chance(quay.detection)) {
+                    echoes.add(new Echo(null, beamTime(quay.at, startMs), quay.at, Worth.NOTHING, 0, quay.noise));
+                }
             }
             for (double left = falsePlotsPerScan; sea.chance(left); left--) {
                 // Spread over 16 square kilometres at least, so that it is sea clutter and not rain.
@@ -130,6 +143,25 @@ final class Scanner {
                 Math.toDegrees(bearingErrorRad),
                 detection,
                 link.delayMs()));
+    }
+
+    private static Fading fadingOf(Body body) {
+        boolean fades = body.build().floats() && body.dice.suffers(Effect.FADING_ECHOES);
+        return fades ? Fading.draw(body.dice.of("fading")) : Fading.NEVER;
+    }
+
+    private Stream<Quay> quaysBeside(Body body) {
+        Pose berth = body.at(0);
+        if (!body.build().floats() || berth.speedMps() > 0.3 || !body.dice.suffers(Effect.SHORE_ECHOES)) {
+            return Stream.of();
+        }
+        Dice shore = body.dice.of("shore");
+        return IntStream.range(0, shore.nextInt(2, 7)).mapToObj(number -> {
+            double awayM = body.lengthM() / 2 + shore.nextDouble(100, 500);
+            double bearing = shore.angle();
+            var at = new Pose(berth.x() + awayM * Math.sin(bearing), berth.y() + awayM * Math.cos(bearing), 0, 0, 0);
+            return new Quay(at, shore.nextDouble(0.05, 0.4), dice.of(body.name() + "/quay-" + number));
+        });
     }
 
     private double either(Effect effect, double with, double without) {

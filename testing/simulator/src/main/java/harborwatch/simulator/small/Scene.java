@@ -92,6 +92,11 @@ public final class Scene {
         for (int index = 0; index < receiverCount; index++) {
             addReceiver(dice.name() + "receiver-" + index, 0, direct);
         }
+        if (!direct.isEmpty() && dice.suffers(Effect.LAGGING_RECEIVER)) {
+            long lagMs = (long) dice.of("hub").scale(2_000, 20_000);
+            addReceiver(
+                    dice.name() + "receiver-9", direct.getFirst().link().dice.name(), lagMs, direct);
+        }
         var withRelay = new ArrayList<>(direct);
         if (!direct.isEmpty() && dice.suffers(Effect.LATE_RELAY)) {
             addReceiver(dice.name() + "relay", dice.of("lag").nextLong(45_000, 120_000), withRelay);
@@ -124,14 +129,18 @@ public final class Scene {
     }
 
     private void addReceiver(String name, long relayLagMs, List<Receiver> receivers) {
+        addReceiver(name, name, relayLagMs, receivers);
+    }
+
+    private void addReceiver(String name, String sensor, long relayLagMs, List<Receiver> receivers) {
         Dice own = dice.part(name);
-        Receiver receiver = Receiver.draw(own, this, relayLagMs);
+        Receiver receiver = Receiver.draw(own, sensor, this, relayLagMs);
         if (world.includes(own, () -> own.describe(receiver.link().delayMs() + " ms late"))) {
             receivers.add(receiver);
         }
     }
 
-    private static String identityOf(Body body, List<Body> named) {
+    private String identityOf(Body body, List<Body> named) {
         if (body.build().floats() && body.dice.suffers(Effect.ZERO_IDENTITY)) {
             return body.dice.of("zero").chance(0.5) ? "mmsi:000000000" : "";
         }
@@ -139,7 +148,9 @@ public final class Scene {
                 .filter(other -> other.build().kind == body.build().kind)
                 .findFirst()
                 .orElseThrow();
-        Body namesake = !first.equals(body) && body.dice.suffers(Effect.SHARED_IDENTITY) ? first : body;
+        boolean borrows = !first.equals(body)
+                && (body.dice.suffers(Effect.SHARED_IDENTITY) || dice.suffers(Effect.PLACEHOLDER_IDENTITY));
+        Body namesake = borrows ? first : body;
         return Transponder.identity(body.build(), namesake.dice.of("number").nextInt(1_000_000));
     }
 }

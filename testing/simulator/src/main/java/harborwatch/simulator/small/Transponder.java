@@ -10,6 +10,7 @@ import harborwatch.simulator.small.Sighting.Velocity;
 import harborwatch.simulator.small.Sighting.Worth;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** What a craft says of itself: AIS at the intervals of ITU-R M.1371, ADS-B, or a drone's telemetry. */
 final class Transponder {
@@ -38,12 +39,15 @@ final class Transponder {
     /** Its dimensions come in another message, which is sent every six minutes. */
     private final long measuredFromMs;
 
+    private final long renamedFromMs;
+    private final @Nullable FixFault fault;
+
     /** A receiver, and what it does to the messages that it hears. A relay's lag is hidden in its stamps. */
     record Receiver(Link link, double reception, boolean wholeSeconds, long relayLagMs) {
-        static Receiver draw(Dice dice, Scene scene, long relayLagMs) {
+        static Receiver draw(Dice dice, String sensor, Scene scene, long relayLagMs) {
             double reception = dice.nextDouble(0.7, 0.98);
             return new Receiver(
-                    new Link(dice, dice.name(), scene),
+                    new Link(dice, sensor, scene),
                     dice.suffers(Effect.LOST_FIXES) ? reception : 1,
                     dice.suffers(Effect.WHOLE_SECONDS),
                     relayLagMs);
@@ -81,7 +85,24 @@ final class Transponder {
         saysMoored = floats && !isClassB && dice.suffers(Effect.WRONG_STATUS);
         goesWild = dice.suffers(Effect.WILD_FIXES);
         velocityFactor = statesSpeed && dice.suffers(Effect.WRONG_VELOCITY) ? factor : 1;
-        frozenFromMs = statesSpeed && dice.suffers(Effect.FROZEN_VELOCITY) ? freezesMs : Long.MAX_VALUE;
+        boolean freezes = statesSpeed && (dice.suffers(Effect.FROZEN_VELOCITY) || dice.suffers(Effect.STUCK_VELOCITY));
+        frozenFromMs = freezes ? freezesMs : Long.MAX_VALUE;
+        Dice mishap = own.of("fault");
+        long fromMs = (long) (scene.durationMs() * mishap.nextDouble(0.25, 0.6));
+        long untilMs = fromMs + (long) (scene.durationMs() * mishap.nextDouble(0.2, 0.8));
+        renamedFromMs = floats && !identity.isEmpty() && dice.suffers(Effect.NEW_IDENTITY) ? fromMs : Long.MAX_VALUE;
+        FixFault.Sort sort = identity.isEmpty() ? null : faultOf(dice);
+        fault = sort == null ? null : new FixFault(sort, fromMs, untilMs, mishap);
+    }
+
+    private static FixFault.@Nullable Sort faultOf(Dice dice) {
+        if (dice.suffers(Effect.SPOOFED_FIXES)) {
+            return FixFault.Sort.SPOOFED;
+        }
+        if (dice.suffers(Effect.FROZEN_FIXES)) {
+            return FixFault.Sort.FROZEN;
+        }
+        return dice.suffers(Effect.DRIFTING_FIXES) ? FixFault.Sort.DRIFTING : null;
     }
 
     private static String scheme(Build build) {
@@ -127,7 +148,8 @@ final class Transponder {
                 stated.vy() * velocityFactor + trueErrorM / 100 * noise.nextGaussian(),
                 antenna.headingRad());
         float altM = (float) Math.rint(body.altM + 5 * noise.nextGaussian());
-        return new Message(timeMs, (long) (intervalMs * noise.nextDouble(0.9, 1.1)), at, altM, isWild);
+        Pose sent = fault == null || isWild ? at : fault.spoil(at, timeMs);
+        return new Message(timeMs, (long) (intervalMs * noise.nextDouble(0.9, 1.1)), sent, altM, isWild);
     }
 
     private long intervalMs(long timeMs) {
@@ -151,7 +173,8 @@ final class Transponder {
                 + (receiver.wholeSeconds ? body.at(message.timeMs).speedMps() : 0);
         var quality = new Quality(name, message.intervalMs, statedErrorM, offM, velocity(message.timeMs));
         Body source = message.isWild ? null : body;
-        Worth proves = message.isWild || receiver.relayLagMs > 0 ? Worth.NOTHING : worth;
+        boolean isFalse = message.isWild || (fault != null && fault.holdsAt(message.timeMs));
+        Worth proves = isFalse || receiver.relayLagMs > 0 ? Worth.NOTHING : worth;
         long statedMs = receiver.wholeSeconds ? seenMs / 1000 * 1000 : seenMs;
         describe(link.rows(), link.report(seenMs, statedMs, message.at, source, proves, quality), message);
     }
@@ -166,7 +189,7 @@ final class Transponder {
     private void describe(Observations rows, int row, Message message) {
         Pose at = message.at;
         if (!identity.isEmpty()) {
-            rows.setIdentity(row, identity);
+            rows.setIdentity(row, message.timeMs < renamedFromMs ? identity : identity.replace("mmsi:2", "mmsi:3"));
         }
         rows.kind[row] = body.build().kind.code();
         rows.errM[row] = statedErrorM;
