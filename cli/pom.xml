@@ -99,6 +99,24 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <!-- They would otherwise be unpacked at each start, into a temporary folder that may forbid programs. -->
+            <id>native-libraries</id>
+            <phase>process-resources</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeArtifactIds>rocksdbjni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
+              <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,**/libnetty*.so</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <markersDirectory>${project.build.directory}/lib/native/.unpacked</markersDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

@@ -25,6 +25,13 @@
         <include>*.options</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/lib/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+      <includes>
+        <include>*.so</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <files>
     <file>

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** How to run a node in a JVM of its own, with the options that the launcher would give it. */
 public final class NodeProcess {
@@ -55,9 +56,14 @@ public final class NodeProcess {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(options("/jvm.options"));
         command.addAll(options("/node.options"));
+        command.add("-Djava.library.path=" + cache().resolveSibling("native"));
         command.addAll(jvmOptions);
-        String extra = Objects.requireNonNullElse(System.getenv("HARBOR_WATCH_JAVA_OPTS"), "");
-        Arrays.stream(extra.split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
+        // The launcher sets the first where memory is short.
+        Stream.of("HARBOR_WATCH_SMALL_HEAP", "HARBOR_WATCH_JAVA_OPTS")
+                .flatMap(name ->
+                        Arrays.stream(System.getenv().getOrDefault(name, "").split("\\s+")))
+                .filter(option -> !option.isEmpty())
+                .forEach(command::add);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
         command.addAll(arguments);
         return command;

@@ -39,6 +39,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -165,6 +167,29 @@ final class InterfaceTest {
                     .anyMatch(sensor -> sensor.path("sensor").asString().equals("ais")
                             && sensor.path("rate").asDouble() > 0);
             assertThatThrownBy(() -> client.get("/v1/tracks/fffff")).hasMessageContaining("404");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "tokens",
+                "sensors",
+                "corrections",
+                "balancer",
+                "nodes/1/drain",
+                "nodes/1/activate",
+                "nodes/1/vouch",
+                "cells/149d54/move",
+                "backup",
+                "restore"
+            })
+    void anOrderWithAKeyOrParameterThatItDoesNotKnowIsRefused(String path) throws Exception {
+        for (HttpResponse<String> reply : List.of(
+                call("POST", "/v1/" + path, admin, "{\"dry_run\":true}"),
+                call("POST", "/v1/" + path + "?dry_run=true", admin, "{}"))) {
+            assertThat(reply.statusCode()).isEqualTo(400);
+            assertThat(reply.body()).contains("unknown", "dry_run");
         }
     }
 

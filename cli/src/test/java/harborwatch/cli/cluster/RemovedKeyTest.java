@@ -10,6 +10,7 @@ import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.tls.Credentials;
+import harborwatch.testing.KnownBug;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -17,6 +18,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,6 +70,35 @@ final class RemovedKeyTest {
             assertThatThrownBy(() -> client.get("/v1/whoami")).isInstanceOf(RefusedException.class);
         }
         assertThat(collected).containsExactly("node 2");
+    }
+
+    @Test
+    void aStockJavaClientThatTrustsTheNodesOwnCertificatesReachesOnlyMembers() throws IOException {
+        assertThat(reachedByStockJava(folder.memberCertificates())).containsExactly("node 3", "node 5");
+    }
+
+    @Test
+    @KnownBug("stock-java-trusts-removed-node")
+    void soDoesOneThatTrustsTheAuthority() throws IOException {
+        assertThat(reachedByStockJava(folder.authorityCertificate())).containsExactly("node 3", "node 5");
+    }
+
+    private List<String> reachedByStockJava(Path pem) throws IOException {
+        var urls = new ArrayList<>(List.of(serveAs(3), serveAs(4)));
+        folder.retire(List.of(4), List.of(1, 2, 3));
+        urls.add(serveAs(folder.add(ClusterFolder.Host.LOCAL, 0)));
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .trustManager(pem.toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+        try (var client = HttpClient.newBuilder().sslContext(tls.context()).build()) {
+            for (URI url : urls) {
+                client.sendAsync(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.discarding())
+                        .handle((_, _) -> url)
+                        .join();
+            }
+        }
+        return collected;
     }
 
     private URI serveAs(int node) throws IOException {

@@ -45,6 +45,15 @@ class AccessTest {
     }
 
     @Test
+    void aLimitThatIsNotUnderstoodIssuesNoToken() {
+        assertThat(server.issue(OFFICER.replace("}", ",\"bbox\":\"1,2,3,4\"}")).toString())
+                .contains("unknown key", "bbox", "expires_in_s");
+        assertThat(server.issue(OFFICER.replace("}", ",\"role\":\"admin\"}")).toString())
+                .contains("Duplicate");
+        assertThat(server.send(server.request("/v1/tokens", ADMIN)).body()).doesNotContain("Night shift");
+    }
+
+    @Test
     void aTokenIsShownOnceAndWhatIsStoredDoesNotWork() {
         String token = tokenOf(server.issue(OFFICER));
         assertThat(server.send(server.request("/v1/tokens", ADMIN)).body())

@@ -26,6 +26,7 @@ import harborwatch.node.link.Detours;
 import harborwatch.node.link.PeerLinks;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
+import harborwatch.storage.disk.PrivateFolder;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.shard.ShardReport;
@@ -92,7 +93,7 @@ public final class Node implements Closeable {
         warnIfOnlyOnLoopback(config);
         peers = new Detours(links, links::isConnected, Timers::monotonicMs);
         Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
-        Files.createDirectories(config.data());
+        PrivateFolder.open(config.data());
 
         Topology founding = Founding.proposal(config, Runtime.getRuntime().availableProcessors());
         var stateFile = new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId());

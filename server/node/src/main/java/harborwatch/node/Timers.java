@@ -20,7 +20,7 @@ final class Timers implements AutoCloseable {
     }
 
     static long monotonicMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        return BootClock.millis();
     }
 
     void every(long intervalMs, String name, Runnable task) {

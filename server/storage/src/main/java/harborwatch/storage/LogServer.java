@@ -8,6 +8,7 @@ import harborwatch.raft.Room;
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.storage.disk.MarkFolder;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.driver.Driver;
@@ -22,7 +23,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -107,15 +107,13 @@ public final class LogServer implements Closeable {
     /** The links must stay open until the server has closed. */
     public static LogServer start(LogLinks links, Settings settings, Listener listener) throws IOException {
         DurableFiles.createFolder(settings.dataFolder);
-        Files.createDirectories(
-                settings.markFolder,
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         FileChannel lock = FileChannel.open(
                 settings.dataFolder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (lock.tryLock() == null) {
                 throw new IOException("another process is using " + settings.dataFolder);
             }
+            MarkFolder.open(settings.markFolder);
             return new LogServer(links, settings, lock, listener);
         } catch (IOException | RuntimeException e) {
             lock.close();

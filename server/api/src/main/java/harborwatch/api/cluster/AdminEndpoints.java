@@ -40,16 +40,18 @@ public final class AdminEndpoints implements Endpoints {
     }
 
     private void setStanding(RoutingContext request, Standing standing) {
+        Params.order(request);
         replyWithStatus(request, cluster.submit(new Request.SetStanding(node(request), standing)));
     }
 
     private void vouch(RoutingContext request) {
+        Params.order(request);
         Replies.when(
                 request, cluster.vouch(node(request)), released -> Replies.json(request, Map.of("released", released)));
     }
 
     private void switchBalancer(RoutingContext request) {
-        JsonNode on = Params.jsonBody(request).path("on");
+        JsonNode on = Params.order(request, "on").path("on");
         if (!on.isBoolean()) {
             throw new ApiException(400, "on must be true or false");
         }
@@ -60,7 +62,7 @@ public final class AdminEndpoints implements Endpoints {
     private void moveCell(RoutingContext request) {
         Topology topology = cluster.topology();
         long cell = cell(request, topology.cells());
-        JsonNode shard = Params.jsonBody(request).path("shard");
+        JsonNode shard = Params.order(request, "shard").path("shard");
         if (!shard.isInt() || shard.asInt() < 0 || shard.asInt() >= topology.shardCount()) {
             throw new ApiException(400, "shard must be a whole number from 0 to " + (topology.shardCount() - 1));
         }

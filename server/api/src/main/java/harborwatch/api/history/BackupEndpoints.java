@@ -138,7 +138,7 @@ public final class BackupEndpoints implements Endpoints {
     }
 
     private void noteDone(RoutingContext request) {
-        long time = Params.jsonBody(request).path(TIME).asLong(0);
+        long time = Params.order(request, TIME).path(TIME).asLong(0);
         if (time <= 0) {
             throw new ApiException(400, "time must be that of the listing which was copied");
         }
@@ -172,7 +172,7 @@ public final class BackupEndpoints implements Endpoints {
     }
 
     private void begin(RoutingContext request) {
-        String backup = Params.jsonBody(request).path(BACKUP).asString("");
+        String backup = Params.order(request, BACKUP).path(BACKUP).asString("");
         if (backup.isEmpty()) {
             throw new ApiException(400, "backup must name the backup");
         }

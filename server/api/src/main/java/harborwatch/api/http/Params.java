@@ -4,13 +4,18 @@ import harborwatch.model.Bbox;
 import harborwatch.model.Rfc3339;
 import io.vertx.ext.web.RoutingContext;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 
 /** Reads a request's parameters. A bad one ends the request with status 400 and a message that names it. */
 public final class Params {
+    private static final ObjectReader BODIES = Replies.JSON.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
+
     private Params() {}
 
     /** The whole world if there is no {@code bbox}. */
@@ -64,10 +69,32 @@ public final class Params {
         return request.remove(Routes.BODY);
     }
 
+    /**
+     * The body of a request that orders something, which may be empty if it has no keys. Any other key or parameter is
+     * refused: it may be meant to limit the order, which would then do more than was asked.
+     */
+    public static JsonNode order(RoutingContext request, String... keys) {
+        byte[] bytes = request.get(Routes.BODY, new byte[0]);
+        JsonNode body = keys.length == 0 && bytes.length == 0 ? Replies.JSON.createObjectNode() : jsonBody(request);
+        for (String key : body.propertyNames()) {
+            if (!List.of(keys).contains(key)) {
+                throw new ApiException(
+                        400,
+                        "unknown key \"%s\"; this request takes %s"
+                                .formatted(key, keys.length == 0 ? "none" : String.join(", ", keys)));
+            }
+        }
+        if (!request.queryParams().isEmpty()) {
+            String name = request.queryParams().names().iterator().next();
+            throw new ApiException(400, "unknown parameter \"" + name + "\"; this request takes none in its address");
+        }
+        return body;
+    }
+
     /** The body of a POST or PUT, which must be a JSON object. */
     public static JsonNode jsonBody(RoutingContext request) {
         try {
-            JsonNode body = Replies.JSON.readTree(body(request));
+            JsonNode body = BODIES.readTree(body(request));
             if (!body.isObject()) {
                 throw new ApiException(400, "the body must be a JSON object");
             }

@@ -79,7 +79,7 @@ public final class Routes {
         add(HttpMethod.DELETE, path, access).handler(handler);
     }
 
-    /** The handler runs once the body, which must be small, has come: see {@link Params#jsonBody}. */
+    /** The handler runs once the body, which must be small, has come: see {@link Params#order}. */
     public void post(String path, Access access, Handler<RoutingContext> handler) {
         post(path, access, Limits.MAX_OTHER_BODY_BYTES, handler);
     }

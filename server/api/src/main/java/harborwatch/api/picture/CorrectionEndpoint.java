@@ -56,7 +56,7 @@ public final class CorrectionEndpoint implements Endpoints {
     }
 
     private void correct(RoutingContext request) {
-        JsonNode body = Params.jsonBody(request);
+        JsonNode body = Params.order(request, "action", "track", "into", "identity");
         Action action = Stream.of(Action.values())
                 .filter(one -> one.label().equals(body.path("action").asString("")))
                 .findAny()

@@ -129,7 +129,7 @@ public final class SensorEndpoints implements Endpoints {
     }
 
     private void change(RoutingContext request) {
-        JsonNode body = Params.jsonBody(request);
+        JsonNode body = Params.order(request, "sensor", "action");
         String sensor = body.path("sensor").isString() ? body.path("sensor").asString() : "";
         ObservationRules.checkText("sensor", sensor);
         CompletableFuture<Void> done = switch (body.path("action").asString("")) {

@@ -10,11 +10,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gaps how many times it has been heard anew, up to {@link #SETTLED_GAPS}
  * @param usualGapMs the longest recent time between two of its reports, outages aside
+ * @param steadiness for how long no gap has been much longer than the one before, up to {@link #STEADY}
  * @param biasAgeMs for how long the usual biases have been learnt; they are NaN until there is an estimate
  */
 record SensorHabits(
-        long lastHeard, int gaps, long usualGapMs, long biasAgeMs, double rangeBiasM, double bearingBiasDeg) {
+        long lastHeard,
+        int gaps,
+        long usualGapMs,
+        long lastGapMs,
+        int steadiness,
+        long biasAgeMs,
+        double rangeBiasM,
+        double bearingBiasDeg) {
     private static final int SETTLED_GAPS = 3;
+    private static final int STEADY = 4;
+    /** A sensor with no longer gaps was heard at every look. */
+    private static final long PROMPT_MS = 7_500;
+
     private static final int GAPS_IN_A_SILENCE = 3;
     private static final long SHORTEST_SILENCE_MS = 15_000;
     /** Before its rhythm is known, a sensor may be one that hears a single ship at anchor. */
@@ -28,7 +40,7 @@ record SensorHabits(
     private static final double BEARING_CHANGE_DEG = 0.25;
 
     static SensorHabits first(long heard) {
-        return new SensorHabits(heard, 0, 0, 0, Double.NaN, Double.NaN);
+        return new SensorHabits(heard, 0, 0, 0, 0, 0, Double.NaN, Double.NaN);
     }
 
     static SensorHabits decode(String text) {
@@ -37,6 +49,8 @@ record SensorHabits(
                 Long.parseLong(parts[0]),
                 Integer.parseInt(parts[1]),
                 Long.parseLong(parts[2]),
+                Long.parseLong(parts[2]),
+                STEADY,
                 Long.parseLong(parts[3]),
                 Double.parseDouble(parts[4]),
                 Double.parseDouble(parts[5]));
@@ -53,8 +67,10 @@ record SensorHabits(
         if (gap <= 0) {
             return this;
         }
-        // One outage at most doubles the usual gap, which then fades again.
-        long longest = gaps < SETTLED_GAPS ? gap : Math.min(gap, 2 * usualGapMs);
+        // A break in steady reports is an outage, however often it comes. A new rhythm shows by the gaps after it.
+        boolean isBreak = gap > Math.max(PROMPT_MS, 2 * lastGapMs);
+        long taught = isBreak && steadiness == STEADY ? lastGapMs : gap;
+        long longest = gaps < SETTLED_GAPS ? taught : Math.min(taught, 2 * usualGapMs);
         long usual = Math.max(longest, Math.round(usualGapMs * Math.exp((double) -gap / MEMORY_MS)));
         long watchedMs = Math.min(gap, SHORTEST_SILENCE_MS);
         long age = rangeM == null ? biasAgeMs : biasAgeMs + watchedMs;
@@ -64,6 +80,8 @@ record SensorHabits(
                 heard,
                 Math.clamp(bursts - 1, Math.min(gaps + 1, SETTLED_GAPS), SETTLED_GAPS),
                 usual,
+                gap,
+                isBreak ? 0 : Math.min(steadiness + (gap > PROMPT_MS ? 1 : 2), STEADY),
                 age,
                 toward(rangeBiasM, rangeM, gain),
                 toward(bearingBiasDeg, bearingDeg, gain));

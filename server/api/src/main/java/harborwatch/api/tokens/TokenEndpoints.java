@@ -83,7 +83,7 @@ public final class TokenEndpoints implements Endpoints {
     }
 
     private void issue(RoutingContext request) {
-        JsonNode body = Params.jsonBody(request);
+        JsonNode body = Params.order(request, "name", "role", "sensors", "expires_in_s");
         Role role = Role.parse(text(body.path("role"), "role"));
         String token = Tokens.mint();
         var grant = new Grant(
@@ -105,6 +105,7 @@ public final class TokenEndpoints implements Endpoints {
     }
 
     private void revoke(RoutingContext request) {
+        Params.order(request);
         // The token may be too new for this node's list.
         Replies.when(
                 request,

@@ -75,6 +75,7 @@ public record ClusterFolder(Path path) {
         }
         writePrivate(folder.authorityKey(), Pem.of(authority.key()));
         Files.writeString(folder.authorityCertificate(), Pem.of(authority.certificate()));
+        folder.listMembers();
         // Last, since it marks the folder as complete.
         writePrivate(folder.adminToken(), token + "\n");
         return folder;
@@ -110,6 +111,7 @@ public record ClusterFolder(Path path) {
                 .filter(member -> before.listed(member.id()).isEmpty())
                 .forEach(member -> first.withArrayProperty("nodes").add(NodeFile.YAML.<JsonNode>valueToTree(member)));
         writePrivate(nodeFile(known.getFirst()), NodeFile.YAML.writeValueAsString(first));
+        listMembers();
         return id;
     }
 
@@ -133,6 +135,15 @@ public record ClusterFolder(Path path) {
         DurableFiles.write(
                 authorityCertificate(),
                 Pem.of(authority.shuttingOut(shutOut, Instant.now())).getBytes(US_ASCII));
+        listMembers();
+    }
+
+    private void listMembers() throws IOException {
+        var certificates = new StringBuilder();
+        for (int node : nodes()) {
+            certificates.append(Pem.of(config(node).credentials().certificate()));
+        }
+        DurableFiles.write(memberCertificates(), certificates.toString().getBytes(US_ASCII));
     }
 
     /** Deletes a stopped cluster: this folder, and what its nodes on this machine kept in memory. */
@@ -195,6 +206,11 @@ public record ClusterFolder(Path path) {
 
     public Path authorityCertificate() {
         return path.resolve("ca.pem");
+    }
+
+    /** The nodes' own certificates, for clients that heed no constraints in an authority's, such as Java's. */
+    public Path memberCertificates() {
+        return path.resolve("nodes.pem");
     }
 
     /** With its first certificate, which the nodes have and which names the cluster. {@code ca.pem} may be a later one. */

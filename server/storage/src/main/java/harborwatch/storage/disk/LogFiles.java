@@ -4,6 +4,7 @@ import harborwatch.raft.Entry;
 import harborwatch.raft.Eras;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -127,9 +128,10 @@ public final class LogFiles implements Closeable {
         Segment segment = Segment.empty(folder, start);
         channel = DirectFile.open(Files.createFile(segment.file()), StandardOpenOption.WRITE);
         if (busy) {
-            // A file that grows by appends is scattered, and each fsync then writes its extent tree too. Mapping
-            // nothing at its end is Java's way to give it a length and no blocks.
-            channel.map(FileChannel.MapMode.READ_WRITE, fileBytes, 0);
+            // A file that grows by appends is scattered, and each fsync then writes its extent tree too.
+            try (var file = new RandomAccessFile(segment.file().toFile(), "rw")) {
+                file.setLength(fileBytes);
+            }
         }
         position = 0;
         buffer.clear().put(OwnFormat.NAME);

@@ -1,0 +1,13 @@
+# A Java program with the JDK's own trust manager accepts a removed node's key under the new `ca.pem`
+
+- State: open
+- Kind: access
+- Found by: an independent check of 0.9.0
+- Test: `RemovedKeyTest.soDoesOneThatTrustsTheAuthority`
+
+The JDK ignores the name constraints of a trust anchor. Our own client checks them. Other Java programs are safe with `nodes.pem`, which lists the members'
+own certificates, but must be given it again after each `add`.
+
+All members' certificates have one issuer, so no file that trusts that issuer can shut one out for the JDK. The JDK does heed constraints in an intermediate.
+So a fix would give `ca.pem` a new root at each removal, which signs the old authority with the constraints, and have the running nodes serve that chain.
+Clients with the file of an earlier removal then need a chain that grows with each one, and the JDK stops at five links. It has not been built.
