@@ -1,5 +1,7 @@
 package harborwatch.api;
 
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.access.Grant;
@@ -61,6 +63,7 @@ final class StandardsTest {
     private final NameDirectory names = new NameDirectory(registry, () -> Instant.ofEpochMilli(nowMs.get()));
     private final Tokens tokens = new Tokens(Tokens.hash(TestServer.ADMIN), registry, registry);
     private final String origin;
+    private volatile Emergency emergency = Emergency.NONE;
     private volatile List<Integer> live = List.of(5, 3, 9, 1, 7);
     private volatile List<Integer> missingShards = List.of();
 
@@ -282,6 +285,26 @@ final class StandardsTest {
         }
     }
 
+    @Test
+    void takIsToldOfAnEmergencyAndOfItsEnd() throws Exception {
+        live = List.of(3);
+        emergency = Emergency.SART;
+        try (Stream<String> lines = server.http
+                .send(request(origin + "/v1/cot?interval_s=1").build(), HttpResponse.BodyHandlers.ofLines())
+                .body()) {
+            Iterator<String> events = lines.iterator();
+            assertThat(read(events.next(), "//@type")).isEqualTo("a-u-S");
+            assertThat(read(events.next(), "concat(//@uid, ' ', //@type, ' ', //link/@uid, ' ', //emergency/@type)"))
+                    .isEqualTo("harbor-watch.3-9-1-1 b-a-o-tbl harbor-watch.3 911 Alert");
+
+            emergency = Emergency.NONE;
+            nowMs.addAndGet(25_000);
+            assertThat(read(nextBesidesPings(events), "//@type")).isEqualTo("a-u-S");
+            assertThat(read(events.next(), "concat(//@uid, ' ', //@type, ' ', //emergency/@cancel)"))
+                    .isEqualTo("harbor-watch.3-9-1-1 b-a-o-can true");
+        }
+    }
+
     private CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
         var rows = new TrackRows();
         List<@Nullable Name> found = new ArrayList<>();
@@ -291,6 +314,7 @@ final class StandardsTest {
                 rows.setHead(row, 1, Status.LIVE, Kind.VESSEL, 0);
                 rows.setPosition(row, START_MS + id * 1000L, 390_000_000, id * 10_000_000, 5, Float.NaN);
                 rows.setIdentity(row, Identity.mmsi(id), null);
+                rows.setCondition(row, Condition.with(Condition.NONE, emergency));
                 found.add(names.find(Identity.mmsi(id)));
             }
         }

@@ -8,6 +8,11 @@ public final class CotEnvelope {
     public static final String UNKNOWN = "9999999.0";
     public static final String REMOVAL_TYPE = "t-x-d-d";
     public static final String PING_TYPE = "t-x-c-t";
+    /** TAK's 911 alert. It is an event of its own, whose uid is its sender's with the suffix. */
+    public static final String EMERGENCY_TYPE = "b-a-o-tbl";
+
+    public static final String EMERGENCY_SUFFIX = "-9-1-1";
+    public static final String CANCELLATION_TYPE = "b-a-o-can";
     public static final String REMOVAL_SUFFIX = ".removal";
     /** In the ping that ends a round in which some shard's tracks were out of sight. */
     public static final String PARTIAL = "<detail><remarks>partial</remarks></detail>";
@@ -20,6 +25,12 @@ public final class CotEnvelope {
         return open(track + REMOVAL_SUFFIX, REMOVAL_TYPE, TimeText.of(nowMs), nowMs) + NOWHERE
                 + "<detail><link uid=\"" + CotIds.OWN_UID_PREFIX + track
                 + "\" relation=\"none\" type=\"none\"/><__forcedelete/></detail></event>\n";
+    }
+
+    /** Takes back a track's emergency. */
+    public static String cancellation(String track, long nowMs) {
+        return open(track + EMERGENCY_SUFFIX, CANCELLATION_TYPE, TimeText.of(nowMs), nowMs) + NOWHERE
+                + "<detail><emergency cancel=\"true\">" + track + "</emergency></detail></event>\n";
     }
 
     /** TAK's own keep-alive, which it does not show. */

@@ -35,7 +35,7 @@ public sealed interface UpdateFrame {
 
         private static byte[] withFixedRows(int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
             ByteWriter out = begin(FIXED_ROWS, TAG, 96 * tracks.size() + lineage.remaining());
-            tracks.withoutConditions().write(out.putVarint(shard).putVarint(epoch));
+            FixedRows.write(out.putVarint(shard).putVarint(epoch), tracks);
             return end(out.putBytes(lineage));
         }
     }
@@ -78,7 +78,7 @@ public sealed interface UpdateFrame {
                 new Updates(
                         in.getVarintAsInt(),
                         in.getVarint(),
-                        isCompact ? PackedRows.readPublished(in) : TrackRows.read(in),
+                        isCompact ? PackedRows.readPublished(in) : FixedRows.read(in),
                         Lineage.read(in));
             case Cursor.TAG -> new Cursor(in.getString(), isCompact ? in.getVarint() : 0);
             default -> throw new FormatException("an update frame has the unknown type " + tag);

@@ -1,5 +1,8 @@
 package harborwatch.model;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -153,5 +156,22 @@ class UpdateFormatsTest {
         assertThat(read.tracks().version(0)).isEqualTo(412);
         assertThat(read.toBytes(UpdateFrame.FIXED_ROWS)).isEqualTo(bytes);
         assertThatThrownBy(() -> UpdateFrame.read(cutShort)).isInstanceOf(EOFException.class);
+    }
+
+    @Test
+    void theDefaultBinaryFormCarriesDistressWhereOlderReadersIgnoreIt() throws IOException {
+        char sart = Condition.with(Condition.NONE, Emergency.SART);
+        rows.setCondition(0, sart);
+        byte[] bytes = new UpdateFrame.Updates(5, 9, rows, lineage).toBytes(UpdateFrame.FIXED_ROWS);
+        ByteBuffer row = ByteBuffer.wrap(bytes).slice(9, 88).order(ByteOrder.LITTLE_ENDIAN);
+
+        var read = (UpdateFrame.Updates) UpdateFrame.read(new ByteArrayInputStream(bytes));
+
+        assertThat(row.get(8)).isEqualTo((byte) (TrackRows.FLAG_COASTING | 4));
+        assertThat(row.getLong(16)).isEqualTo(1799100903120L);
+        assertThat(List.of(row.getInt(24), row.getInt(28))).containsExactly(-232, 391041100);
+        assertThat(List.of(row.getFloat(32), row.getFloat(36), row.getFloat(44))).containsExactly(-4f, -3f, 4.2f);
+        assertThat(row.getChar(64)).isEqualTo(sart);
+        assertThat(json(read.tracks(), read.lineage())).isEqualTo(json(rows, lineage));
     }
 }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries a cluster's Cursor-on-Target stream to TAK, which speaks plain TCP and UDP but not HTTP. A node knows only what
- * it sent on one connection, so the relay removes the tracks that ended between two.
+ * it sent on one connection, so the relay takes back the tracks and emergencies that ended between two.
  */
 public final class CotRelay {
     private static final Logger log = LoggerFactory.getLogger(CotRelay.class);
@@ -30,9 +30,10 @@ public final class CotRelay {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private static final Pattern HEAD = Pattern.compile("<event [^>]*?uid=\"" + Pattern.quote(CotIds.OWN_UID_PREFIX)
-            + "(\\w+)[^>]*?type=\"([^\"]*)\"[^>]*? time=\"([^\"]*)\"");
+            + "([\\w-]+)[^>]*?type=\"([^\"]*)\"[^>]*? time=\"([^\"]*)\"");
 
     private final Consumer<String> tak;
+    /** By uid, without our prefix. */
     private final Set<String> shown = new HashSet<>();
     /** Those that were shown before this connection, which has not named them yet. */
     private final Set<String> unheard = new HashSet<>();
@@ -83,16 +84,22 @@ public final class CotRelay {
         }
         unheard.remove(head.group(1));
         switch (head.group(2)) {
-            case CotEnvelope.REMOVAL_TYPE -> shown.remove(head.group(1));
+            case CotEnvelope.REMOVAL_TYPE, CotEnvelope.CANCELLATION_TYPE -> shown.remove(head.group(1));
             case CotEnvelope.PING_TYPE -> {
                 if (!event.contains(CotEnvelope.PARTIAL)) {
                     long nowMs = Instant.parse(head.group(3)).toEpochMilli();
-                    unheard.forEach(track -> tak.accept(CotEnvelope.removal(track, nowMs)));
+                    unheard.forEach(uid -> tak.accept(withdrawal(uid, nowMs)));
                     shown.removeAll(unheard);
                     unheard.clear();
                 }
             }
             default -> shown.add(head.group(1));
         }
+    }
+
+    private static String withdrawal(String uid, long nowMs) {
+        return uid.endsWith(CotEnvelope.EMERGENCY_SUFFIX)
+                ? CotEnvelope.cancellation(uid.replace(CotEnvelope.EMERGENCY_SUFFIX, ""), nowMs)
+                : CotEnvelope.removal(uid, nowMs);
     }
 }

@@ -34,6 +34,15 @@ final class CotRelayTest {
         assertThat(tak).noneMatch(event -> event.contains(CotEnvelope.REMOVAL_TYPE));
     }
 
+    @Test
+    void anEmergencyThatEndedBetweenTwoConnectionsIsCancelled() throws IOException {
+        String emergency = track("a1" + CotEnvelope.EMERGENCY_SUFFIX).replace("a-u-S", CotEnvelope.EMERGENCY_TYPE);
+        connection(track("a1") + emergency + PING);
+        connection(track("a1") + PING + PING);
+
+        assertThat(tak).containsExactly(track("a1"), CotEnvelope.cancellation("a1", NOW), PING, PING);
+    }
+
     private void connection(String events) throws IOException {
         tak.clear();
         relay.follow(new BufferedReader(new StringReader(events)));

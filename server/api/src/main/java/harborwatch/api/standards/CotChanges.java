@@ -1,5 +1,9 @@
 package harborwatch.api.standards;
 
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Kind;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import com.google.common.collect.Iterators;
 import harborwatch.model.CotEnvelope;
 import harborwatch.model.TrackRows;
@@ -16,7 +20,7 @@ final class CotChanges {
     /** A moored ship may not change for minutes, and must not go stale meanwhile. */
     private static final long REPEAT_AFTER_MS = CotEnvelope.STALE_AFTER_MS / 3;
 
-    private record Told(long version, long atMs) {}
+    private record Told(long version, long atMs, boolean inDistress) {}
 
     private Long2ObjectMap<Told> told = new Long2ObjectOpenHashMap<>();
 
@@ -26,11 +30,16 @@ final class CotChanges {
         Long2ObjectMap<Told> gone = told;
         told = new Long2ObjectOpenHashMap<>(rows.size());
         IntStream.Builder due = IntStream.builder();
+        var cancelled = new LongArrayList();
         for (int row = 0; row < rows.size(); row++) {
             Told last = gone.remove(rows.id(row));
             if (last == null || last.version != rows.version(row) || nowMs - last.atMs >= REPEAT_AFTER_MS) {
                 due.add(row);
-                last = new Told(rows.version(row), nowMs);
+                boolean inDistress = Condition.emergency(rows.condition(row)) != Emergency.NONE;
+                if (last != null && last.inDistress && !inDistress) {
+                    cancelled.add(rows.id(row));
+                }
+                last = new Told(rows.version(row), nowMs, inDistress);
             }
             told.put(rows.id(row), last);
         }
@@ -41,13 +50,25 @@ final class CotChanges {
             told.putAll(gone);
             gone.clear();
         }
-        Stream<String> changes =
-                due.build().mapToObj(row -> CotEvents.track(TrackProperties.of(tracks, row), rows.kind(row), nowMs));
+        gone.long2ObjectEntrySet().stream()
+                .filter(last -> last.getValue().inDistress)
+                .forEach(last -> cancelled.add(last.getLongKey()));
+        Stream<String> changes = due.build().mapToObj(row -> eventsOf(tracks, row, nowMs));
+        Stream<String> cancellations =
+                cancelled.longStream().mapToObj(id -> CotEnvelope.cancellation(TrackRows.idText(id), nowMs));
         Stream<String> removals =
                 gone.keySet().longStream().mapToObj(id -> CotEnvelope.removal(TrackRows.idText(id), nowMs));
         return Iterators.concat(
                 changes.iterator(),
+                cancellations.iterator(),
                 removals.iterator(),
                 List.of(CotEnvelope.ping(nowMs, partial)).iterator());
+    }
+
+    private static String eventsOf(TrackList tracks, int row, long nowMs) {
+        TrackProperties track = TrackProperties.of(tracks, row);
+        Kind kind = tracks.rows().kind(row);
+        String event = CotEvents.track(track, kind, nowMs);
+        return track.emergency() == null ? event : event + CotEvents.emergency(track, kind, nowMs);
     }
 }

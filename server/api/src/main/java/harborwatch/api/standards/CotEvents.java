@@ -15,11 +15,19 @@ import org.jspecify.annotations.Nullable;
 final class CotEvents {
     private CotEvents() {}
 
+    /** TAK sounds its alarm only for an event of this type. The link ties it to the track's. */
+    static String emergency(TrackProperties track, Kind kind, long nowMs) {
+        String label = escape(labelOf(track));
+        return CotEnvelope.open(
+                        track.track() + CotEnvelope.EMERGENCY_SUFFIX, CotEnvelope.EMERGENCY_TYPE, track.time(), nowMs)
+                + pointOf(track)
+                + "<detail><link uid=\"" + CotIds.OWN_UID_PREFIX + track.track() + "\" type=\"" + CotIds.typeOf(kind)
+                + "\" relation=\"p-p\"/><contact callsign=\"" + label + "-Alert\"/><emergency type=\"911 Alert\">"
+                + label + "</emergency><remarks>" + track.emergency() + "</remarks></detail></event>\n";
+    }
+
     static String track(TrackProperties track, Kind kind, long nowMs) {
-        String label = Stream.of(track.name(), track.callsign(), track.identity(), track.track())
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElseThrow();
+        String label = labelOf(track);
         if (track.emergency() != null) {
             label = track.emergency().toUpperCase(Locale.ROOT) + " " + label;
         }
@@ -34,11 +42,21 @@ final class CotEvents {
                 .filter(Objects::nonNull)
                 .collect(Collectors.joining(" "));
         return CotEnvelope.open(track.track(), type, track.time(), nowMs)
-                + CotEnvelope.point(
-                        number(track.lat()), number(track.lon()), number(track.altM()), number(track.errM()))
+                + pointOf(track)
                 + "<detail><contact callsign=\"" + escape(label) + "\"/><track speed=\"" + number(track.speedMps())
                 + "\" course=\"" + number(track.courseDeg()) + "\"/><remarks>" + escape(remarks)
                 + "</remarks></detail></event>\n";
+    }
+
+    private static String labelOf(TrackProperties track) {
+        return Stream.of(track.name(), track.callsign(), track.identity(), track.track())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String pointOf(TrackProperties track) {
+        return CotEnvelope.point(number(track.lat()), number(track.lon()), number(track.altM()), number(track.errM()));
     }
 
     /** The schema's decimals allow no exponent. */
