@@ -1,7 +1,5 @@
 package harborwatch.api;
 
-import harborwatch.model.Condition;
-import harborwatch.model.Emergency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.access.Grant;
@@ -16,6 +14,8 @@ import harborwatch.api.standards.NameEndpoints;
 import harborwatch.api.standards.OgcEndpoints;
 import harborwatch.control.registry.Registry;
 import harborwatch.model.Bbox;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Name;

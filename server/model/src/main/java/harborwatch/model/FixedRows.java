@@ -31,7 +31,8 @@ final class FixedRows {
             rows.add(in.getLong());
             long head = in.getLong();
             Status status = Status.of((int) (head >>> 16) & 0xff);
-            rows.setHead(row, head >>> 24, status, Kind.of((int) (head >>> 8) & 0xff), (int) head & 0xff & ~IN_DISTRESS);
+            rows.setHead(
+                    row, head >>> 24, status, Kind.of((int) (head >>> 8) & 0xff), (int) head & 0xff & ~IN_DISTRESS);
             long time = in.getLong();
             int lonE7 = in.getInt();
             int latE7 = in.getInt();

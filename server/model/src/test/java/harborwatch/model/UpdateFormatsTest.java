@@ -1,8 +1,5 @@
 package harborwatch.model;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +9,10 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -170,7 +170,8 @@ class UpdateFormatsTest {
         assertThat(row.get(8)).isEqualTo((byte) (TrackRows.FLAG_COASTING | 4));
         assertThat(row.getLong(16)).isEqualTo(1799100903120L);
         assertThat(List.of(row.getInt(24), row.getInt(28))).containsExactly(-232, 391041100);
-        assertThat(List.of(row.getFloat(32), row.getFloat(36), row.getFloat(44))).containsExactly(-4f, -3f, 4.2f);
+        assertThat(List.of(row.getFloat(32), row.getFloat(36), row.getFloat(44)))
+                .containsExactly(-4f, -3f, 4.2f);
         assertThat(row.getChar(64)).isEqualTo(sart);
         assertThat(json(read.tracks(), read.lineage())).isEqualTo(json(rows, lineage));
     }

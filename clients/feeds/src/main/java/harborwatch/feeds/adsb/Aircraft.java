@@ -24,6 +24,9 @@ final class Aircraft {
     /** A receiver hears a squawk only when a radar asks for it. */
     private static final long EMERGENCY_LIFE_MS = 60_000;
 
+    /** A few turns of a radar, and a few of ADS-B's status messages. */
+    private static final long DOUBT_LIFE_MS = 30_000;
+
     /** {@code feet} may be NaN. */
     record Fix(long timeMs, double lat, double lon, double feet, float errM) {}
 
@@ -43,6 +46,9 @@ final class Aircraft {
     private Emergency emergency = Emergency.NONE;
     private long emergencyMs;
     private boolean bySquawk;
+    private long checkedMs = -DOUBT_LIFE_MS - 1;
+    private Emergency doubted = Emergency.NONE;
+    private long doubtedMs;
 
     Aircraft(int address) {
         this.address = address;
@@ -68,6 +74,28 @@ final class Aircraft {
         if (stated != Emergency.NONE || bySquawk) {
             setEmergency(timeMs, stated);
             bySquawk = true;
+        }
+    }
+
+    /** ADS-B has stated its state, under a checksum. */
+    void onCheckedState(long timeMs) {
+        checkedMs = timeMs;
+        doubted = Emergency.NONE;
+    }
+
+    /**
+     * A reply's address is laid over its parity, so one wrong bit makes it another aircraft's. An emergency for which there is
+     * that suspicion counts only when the next reply repeats it.
+     */
+    void onReply(long timeMs, Emergency stated, boolean neighbourHasIt) {
+        boolean isSuspect = stated != Emergency.NONE
+                && stated != emergencyAt(timeMs)
+                && (neighbourHasIt || Math.abs(timeMs - checkedMs) <= DOUBT_LIFE_MS);
+        boolean isRepeat = stated == doubted && Math.abs(timeMs - doubtedMs) <= DOUBT_LIFE_MS;
+        doubted = stated;
+        doubtedMs = timeMs;
+        if (!isSuspect || isRepeat) {
+            setSquawk(timeMs, stated);
         }
     }
 
@@ -116,7 +144,7 @@ final class Aircraft {
         }
     }
 
-    private Emergency emergencyAt(long timeMs) {
+    Emergency emergencyAt(long timeMs) {
         return Math.abs(timeMs - emergencyMs) <= EMERGENCY_LIFE_MS ? emergency : Emergency.NONE;
     }
 }

@@ -18,6 +18,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Raw ADS-B frames in hex, one a line: {@code *8D...;} as receivers serve them on port 30002, or after a time. */
@@ -149,16 +150,25 @@ public final class ModeSDecoder extends LineDecoder {
 
     /**
      * An answer to a radar, in which alone an older transponder gives its squawk. The address is laid over the parity, so a
-     * damaged reply names no aircraft that is known.
+     * damaged reply seldom names an aircraft that is known.
      */
     private void onIdentityReply(long timeMs) {
         Sender sender = senders.get(overlay());
         if (sender != null && timeMs != NO_TIME) {
-            sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 19)));
+            Emergency stated = Emergency.ofSquawk(SquitterFields.squawk(frame, 19));
+            sender.aircraft.onReply(timeMs, stated, stated != Emergency.NONE && neighbourHas(stated, timeMs));
             sender.aircraft.reportState(out, sensor, timeMs, OTHER_LINE, place);
         } else {
             skip(OTHER_LINE);
         }
+    }
+
+    /** Of the aircraft whose addresses differ by one bit from the reply's. */
+    private boolean neighbourHas(Emergency emergency, long timeMs) {
+        int address = overlay();
+        return IntStream.range(0, 24)
+                .mapToObj(bit -> senders.get(address ^ 1 << bit))
+                .anyMatch(other -> other != null && other.aircraft.emergencyAt(timeMs) == emergency);
     }
 
     /** In this alone a transponder without ADS-B states its address, so that its other replies can be believed. */
@@ -196,6 +206,7 @@ public final class ModeSDecoder extends LineDecoder {
         } else if (type == 19 && !isFromGroundStations()) {
             onVelocity(sender.aircraft, timeMs);
         } else if (frame.unsigned(32, 8) == EMERGENCY_STATUS) {
+            sender.aircraft.onCheckedState(timeMs);
             Emergency bySquawk = Emergency.ofSquawk(SquitterFields.squawk(frame, 43));
             sender.aircraft.setEmergency(
                     timeMs,
@@ -206,6 +217,7 @@ public final class ModeSDecoder extends LineDecoder {
                 sender.aircraft.givesHeading = frame.unsigned(84, 1) == 1;
             }
         } else if (frame.unsigned(32, 8) == SQUAWK_OF_VERSION_1) {
+            sender.aircraft.onCheckedState(timeMs);
             sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 40)));
         } else if (type == 29 && frame.unsigned(37, 2) == 0 && frame.unsigned(42, 1) == 0) {
             // Version 1 of the target state ends with the emergency status.

@@ -49,6 +49,7 @@ public final class AisCsvDecoder extends LineDecoder {
     private final Sensor sensor = out.sensor("ais", "");
     private @Nullable CsvColumns columns;
     private @Nullable CsvZones zones;
+    private @Nullable CsvAircraft aircraft;
     // The lines so far of a row whose quoted field goes on.
     private final ByteArrayOutputStream unclosed = new ByteArrayOutputStream();
     private String unclosedPlace = "";
@@ -183,7 +184,7 @@ public final class AisCsvDecoder extends LineDecoder {
             throw new FormatException(
                     "the header has no time column; name it BaseDateTime, Timestamp or Time (" + place.get() + ")");
         }
-        if (!header.has(Column.MMSI)) {
+        if (!header.has(Column.MMSI) && !header.isOfAircraft()) {
             out.assume("the header has no MMSI column, so the positions have no identities");
         }
         if (header.has(Column.STATION_TYPE)) {
@@ -191,6 +192,7 @@ public final class AisCsvDecoder extends LineDecoder {
         }
         columns = header;
         zones = new CsvZones(out, header);
+        aircraft = new CsvAircraft(out, header);
         timestamps.beginTable();
         noteHeading(header.latitude(), header.heading(Column.LAT));
         noteHeading(header.longitude(), header.heading(Column.LON));
@@ -222,6 +224,8 @@ public final class AisCsvDecoder extends LineDecoder {
             skip(ROUNDED_TIME);
         } else if (timeMs == NO_TIME) {
             skip(BAD_TIME);
+        } else if (Objects.requireNonNull(aircraft).has(fields)) {
+            aircraft.report(fields, timeMs, lat, lon, place);
         } else if (mmsi != Math.rint(mmsi) || mmsi < 0 || mmsi >= 1 << 30) {
             skip(BAD_MMSI);
         } else if (mmsi % 1_000_000 == 0

@@ -26,14 +26,18 @@ final class CsvColumns {
         LAT(DEGREES, "lat latitude y"),
         LON(DEGREES, "lon longitude long lng x"),
         MMSI(NONE, "mmsi mmsinumber userid ssvid"),
-        TIME(NONE, "basedatetime timestamp datetime msgtime tstamp positiontime dtpos time utc epoch unixtime ts t"),
+        ICAO(NONE, "icao24 icaoaddress icaohex hexident hexid modes icao hex"),
+        SQUAWK(NONE, "squawk"),
+        TIME(
+                NONE,
+                "lastposupdate timeposition basedatetime timestamp datetime msgtime tstamp positiontime dtpos time utc epoch unixtime ts t"),
         DATE(NONE, "date day"),
-        SPEED(KNOTS, "sog speedoverground groundspeed speed spd velocity"),
-        COURSE(DEGREES, "cog courseoverground course crs"),
+        SPEED(KNOTS, "sog speedoverground groundspeed speed spd velocity gs"),
+        COURSE(DEGREES, "cog courseoverground course crs truetrack"),
         NAME(NONE, "vesselname shipname name"),
         CALLSIGN(NONE, "callsign"),
         HEADING(DEGREES, "heading trueheading hdg"),
-        ALTITUDE(METRES, "altitude alt"),
+        ALTITUDE(METRES, "altitude alt baroaltitude geoaltitude altbaro altgeom"),
         STATUS(NONE, "navigationalstatus navigationstatus navstatus navstat status"),
         SHIP_TYPE(NONE, "vesseltype shiptype"),
         LENGTH(METRES, "length loa"),
@@ -90,6 +94,11 @@ final class CsvColumns {
                 return;
             }
         }
+        // In a table of ships, that would be a track's number.
+        if (isOfAircraft() && !has(Column.COURSE) && names.contains("track")) {
+            fieldOf[Column.COURSE.ordinal()] = names.indexOf("track");
+            factorOf[Column.COURSE.ordinal()] = 1;
+        }
     }
 
     /** Takes the best heading whose unit is known, or else one with brackets that are not understood. */
@@ -128,7 +137,7 @@ final class CsvColumns {
         }
     }
 
-    private static String plain(String text) {
+    static String plain(String text) {
         return PUNCTUATION
                 .matcher(text.toLowerCase(Locale.ROOT).replace('×', 'x').replace('*', 'x'))
                 .replaceAll("");
@@ -200,6 +209,12 @@ final class CsvColumns {
 
     String heading(Column column) {
         return has(column) ? headings.get(field(column)) : "";
+    }
+
+    boolean isOfAircraft() {
+        return has(Column.ICAO)
+                || has(Column.SQUAWK)
+                || plain(heading(Column.ALTITUDE)).contains("baro");
     }
 
     boolean hasOutline() {

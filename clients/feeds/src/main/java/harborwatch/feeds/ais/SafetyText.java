@@ -6,20 +6,79 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells whether a ship's free text is its own distress call, or the end of one. A word counts against a call only where it
- * stands in a phrase that says so. In doubt, it is a call.
+ * What a ship's free text says of distress. It is a call only in the form of one: it opens with the signal or the casualty, or
+ * tells of that in the first person. Whatever else speaks of trouble is left to a person, so a wording that nobody foresaw
+ * is neither an alarm nor lost. See journal/safety-texts.md.
+ *
+ * @param signal {@link Emergency#NONE} if the text cancels its sender's distress, and null if it is neither that nor a call
+ * @param needsJudging whether a person must read it
  */
-final class SafetyText {
-    private static final String SIGNAL =
-            "(MAY ?DAY|SOS|DISTRESS|MOB|SART|EPIRB|(MAN|PERSON) OVER ?BOARD|ABANDON(ING)? SHIP)";
+record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
+    private static final String OVERBOARD = "(MAN|PERSON|CREW|CREWMAN|CHILD|PASSENGER) OVER ?BOARD";
+    private static final String SIGNAL = "(MAY ?DAY|SOS|DISTRESS|MOB|SART|EPIRB|" + OVERBOARD + "|ABANDON(ING)? SHIP)";
     private static final String PRACTICE =
-            "(TEST(S|ED|ING|ALARM|MODE|RUN|MSG|MESSAGE|CALL|(TEST)+|\\d+)?|DRILL|EXERCISE)";
+            "(TEST(S|ED|ING|ALARM|MODE|RUN|MSG|MESSAGE|CALL|(TEST)+|\\d+)?|DRILLS?|EXERCISES?|PRACTI[CS]E|SIMULAT\\w+)";
     private static final String KIND_OF_PRACTICE =
             "( (FIRE|(LIFE ?|RESCUE )?BOAT|SAFETY|TRAINING|MUSTER|RADIO|ROUTINE|MOB))*";
     private static final String CASUALTY =
-            "(SINK(ING|S)|SUNK|FIRE|BURNING|EXPLOSION|FLOOD\\w*|TAKING( ON| IN)? WATER|CAPSIZ\\w+|AGROUND"
+            "(SINK(ING|S)|SUNK|FIRE|BURNING|EXPLOSION|FLOOD(ING|ED)|TAKING( ON| IN)? WATER|CAPSIZ\\w+|AGROUND"
                     + "|COLLISION|LISTING|ADRIFT|DISABLED|OVER ?BOARD|MOB|ABANDON(ING)? SHIP|INJUR\\w+|PIRA\\w+|ATTACK\\w*)";
+    private static final String PLEA = "(HELP|NEED\\w*|REQUIRE\\w*|REQUEST\\w*|SEND|STILL|MISSING)";
     private static final Pattern SPELT_OUT = words("S O S|M A Y D A Y");
+
+    /** Too many words here cost an officer a glance. Too few lose a call. */
+    private static final String TROUBLE_WORDS = SIGNAL + "|" + CASUALTY
+            + "|\\w*MA[YI] ?DA[YI]\\w*|MAYDY|MADAY|M ?AIDE[RZ]|(SOS)+|DISTRES\\w*|PAN ?PAN\\w*|EMERGEN\\w+|HELP\\w*|HLP|SAVE (US|ME|OUR)"
+            + "|(?<!NO |TUG |PILOT )ASSISTANCE|RESCUED?|MEDEVAC|MEDICAL|DOCTOR|UNCONSCIOUS|HEART ATTACK|BLEEDING|DYING|DEAD"
+            + "|STROKE|BREATHING|HURT|WOUND\\w*|CASUALT\\w+|URGENT\\w*|SWEPT|WASHED|FELL|DRIFTING|RAMMED|HIT|BROKEN?|SHOTS?|PUMPS?"
+            + "|WATER|LIST|SHIFTED|DIVERS?|SWIMMERS?|EXPLOD\\w+|BURN[TS]|LOST|CRACKED|DAMAGED?"
+            + "|SINK|SANK|SINKNG|DROWN\\w*|GOING (DOWN|UNDER)|FOUNDER\\w*|ABANDON\\w*|(LIFE ?)?RAFT|(IN|INTO) THE SEA"
+            + "|HOLED|LEAK\\w*|INGRESS|SWAMPED|OVERTURNED|DISMASTED|BREAKING UP|ON (THE )?(ROCKS|REEF)"
+            + "|GROUNDED|COLLIDED|STRUCK|SMOKE|FLAMES|ABLAZE|FLARES?|MISSING|TRAPPED|HIJACK\\w*|ARMED|BOARDED|IN (GRAVE )?(DANGER|TROUBLE)"
+            + "|NO (POWER|STEERING|PROPULSION|ENGINES?)|(ENGINE|STEERING) FAIL\\w*"
+            + "|SOCORRO|AUXILIO|AYUDA|HUNDI\\w+|SECOURS|DETRESSE|NAUFRAG\\w+|HILFE|SEENOT|AIUTO|SOCCORSO|IMDAT|VOITHEIA";
+
+    private static final Pattern TROUBLE = words(TROUBLE_WORDS);
+
+    /** What a beacon sends when its test button is pressed. */
+    private static final Pattern BEACON_TEST = Pattern.compile("(AIS )?(SART|MOB|EPIRB) TEST");
+
+    private static final String ADDRESS =
+            "^((TO )?ALL (SHIPS|STATIONS|VESSELS) |(COAST ?GUARD|MRCC|VTS|HELP|URGENT|EMERGENCY|WARNING|ATTENTION|KEEP CLEAR|_) )*";
+
+    /** After one of these the signal is what the text talks about, as in "MAYDAY IN PROGRESS" or "SOS HEARD". */
+    private static final String TALK =
+            " (\\?|(IS|WAS|ARE|WERE|HAS BEEN|MEANS|SHOULD|MUST|ONLY|OR|FROM|FOR|OF|BY|IN PROGRESS|IN FORCE"
+                    + "|ONGOING|ON (CH|VHF)\\w*|WORKING|TRAFFIC|SITUATION|CALLS|SIGNALS?|PROCEDURES?|TRAINING|RELAY\\w*|OVER$|ENDED|RRR"
+                    + "|((CALL|ALERT|MESSAGE) )?(\\w*HEARD|SEEN|SIGHTED|RECEIVED|REPORTED|COPIED|ACK\\w*|UNDERSTOOD|FROM|IS|WAS))\\b)";
+
+    /** "SOS" and "MAY DAY" have other meanings. As signals they are followed by only a name, or somewhere a position, its trouble or its speaker. */
+    private static final String MESSAGE = "(( \\w+){0,3}$| (.* )?(" + TROUBLE_WORDS + "|" + PLEA
+            + "|_|WE|I|OUR|MY|ME|US|THIS IS|ANY(ONE|BODY)|POB|\\d+( \\d+)* ?[NS]\\w*)\\b)";
+
+    /** All that may follow a bare casualty. "SINKING BARGE" and "MAN OVERBOARD REPORTED" are somebody else's. */
+    private static final String AS_A_CALL = "($| (" + PLEA + "|" + SIGNAL + "|" + CASUALTY
+            + "|_|WE|I|THIS IS|AT|POS\\w*|PSN|LAT\\w*|IN POS\\w*|\\d\\w*|FAST|NOW|PLEASE|PLS|KEEP CLEAR|(PORT|STARBOARD|STBD) SIDE)\\b)";
+
+    private static final String NAME_WORD = "(\\w+ (?<!ING |ED |HEARD |SAY |CALL |TO |THE |YOUR ))";
+    private static final String REPEATS = "( ?MAY ?DAY| ?SOS)*+\\b(?!" + TALK + ")";
+
+    private static final Pattern CALL = Pattern.compile(
+            ADDRESS + "(THIS IS " + NAME_WORD + "{1,3})?(MAYDAY" + REPEATS + "|(MAY DAY|SOS)" + REPEATS + MESSAGE + ")"
+                    + "|" + ADDRESS + NAME_WORD + "{0,2}(MAY ?DAY ?MAY ?DAY|SOS ?SOS)" + REPEATS
+                    + "|" + ADDRESS + "((VESSEL|SHIP|BOAT)( IS)? (?=SINKING))?(SINKING|" + OVERBOARD
+                    + "|ABANDON(ING)? SHIP|DISTRESS( ALERT| CALL)?|(SART|EPIRB|MOB) ACTIVE)" + AS_A_CALL
+                    + "|" + ADDRESS + "((VESSEL|SHIP|BOAT) )?IN DISTRESS (HELP|NEED|REQUIRE|SINKING)\\b"
+                    + "|" + ADDRESS + "MOB($| (MOB|AT|POS\\w*|\\d{1,4}( \\d+)* ?[NS]\\w*)\\b)"
+                    + "|^(MAY ?DAY|SOS) .*\\bSTILL " + CASUALTY);
+
+    private static final Pattern OWN_CASUALTY =
+            Pattern.compile("\\b((WE ARE|WE RE|I AM|I M|(MY|OUR) (VESSEL|SHIP|BOAT|YACHT) IS)"
+                    + "( NOW| STILL)? (SINKING|IN DISTRESS|ON FIRE|CAPSIZING|ABANDONING( SHIP)?)|(WE HAVE( A)?|I HAVE( A)?|OUR|MY) "
+                    + OVERBOARD + "(?=" + AS_A_CALL
+                    + ")|NOT IGNORE (MY|OUR) MAY ?DAY)\\b(?! \\?| (AN?|THE|PILES?|WATCH|DUTY)\\b)");
+    private static final Pattern SUPPOSES =
+            words("IF|WHEN|UNLESS|WHETHER|CASE|THINK|SAY|SAYS|SAID|REPORTS?|REPORTED|HEARD|WHO|WHY");
 
     /** As in "THIS IS NOT A DRILL", or "INJURED DURING LIFEBOAT DRILL". Such words are taken out first. */
     private static final Pattern DENIED = words(
@@ -54,7 +113,7 @@ final class SafetyText {
             words("CANCEL\\w*( MY| OUR| THE| OF| LAST| PREVIOUS| EARLIER| FALSE| ACCIDENTAL| DSC| VHF| AIS)* (" + SIGNAL
                     + "|ALERT|ALARM)"
                     + "|" + SIGNAL + "( ALERT| CALL| MESSAGE| IS| WAS| HAS| BEEN| NOW| SENT| ACTIVATED| PLEASE)*"
-                    + " (CANCEL\\w*(?! (MY|OUR|THE|ALL) (?!" + SIGNAL
+                    + " (CANCELL?ED|CANCEL\\w*(?! (MY|OUR|THE|ALL) (?!" + SIGNAL
                     + "))|FINI|FEENEE|IN ERROR|BY (MISTAKE|ACCIDENT))"
                     + "|^CANCEL$|SEELONCE FEENEE|SILENCE FINI|FALSE AL(ARM|ERT)");
     /** These words also stand in true calls, so they cancel only as the whole text. */
@@ -63,69 +122,55 @@ final class SafetyText {
                     + "|DISTRESS( TRAFFIC)?( IS| NOW)* (OVER|ENDED|FINISHED)"
                     + "|((?!MAY ?DAY|SOS|SINKING)\\w+ )*" + SIGNAL + "( ALERT| CALL| IS| WAS| NOW)* OFF");
 
-    private static final Pattern ONLY_ANSWERS =
-            Pattern.compile("(ROGER|COPY|COPIED|WHO (SENT|CALLED|IS CALLING))( THE)? " + SIGNAL + "|" + SIGNAL
-                    + " (ACKNOWLEDGED|COPIED)");
-    private static final Pattern EXERCISE = words("^" + PRACTICE + "|" + PRACTICE + "( ONLY)?$|(IS|ONLY|FOR)( AN?)? "
-            + PRACTICE + "|" + SIGNAL + "( ALERT| CALL)? " + PRACTICE + "|" + PRACTICE + " " + SIGNAL);
-    /** The radio phrases for another ship's distress. */
-    private static final Pattern PASSED_ON =
-            words("^SECURITE|" + SIGNAL + " (RELAY|RECEIVED)|(RELAY\\w*|RECEIVED|SEELONCE"
-                    + "|SILENCE|YOUR|HEARD|RESPONDING TO|PROCEEDING TO|ASSISTING)( AN?| THE| OF)? " + SIGNAL);
+    private static final Pattern ASKS =
+            Pattern.compile("\\?|\\b(YOU|YOUR|IF|WHO|WHY|HOW)\\b|^(IS|WAS|HAS|DID|CAN|SHOULD) ");
+    private static final Pattern MAY_GO_ON = words(CASUALTY + "|" + PLEA);
+    private static final Pattern EXERCISE = words(PRACTICE);
 
     /** The standard acknowledgement names the casualty first, and so opens like a call. */
     private static final Pattern ACKNOWLEDGES =
-            words("THIS IS( (?!ANY|SOME|HA[SV]|WHO|DID|IF)\\w+){1,3} RECEIVED MAY ?DAY$");
+            words("THIS IS( (?!ANY|SOME|HA[SV]|WHO|DID|IF)\\w+){1,3} (RECEIVED|RRR) MAY ?DAY"
+                    + "|(SEELONCE|SILENCE) MAY ?DAY|^(MAY ?DAY )+RELAY|YOUR (POS\\w*|NAME|" + SIGNAL + ")");
 
-    private static final Pattern CALL = words("MAY ?DAY|SOS|^DISTRESS|DISTRESS (ALERT|CALL)|ABANDON(ING)? SHIP"
-            + "|(SART|EPIRB|MOB) ACTIVE|(WE ARE|WE RE|I AM|I M) (SINKING|IN DISTRESS)");
-    /** These are a call unless the text is about somebody else, or says that all is well. */
-    private static final Pattern TROUBLE =
-            words("IN DISTRESS|SINKING(?! (CONTAINERS?|BUOY|DEBRIS|OBJECT|WRECK)\\b)|(MAN|PERSON) OVER ?BOARD"
-                    + "|^MOB($| AT| POS\\w*| \\d{1,4}( \\d+)* ?[NS]\\w*)|MOB MOB");
-
-    private static final Pattern ABOUT_OTHERS = words(
-            "(PROCEEDING|RESPONDING|EN ?ROUTE|HEADING) TO( AN?| THE| ASSIST)?"
-                    + "( VESSEL| SHIP| BOAT| YACHT| CRAFT| SCENE| ASSIST| \\w+$| \\w+ \\w+$)|(PROCEEDING|RESPONDING) TO $"
-                    + "|ASSISTING|SEARCHING(?! FOR (OUR|MY))|STANDING BY|TOWING AN?|(KEEP|STAY) CLEAR OF|LOOK ?OUT FOR|BEWARE OF|REPORTS? OF");
     private static final Pattern RECOVERED = words("OVER ?BOARD( \\w+){0,3} (RECOVERED|RESCUED|BACK ON ?BOARD)");
-    private static final Pattern UNFINISHED = words("STILL|MISSING|NEED\\w*|REQUIRE\\w*|HELP|SINKING|IN (THE )?WATER");
-    private static final Pattern OVERBOARD = words("MOB|(MAN|PERSON) OVER ?BOARD");
+    private static final Pattern UNFINISHED = words(PLEA + "|SINKING|IN (THE )?WATER");
+    private static final Pattern IS_OVERBOARD = words("MOB|" + OVERBOARD);
 
-    private SafetyText() {}
-
-    /** {@link Emergency#NONE} if the text cancels its sender's distress, and null if it says nothing of that. */
-    static @Nullable Emergency signalOf(String text) {
+    static SafetyText read(String text) {
         String words = SPELT_OUT
-                .matcher(text.replaceAll("[^A-Z0-9]+", " ").strip())
+                .matcher(text.replaceAll("[^A-Z0-9?]+", " ")
+                        .replaceAll(" ?\\?[ ?]*", " ? ")
+                        .strip())
                 .replaceAll(word -> word.group().replace(" ", ""));
         String plain = DENIED.matcher(words).replaceAll("_");
         Matcher opening = OPENING.matcher(plain);
         boolean opens = opening.find();
         String head = opens ? opening.group() : plain;
         String tail = plain.substring(head.length());
-        boolean cancels = CANCELS.matcher(head).find()
-                || (CANCELS.matcher(plain).find()
-                        && PLAINLY_CANCELS.matcher(tail).find());
-        if ((cancels && !(opens && GOES_ON.matcher(plain).find()))
+        boolean cancels = has(CANCELS, head) || (has(CANCELS, plain) && has(PLAINLY_CANCELS, tail));
+        if ((cancels && !(opens && has(GOES_ON, plain)))
                 || ONLY_CANCELS.matcher(plain).matches()) {
-            return Emergency.NONE;
+            return has(ASKS, plain)
+                    ? new SafetyText(null, true)
+                    : new SafetyText(Emergency.NONE, has(MAY_GO_ON, words));
         }
-        if (EXERCISE.matcher(head + CIRCUMSTANCE.matcher(tail).replaceAll("_")).find()
-                || PASSED_ON.matcher(head).find()
-                || ACKNOWLEDGES.matcher(plain).find()
-                || ONLY_ANSWERS.matcher(plain).matches()) {
-            return null;
+        boolean isDoubtful = has(EXERCISE, head + CIRCUMSTANCE.matcher(tail).replaceAll("_"))
+                || has(ACKNOWLEDGES, plain)
+                || (!opens && has(RECOVERED, plain) && !has(UNFINISHED, plain));
+        if (isDoubtful || !(has(CALL, plain) || tellsOfOwnCasualty(plain))) {
+            return new SafetyText(
+                    null, has(TROUBLE, words) && !BEACON_TEST.matcher(words).matches());
         }
-        Matcher trouble = TROUBLE.matcher(plain);
-        boolean isOwnTrouble = trouble.find()
-                && !ABOUT_OTHERS.matcher(plain).region(0, trouble.start()).find()
-                && (!RECOVERED.matcher(plain).find()
-                        || UNFINISHED.matcher(plain).find());
-        if (!isOwnTrouble && !CALL.matcher(plain).find()) {
-            return null;
-        }
-        return OVERBOARD.matcher(plain).find() ? Emergency.MAN_OVERBOARD : Emergency.DISTRESS;
+        return new SafetyText(has(IS_OVERBOARD, plain) ? Emergency.MAN_OVERBOARD : Emergency.DISTRESS, false);
+    }
+
+    private static boolean tellsOfOwnCasualty(String plain) {
+        Matcher statement = OWN_CASUALTY.matcher(plain);
+        return statement.find() && !has(SUPPOSES, plain.substring(0, statement.start()));
+    }
+
+    private static boolean has(Pattern phrases, String text) {
+        return phrases.matcher(text).find();
     }
 
     private static Pattern words(String phrases) {

@@ -31,7 +31,7 @@ final class ShipSignals {
     }
 
     void onText(Sensor sensor, int mmsi, String text, long timeMs, Supplier<String> place) {
-        Emergency emergency = SafetyText.signalOf(text);
+        Emergency emergency = SafetyText.read(text).signal();
         if (emergency == null) {
             out.skip(OTHER_TEXT, place);
         } else {

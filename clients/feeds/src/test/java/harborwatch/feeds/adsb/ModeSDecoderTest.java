@@ -168,6 +168,27 @@ final class ModeSDecoderTest {
                 .isEqualTo(isBelieved);
     }
 
+    @Test
+    void aReplyThatContradictsAdsbNeedsASecond() {
+        String calm = line(4, header().append(28 << 3 | 1, 8).append(0, 48));
+        String reply = reply(5 << 27 | SQUAWK_7700, ADDRESS).replace("1710504002", "" + (Heard.NOON + 2_000));
+
+        assertThat(after(calm + reply)).isEqualTo(Emergency.NONE);
+        assertThat(after(calm + reply + calm + reply)).isEqualTo(Emergency.NONE);
+        assertThat(after(calm + reply + reply)).isEqualTo(Emergency.SQUAWK_7700);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "9", "23"})
+    void aReplyThatMayBeOfANeighbouringAddressNeedsASecond(int bit) {
+        int other = ADDRESS ^ 1 << bit;
+        String inDistress = reply(0x5d << 24 | other, 0) + reply(5 << 27 | SQUAWK_7700, other);
+        String reply = reply(5 << 27 | SQUAWK_7700, ADDRESS);
+
+        assertThat(after(inDistress + reply)).isEqualTo(Emergency.NONE);
+        assertThat(after(inDistress + reply + reply)).isEqualTo(Emergency.SQUAWK_7700);
+    }
+
     private static String reply(int payload, int overlay) {
         int parity = ModeSDecoder.parity(new Bits().append(0, 56).append(payload, 32));
         return "1710504002 *%08X%06X;\n".formatted(payload, parity ^ overlay);

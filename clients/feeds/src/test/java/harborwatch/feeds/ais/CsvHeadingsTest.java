@@ -6,12 +6,41 @@ import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.feeds.Heard;
 import harborwatch.model.Emergency;
+import harborwatch.model.Kind;
 import harborwatch.model.Outline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class CsvHeadingsTest {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "icao24,velocity,heading,baroaltitude,squawk | 3c00a1,100,80,3048,7700",
+                "hex,gs,track,alt_baro,squawk | 3C00A1,194.4,80,10000,7700",
+                "ICAO address,Speed (km/h),Course,Altitude (ft),Squawk | 0x3c00a1,360,80,10000,7700",
+                "MMSI,ICAO,SOG,COG,Altitude (m),Squawk | ,3c00a1,194.4,80,3048,7700"
+            })
+    void aTableOfAircraftGivesAircraft(String headings, String cells) {
+        Heard heard = Heard.in("time,lat,lon," + headings + "\n" + NOON + ",54,7," + cells + "\n");
+
+        assertThat(heard.identities()).containsExactly("icao:3c00a1");
+        assertThat(heard.rows.kind[0]).isEqualTo(Kind.AIRCRAFT.code());
+        assertThat(heard.rows.speedMps[0]).isCloseTo(100, within(0.1f));
+        assertThat(heard.rows.courseDeg[0]).isEqualTo(80);
+        assertThat(heard.rows.altM[0]).isCloseTo(3048, within(0.1f));
+        assertThat(heard.emergencies()).containsExactly(Emergency.SQUAWK_7700);
+    }
+
+    @Test
+    void anAircraftsHeightOfUnknownUnitIsLeftOutAndNamed() {
+        Heard heard = Heard.in("time,lat,lon,icao24,altitude\n" + NOON + ",54,7,3c00a1,9000\n");
+
+        assertThat(heard.rows.altM[0]).isNaN();
+        assertThat(heard.assumptions).singleElement().asString().contains("feet or metres");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "SOG_knots, 19.44, COG_degrees, 90",

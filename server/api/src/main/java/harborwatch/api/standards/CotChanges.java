@@ -1,15 +1,15 @@
 package harborwatch.api.standards;
 
+import com.google.common.collect.Iterators;
 import harborwatch.model.Condition;
+import harborwatch.model.CotEnvelope;
 import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import com.google.common.collect.Iterators;
-import harborwatch.model.CotEnvelope;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
