@@ -58,7 +58,7 @@ groups:
           action: Find the shard with the highest lag, and check its nodes' disks and CPU.
       - alert: ObservationsShed
         expr: >-
-          sum(rate(harborwatch_observations_total{verdict="overload"}[1m])) > 0
+          sum(rate(harborwatch_observations_total{verdict=~"overload|full"}[1m])) > 0
           or sum(rate(harborwatch_ingest_requests_total{status="429"}[1m])) > 0
         for: 2m
         labels: {severity: warning}
@@ -84,7 +84,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: Shard {{ $labels.shard }} is near its 500,000 tracks, beyond which new objects are not shown.
+          summary: Shard {{ $labels.shard }} is near its 500,000 tracks, beyond which new objects are refused.
           action: Mute a sensor that invents objects, move some of the shard's cells, or add nodes.
       - alert: ObservationsMistimed
         expr: >-

@@ -44,7 +44,7 @@ final class StatusCommand extends AdminCommand {
         status.shards().stream()
                 .filter(shard -> shard.tracks() >= NEARLY_FULL)
                 .forEach(shard -> out.printf(
-                        "shard %d is full, or nearly: beyond %,d tracks, new objects are not shown%n%n",
+                        "shard %d is full, or nearly: beyond %,d tracks, new objects are refused%n%n",
                         shard.id(), Tracking.MOST_TRACKS));
         List<CellLoads.Cell> hottest =
                 admin.cells().stream().limit(HOTTEST_CELLS).toList();

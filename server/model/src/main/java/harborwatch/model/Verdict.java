@@ -12,7 +12,9 @@ public enum Verdict {
     OVERLOAD,
     MUTED,
     /** Another report was saved under this sensor's {@code seq}. A sender is told {@link #INVALID}, with the cause. */
-    REUSED;
+    REUSED,
+    /** Its worker has no room for another object. A sender is told {@link #OVERLOAD}, with the cause. */
+    FULL;
 
     /** A report older than this, by the cluster's clock, is late. */
     public static final long LATE_AFTER_MS = 30_000;
@@ -40,7 +42,7 @@ public enum Verdict {
 
     /** What a reply gives as the reason. Senders know only those that the interface lists. */
     public String reason() {
-        return (this == REUSED ? INVALID : this).label;
+        return (this == REUSED ? INVALID : this == FULL ? OVERLOAD : this).label;
     }
 
     /** The name in metrics and counts. */

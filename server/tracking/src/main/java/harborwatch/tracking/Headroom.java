@@ -4,6 +4,6 @@ package harborwatch.tracking;
 public interface Headroom {
     Headroom AMPLE = (_, _) -> true;
 
-    /** Hears what the tracker holds in each step. If this gives false, that step starts a track only for distress. */
+    /** Hears what the tracker holds after each step. If this gives false, the tracker is full: see {@link Tracking#hasRoomFor}. */
     boolean allowsMore(int owned, int ghosts);
 }

@@ -55,7 +55,7 @@ public final class Tracker implements Tracking {
     private final Lifecycle lifecycle;
     private final LateReports lateReports;
     private final Budget budget;
-    private final Headroom headroom;
+    private final Room room;
     private final Corrections corrections;
     private final Associator associator;
     private long reviewedUntilMs;
@@ -77,7 +77,7 @@ public final class Tracker implements Tracking {
     }
 
     private Tracker(Territory territory, LongSupplier newTrackIds, DoubleOdds doubleOdds, Headroom headroom) {
-        this.headroom = headroom;
+        room = new Room(tracks, headroom);
         changes = new Changes(tracks, queue, newTrackIds);
         budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, queue, changes, clock);
@@ -128,6 +128,11 @@ public final class Tracker implements Tracking {
     }
 
     @Override
+    public boolean hasRoomFor(Observations batch, int row) {
+        return room.takes(batch, row);
+    }
+
+    @Override
     public void observe(Observations batch, long nowMs) {
         enter(nowMs);
         queue.add(batch);
@@ -165,7 +170,6 @@ public final class Tracker implements Tracking {
     @Override
     public Step finishStep(long nowMs) {
         enter(nowMs);
-        tracks.isOutOfMemory = !headroom.allowsMore(tracks.owned(), tracks.ghosts());
         tracks.index.followSilentTracks();
         reviewWhatIsDue();
         queue.drain(this::take);
@@ -175,6 +179,7 @@ public final class Tracker implements Tracking {
         budget.open(FOLLOW_UP_MS);
         lifecycle.showProven(budget);
         tracks.index.followGrownTrails();
+        room.review();
         changes.seal();
         return new Step(
                 changes.rows,

@@ -11,7 +11,7 @@ import java.util.List;
  * from the caller and never goes back. No observation that passed validation may make a call throw.
  */
 public interface Tracking {
-    /** Beyond this many of its own, a tracker starts a track only for distress. */
+    /** Beyond this many of its own, a tracker is full: see {@link #hasRoomFor}. */
     int MOST_TRACKS = 500_000;
 
     /** For how long a supervisor's merge or end holds. It runs out in case the supervisor was wrong. */
@@ -27,6 +27,11 @@ public interface Tracking {
 
     /** Says that a track goes on under a new id, for the sake of those that a supervisor has merged into it. Each new tracker is told again. */
     default void noteNewId(long oldId, long newId) {}
+
+    /** False if the tracker is full, and the report is neither distress nor seems to be of an object that it follows. */
+    default boolean hasRoomFor(Observations batch, int row) {
+        return true;
+    }
 
     /** Applies or forwards each observation by the end of the step. The batch is not kept. */
     void observe(Observations batch, long nowMs);

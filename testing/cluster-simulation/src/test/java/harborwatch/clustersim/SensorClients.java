@@ -208,7 +208,7 @@ final class SensorClients {
                     case LATE -> ageMs > Verdict.LATE_AFTER_MS - CLOCK_ERROR_MS;
                     case FUTURE -> batch.time[refusal.row()] - sentAtMs > Verdict.FUTURE_AFTER_MS - CLOCK_ERROR_MS;
                     // The load is light, and every report is valid.
-                    case SAVED, INVALID, REUSED, FORBIDDEN, MUTED, OVERLOAD -> false;
+                    case SAVED, INVALID, REUSED, FORBIDDEN, MUTED, OVERLOAD, FULL -> false;
                 };
                 require(isTrue, Promise.TRUE_ANSWERS, "%s was %s at an age of %d ms", id, refusal.verdict(), ageMs);
                 require(

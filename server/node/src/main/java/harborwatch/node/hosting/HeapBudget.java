@@ -11,8 +11,8 @@ import java.util.function.IntPredicate;
 
 /**
  * Keeps the tracks of all shards that have a copy on this node to what its heap could hold if it had to run all their
- * workers. A worker needs three times the memory of a standby, and a takeover cannot be refused. So a shard starts no
- * new tracks while any of its nodes says that it is full. Thread-safe.
+ * workers. A worker needs three times the memory of a standby, and a takeover cannot be refused. So a shard refuses
+ * new objects while any of its nodes says that it is full. Thread-safe.
  */
 public final class HeapBudget {
     /** Measured with moving ships, on a worker, with its history and picture: see journal/bugs/default-heap-cannot-take-over.md. */
@@ -75,7 +75,7 @@ public final class HeapBudget {
                 ? Optional.empty()
                 : Optional.of(
                         ("its heap is full, or nearly: beyond %,d tracks in the shards that it has copies of, their new"
-                                        + " objects are not shown; give it more heap, or mute a sensor that invents objects")
+                                        + " objects are refused; give it more heap, or mute a sensor that invents objects")
                                 .formatted(mostTracks));
     }
 }

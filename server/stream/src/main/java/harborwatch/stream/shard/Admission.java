@@ -9,6 +9,7 @@ import harborwatch.stream.commit.IdSet.Group;
 import harborwatch.stream.commit.IdSet.Match;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.tracking.Tracking;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
@@ -25,6 +26,7 @@ final class Admission {
     private final SharedCells sharedCells;
     private final Observations admitted;
     private final LoadMeter meter;
+    private final Tracking tracker;
     private Group group = new Group(0, 0, "");
     private boolean isCellShared;
     // The newest admitted rows of the slice, which are copied together.
@@ -43,7 +45,8 @@ final class Admission {
             IdSet recordIds,
             SharedCells sharedCells,
             Observations admitted,
-            LoadMeter meter) {
+            LoadMeter meter,
+            Tracking tracker) {
         shard = territory.self();
         ownership = territory.ownership();
         this.logTime = logTime;
@@ -52,6 +55,7 @@ final class Admission {
         this.sharedCells = sharedCells;
         this.admitted = admitted;
         this.meter = meter;
+        this.tracker = tracker;
     }
 
     Pending.Reply judge(Slice slice) {
@@ -96,6 +100,9 @@ final class Admission {
         meter.noteOffered(leaf);
         if (ifNew != Verdict.SAVED) {
             return ifNew;
+        }
+        if (!tracker.hasRoomFor(batch, row)) {
+            return Verdict.FULL;
         }
         recordIds.add(group, batch.seq[row], fingerprint);
         if (isCellShared) {

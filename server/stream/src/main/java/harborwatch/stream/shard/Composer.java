@@ -341,7 +341,8 @@ final class Composer {
 
     private void admit(Pending record, List<Slice> slices, List<IdSet> earlierIds) {
         admitted.clear();
-        var admission = new Admission(territory, logTime, earlierIds, record.savedIds, sharedCells, admitted, meter);
+        var admission =
+                new Admission(territory, logTime, earlierIds, record.savedIds, sharedCells, admitted, meter, tracker());
         slices.forEach(slice -> record.replies.add(admission.judge(slice)));
         record.notices.addAll(sharedCells.takeNotices(
                 shard, territory.ownership(), context.directory().cells()));

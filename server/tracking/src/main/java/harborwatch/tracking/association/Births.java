@@ -33,6 +33,8 @@ public final class Births {
     private static final double UNDER_WAY_MPS = 2;
     private static final int YOUNG_HITS = 3;
     private static final double COARSEST_RUN_M = 1_000;
+    /** Bounds the memory of a caller that does not ask {@link Tracking#hasRoomFor}. */
+    private static final int MOST_TRACKS = Tracking.MOST_TRACKS / 5 * 6;
 
     private final Tracks tracks;
     private final Changes changes;
@@ -83,7 +85,7 @@ public final class Births {
         }
         lateReports.noteAtHead(track, report, 0);
         tracks.index.follow(track);
-        if ((tracks.isOutOfMemory || tracks.owned() > Tracking.MOST_TRACKS) && !report.signals()) {
+        if (tracks.owned() > MOST_TRACKS && !report.signals()) {
             changes.finish(track, Status.ENDED, 0);
             return track;
         }

@@ -37,9 +37,6 @@ public final class Tracks {
     public final Rota rota;
     public final Prefetch prefetch = new Prefetch(this);
 
-    /** There is no room for more, however few there are. */
-    public boolean isOutOfMemory;
-
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
     private @Nullable Track[] bySlot = new Track[16];
