@@ -90,8 +90,7 @@ final class CallsTest {
         picture.setPosition(renamed, nowMs.get(), 392_000_000, 230_000_000, 10, Float.NaN);
         picture.setHead(renamed, 1, Status.LIVE, Kind.VESSEL, TrackRows.FLAG_IDENTITY_CORRECTED);
         picture.setIdentity(renamed, Identity.mmsi(240_000_456), null);
-        picture.setMemo(renamed, 0, Identity.keyOf(SHIP));
-        picture.setMemo(renamed, 3, TrackRows.CORRECTED_MEMO);
+        picture.setSentIdentity(renamed, Identity.keyOf(SHIP));
         nowMs.addAndGet(1_000);
         assertThat(call("dsc", "cancelled", 0)).isEqualTo("over");
 
@@ -117,7 +116,7 @@ final class CallsTest {
     @Test
     void aTrackThatOnlyACallHasStartedIsNoSecondShip() {
         addTrack();
-        picture.setMemo(addFarCasualty(), 2, TrackRows.ONLY_CALLED << Short.SIZE);
+        picture.setAlarm(addFarCasualty(), 0, true);
 
         assertThat(call("dsc", "cancelled", 0)).isEqualTo("over");
         assertThat(saved.getLast().size()).isEqualTo(2);
@@ -295,8 +294,7 @@ final class CallsTest {
         int row = addTrack();
         picture.setPosition(row, nowMs.get(), 393_000_000, 230_000_000, 10, Float.NaN);
         picture.setCondition(row, Condition.with(Condition.NONE, Emergency.DISTRESS));
-        picture.setMemo(row, 0, Identity.keyOf(SHIP));
-        picture.setMemo(row, 3, TrackRows.CORRECTED_MEMO);
+        picture.setSentIdentity(row, Identity.keyOf(SHIP));
         return row;
     }
 

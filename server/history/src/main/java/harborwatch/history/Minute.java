@@ -307,7 +307,7 @@ final class Minute {
         int[] changedSlots = changed.stream().toArray();
         var changes = new TrackRows(changedSlots.length);
         for (int slot : changedSlots) {
-            addWithoutMemo(changes, slot);
+            changes.addPublished(rows(), slot);
         }
         PackedRows.write(out, changes);
         contributors.writeNames(out);
@@ -395,7 +395,7 @@ final class Minute {
         for (int i = 0; i < next.length; i++) {
             int slot = wantedSlots[i];
             next[i] = slots.getInt(slot * EMPTY_SLOT.length + NEWEST_POINT);
-            sum += rows().id(slot) + rows().memo(slot, 0) + contributors.peek(slot);
+            sum += rows().id(slot) + rows().mergedInto(slot) + contributors.peek(slot);
         }
         for (int left = next.length; left > 0; ) {
             int going = 0;
@@ -435,7 +435,7 @@ final class Minute {
         List<Point> whole = revised.isEmpty() ? trail : RevisedTrail.of(trail, revised);
         formerIdentities.label(whole, slot);
         var last = new TrackRows(1);
-        addWithoutMemo(last, slot);
+        last.addPublished(rows(), slot);
         List<Phase> shown = phases.of(slot);
         if (!isFromEarlierRelease
                 && !trail.isEmpty()
@@ -581,13 +581,5 @@ final class Minute {
 
     private int offset(long time) {
         return (int) (time - number * LENGTH_MS);
-    }
-
-    /** The tracker's memo is of no use later, and zeros compress away. */
-    private void addWithoutMemo(TrackRows copies, int slot) {
-        int row = copies.add(rows(), slot);
-        for (int word = rows().status(slot) == Status.MERGED ? 1 : 0; word < TrackRows.MEMO_WORDS; word++) {
-            copies.setMemo(row, word, 0);
-        }
     }
 }

@@ -327,7 +327,7 @@ class HistoryTest {
     void aTrackWhoseLastUpdatesAnOldReleaseDidNotStoreDoesNotGoBackInVersion(Status whenItLeft) {
         marksShown = false;
         run(3, now -> List.of(7, 8).forEach(id -> sail(0, id, now)));
-        run(1, now -> node.shards.get(0).updates.setMemo(update(0, 7, whenItLeft, 2, 23, 0), 3, 1L << 39 | 1));
+        run(1, now -> node.shards.get(0).updates.markOnceLive(update(0, 7, whenItLeft, 2, 23, 0)));
         run(1, now -> update(1, 7, Status.TENTATIVE, 2, 23, 0));
         assertThat(versionById(7, OptionalLong.of(5))).isEmpty();
         run(1, now -> update(1, 7, Status.ENDED, 2, 23, 0));

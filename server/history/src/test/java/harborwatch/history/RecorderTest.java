@@ -172,7 +172,12 @@ class RecorderTest {
         rows.setHead(row, version, status, Kind.VESSEL, flags);
         rows.setPosition(row, time, version * (track % 200), track, 5, track % 9 == 0 ? version : Float.NaN);
         rows.setVelocity(row, random.nextFloat(), random.nextFloat());
-        rows.setMemo(row, status == Status.MERGED ? 0 : 2, random.nextInt(6) == 0 ? random.nextLong() : 0);
+        long any = random.nextInt(6) == 0 ? random.nextLong() : 0;
+        if (status == Status.MERGED) {
+            rows.setMergedInto(row, any);
+        } else if (any != 0) {
+            rows.setMemo(row, new ByteWriter().putLong(any));
+        }
         rows.setCondition(
                 row,
                 Condition.with(Condition.NONE, (version + track) % 170 < 30 ? Emergency.DISTRESS : Emergency.NONE));

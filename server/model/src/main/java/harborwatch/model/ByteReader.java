@@ -20,6 +20,13 @@ public final class ByteReader {
         this(ByteBuffer.wrap(bytes));
     }
 
+    ByteReader(byte[] bytes, int from, int length) {
+        this.bytes = bytes;
+        start = from;
+        at = from;
+        end = from + length;
+    }
+
     /** Reads the remaining bytes of {@code buffer}, and leaves its position alone. One without an array is copied. */
     public ByteReader(ByteBuffer buffer) {
         if (buffer.hasArray()) {
@@ -38,8 +45,7 @@ public final class ByteReader {
     public ByteReader expectVersion(String format, int expected) {
         int found = getByte();
         if (found != expected) {
-            throw new FormatException(
-                    "%s has format version %d; this program reads version %d".formatted(format, found, expected));
+            throw refusal(format, found, "version " + expected, expected);
         }
         return this;
     }
@@ -48,10 +54,14 @@ public final class ByteReader {
     public int getVersion(String format, int newest) {
         int found = getByte();
         if (found < 1 || found > newest) {
-            throw new FormatException(
-                    "%s has format version %d; this program reads versions 1 to %d".formatted(format, found, newest));
+            throw refusal(format, found, "versions 1 to " + newest, newest);
         }
         return found;
+    }
+
+    private static FormatException refusal(String format, int found, String known, int newest) {
+        String message = "%s has format version %d; this program reads %s".formatted(format, found, known);
+        return found > newest ? new UnknownFormatException(message) : new FormatException(message);
     }
 
     /** An unsigned byte. */
@@ -146,6 +156,18 @@ public final class ByteReader {
 
     public byte[] getBlob() {
         byte[] value = new byte[getCount()];
+        getBytes(value, value.length);
+        return value;
+    }
+
+    /** Another reader of what is left. */
+    public ByteReader fork() {
+        return new ByteReader(bytes, at, remaining());
+    }
+
+    /** A copy of all that is left. */
+    public byte[] getRest() {
+        byte[] value = new byte[remaining()];
         getBytes(value, value.length);
         return value;
     }

@@ -159,6 +159,44 @@ public final class ByteWriter {
         INTS.set(bytes, begun - Integer.BYTES, size - begun);
     }
 
+    /** One of {@link Sections}. It is left out if its body is empty. */
+    public ByteWriter putSection(int tag, Consumer<ByteWriter> body) {
+        int begun = beginSection(tag);
+        body.accept(this);
+        return endTaggedSection(begun);
+    }
+
+    public ByteWriter putSection(int tag, ByteBuffer body) {
+        return body.hasRemaining() ? putByte(tag).putVarint(body.remaining()).putBytes(body) : this;
+    }
+
+    public ByteWriter putSection(int tag, byte[] body) {
+        return body.length > 0 ? putByte(tag).putBlob(body) : this;
+    }
+
+    /** With {@link #endTaggedSection}, the same as {@link #putSection}, for a hot path. */
+    public int beginSection(int tag) {
+        return putByte(tag).putByte(0).size;
+    }
+
+    public ByteWriter endTaggedSection(int begun) {
+        int length = size - begun;
+        int longer = (31 - Integer.numberOfLeadingZeros(length | 1)) / 7;
+        if (longer > 0) {
+            System.arraycopy(room(longer), begun, bytes, begun + longer, length);
+        }
+        for (int i = 0; i <= longer; i++) {
+            bytes[begun - 1 + i] = (byte) (((length >>> (7 * i)) & 0x7f) | (i < longer ? 0x80 : 0));
+        }
+        size += length == 0 ? -2 : longer;
+        return this;
+    }
+
+    /** Whether exactly these bytes were written. */
+    public boolean holds(byte[] value) {
+        return Arrays.equals(bytes, 0, size, value, 0, value.length);
+    }
+
     public int size() {
         return size;
     }

@@ -3,6 +3,7 @@ package harborwatch.model;
 import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2LatLng;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.stream.IntStream;
 
 /** S2 cells as plain ids. */
@@ -12,6 +13,11 @@ public final class Cells {
     /** The smallest cell that holds a position. */
     public static long leafAt(int latE7, int lonE7) {
         return Leaves.at(latE7, lonE7);
+    }
+
+    /** The cell that a number picks, for what has a key and no position. Rows are stored by it, so it must never change. */
+    public static long leafFor(long key) {
+        return CellSet.leafAt(Long.remainderUnsigned(HashCommon.murmurHash3(key), CellSet.END));
     }
 
     public static long[] leavesOf(Observations batch) {

@@ -6,23 +6,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@link TrackRows} in about 20 bytes a row and 32 for a memo, as records and transfers hold them. They need nothing from
+ * {@link TrackRows} in about 20 bytes a row and about 33 for a memo, as records and transfers hold them. They need nothing from
  * earlier batches, so a reader can start at any. Velocity, error and altitude are rounded to 1/128; packing again
  * changes nothing more. Immutable.
  *
  * <pre>
  * u32 length, published   a count, a {@link RowBlock} for each 64 rows, and the texts. The update stream sends this as it is.
- * u32 length, memos       for each 64 rows, a mask of those that have one, and their words
+ * u32 length, details     see {@link RowDetails}
  * </pre>
  */
 public final class PackedRows {
     /** A block takes at least a byte for each of its columns. */
     private static final int MOST_ROWS_A_BYTE = 8;
 
-    private static final int MEMO_BYTES = TrackRows.MEMO_WORDS * Long.BYTES;
-
     private final ByteBuffer published;
-    private final ByteBuffer memos;
+    private final RowDetails details;
     private final int size;
     private final boolean isRounded;
     private volatile @Nullable TrackRows unpacked;
@@ -30,7 +28,7 @@ public final class PackedRows {
     private PackedRows(ByteReader in, boolean isRounded) {
         this.isRounded = isRounded;
         published = in.take(in.getInt());
-        memos = in.take(in.getInt());
+        details = RowDetails.take(in);
         size = new ByteReader(published).getVarintAsInt();
     }
 
@@ -54,8 +52,13 @@ public final class PackedRows {
         return new PackedRows(in, true);
     }
 
+    public static PackedRows take(ByteReader in, boolean isRounded) {
+        return new PackedRows(in, isRounded);
+    }
+
+    /** With memos and notes. */
     public static TrackRows read(ByteReader in) {
-        return take(in).unpacked();
+        return take(in).unpackWithMemos();
     }
 
     public static void write(ByteWriter out, TrackRows rows) {
@@ -71,26 +74,25 @@ public final class PackedRows {
         }
         rows.writeTexts(out);
         out.endSection(section);
-        section = out.beginSection();
-        for (int from = 0; from < rows.size(); from += RowBlock.ROWS) {
-            writeMemos(out, rows, from, Math.min(RowBlock.ROWS, rows.size() - from));
-        }
-        out.endSection(section);
+        RowDetails.write(out, rows, false);
     }
 
     /** Writes the bytes as they are, for {@link #take}. */
     public void write(ByteWriter out) {
-        out.putInt(published.remaining())
-                .putBytes(published)
-                .putInt(memos.remaining())
-                .putBytes(memos);
+        details.write(out.putInt(published.remaining()).putBytes(published));
     }
 
     public int size() {
         return size;
     }
 
-    /** Unpacks the rows on the first call, and keeps them. The caller must not change them. */
+    public TrackRows unpackWithMemos() {
+        TrackRows rows = unpackInto(new TrackRows(0));
+        details.readMemos(rows, everyRow(size), 0);
+        return rows;
+    }
+
+    /** Unpacks the rows without their memos on the first call, and keeps them. The caller must not change them. */
     public TrackRows unpacked() {
         TrackRows rows = unpacked;
         if (rows == null) {
@@ -110,19 +112,7 @@ public final class PackedRows {
     void unpackInto(TrackRows rows, RowBlock block, long[] wanted, int firstWord) {
         var in = new ByteReader(published);
         readBlocks(in, in.getVarintAsInt(), isRounded, rows, block, wanted, firstWord);
-        long[] words = rows.words();
-        in = new ByteReader(memos);
-        for (int from = 0; from < size; from += RowBlock.ROWS) {
-            long present = in.getLong();
-            int first = in.skip((long) Long.bitCount(present) * MEMO_BYTES);
-            for (long left = present & wanted[firstWord + from / RowBlock.ROWS]; left != 0; left &= left - 1) {
-                int memo = (from + Long.numberOfTrailingZeros(left)) * TrackRows.WORDS + TrackRows.MEMO;
-                int at = first + Long.bitCount(present & (~left & (left - 1))) * MEMO_BYTES;
-                for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
-                    words[memo + word] = ByteWriter.longAt(in.array(), at + word * Long.BYTES);
-                }
-            }
-        }
+        details.readColumns(rows);
     }
 
     void skim(RowBlock block, Consumer<RowBlock> visitor) {
@@ -135,23 +125,17 @@ public final class PackedRows {
         }
     }
 
-    /** Sets the bits of the rows that have one. */
-    void markMemos(long[] bits, int firstWord) {
-        var in = new ByteReader(memos);
-        for (int word = firstWord; in.remaining() > 0; word++) {
-            long present = in.getLong();
-            in.skip((long) Long.bitCount(present) * MEMO_BYTES);
-            bits[word] |= present;
-        }
+    RowDetails details() {
+        return details;
     }
 
-    /** The rows without their memos. */
+    /** What clients are told of the rows. */
     ByteBuffer published() {
         return isRounded ? published : of(unpacked()).published;
     }
 
     /** Reads what {@link #published} gave. */
-    static TrackRows readPublished(ByteReader in) {
+    public static TrackRows readPublished(ByteReader in) {
         int size = in.getVarintAsInt();
         if (size < 0 || size / MOST_ROWS_A_BYTE > in.remaining()) {
             throw new FormatException("the data is too short for " + size + " rows");
@@ -171,22 +155,9 @@ public final class PackedRows {
         rows.readTexts(in);
     }
 
-    private static long[] everyRow(int size) {
+    static long[] everyRow(int size) {
         long[] bits = new long[Math.ceilDiv(size, RowBlock.ROWS)];
         Arrays.fill(bits, -1);
         return bits;
-    }
-
-    private static void writeMemos(ByteWriter out, TrackRows rows, int from, int count) {
-        long mask = 0;
-        for (int i = 0; i < count; i++) {
-            mask |= (rows.hasMemo(from + i) ? 1L : 0) << i;
-        }
-        out.putLong(mask);
-        for (long left = mask; left != 0; left &= left - 1) {
-            for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
-                out.putLong(rows.memo(from + Long.numberOfTrailingZeros(left), word));
-            }
-        }
     }
 }

@@ -131,7 +131,7 @@ public final class RowBlock {
     }
 
     /**
-     * Overwrites some of the block's rows, given as bits, in a table of all rows. They get no memos and no texts.
+     * Overwrites some of the block's rows, given as bits, in a table of all rows. They get only what is published, and no texts.
      */
     void unpackInto(TrackRows rows, long wanted) {
         long[] words = rows.words();
@@ -155,10 +155,10 @@ public final class RowBlock {
             words[at + TrackRows.VELOCITY] = pair(east, north, i);
             words[at + TrackRows.ERROR_AND_ALTITUDE] = pair(error, altitude, i);
             words[at + TrackRows.IDENTITY] = identity.values[i];
-            words[at + TrackRows.MEMO] = survivor.values[i];
-            words[at + TrackRows.MEMO + 1] = 0;
-            words[at + TrackRows.MEMO + 2] = 0;
-            words[at + TrackRows.MEMO + 3] = 0;
+            words[at + TrackRows.SURVIVOR] = survivor.values[i];
+            words[at + TrackRows.REMOVED] = 0;
+            words[at + TrackRows.SENT_IDENTITY] = 0;
+            words[at + TrackRows.MARKS] = 0;
         }
     }
 

@@ -46,7 +46,11 @@ public final class RowPicker {
     }
 
     public void pickThoseWithMemos(PackedRows batch, int firstPlace) {
-        batch.markMemos(picked.elements(), firstPlace >>> 6);
+        batch.details().markMemos(picked.elements(), firstPlace >>> 6);
+    }
+
+    public void pickThoseWithNotes(PackedRows batch, int firstPlace) {
+        batch.details().markNotes(picked.elements(), firstPlace >>> 6);
     }
 
     /** The bits of the block that starts at a place. */
@@ -72,6 +76,11 @@ public final class RowPicker {
                 pickedRows.add(from + Long.numberOfTrailingZeros(left));
             }
         }
+        return rows;
+    }
+
+    public TrackRows unpackWithMemos(PackedRows batch, int firstPlace) {
+        batch.details().readMemos(unpack(batch, firstPlace), picked.elements(), firstPlace >>> 6);
         return rows;
     }
 

@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
  *      4      velocity east, velocity north
  *      5      position error, altitude
  *      6      identity key
- *      7..10  the tracker's memo; word 7 of a merged track is the surviving track
+ *      7      the track that it was merged into
+ *      8      of a suppressed track, the id that was removed
+ *      9      of a track with a corrected identity, the one that its transponder sends
+ *     10      an alarm's episode (16 bits), marks (8), zero (8)
  * </pre>
  *
- * <p>In a change, a memo of zeros means that the one before still serves.
+ * <p>A row may also have a <i>memo</i> and <i>notes</i>, of any length, which only the tracker reads. The memo goes with many
+ * updates, and the notes only when they change. A change that lacks either means that the one before still serves.
  */
 public final class TrackRows {
-    public static final int MEMO_WORDS = 4;
     /** Another track claims the same identity. */
     public static final int FLAG_IDENTITY_CONFLICT = 1;
     /** Reports that were due have not come: the position is a prediction. */
@@ -38,15 +41,7 @@ public final class TrackRows {
     public static final int FLAG_SUPPRESSED = 64;
     /** The shard that the track came from has shown it at this time already, so the row is no new point of its trail. */
     public static final int FLAG_HANDED_OVER = 128;
-    /** From this format on, the memo of a suppressed track begins with the id that was removed. */
-    public static final int CORRECTED_MEMO = 2;
-    /** The format of a suppressed track that is only kept for an undo. */
-    public static final int RELIC_MEMO = 4;
-    /** Among a casualty's flags in its memo: it has its identity from calls alone. */
-    public static final int ONLY_CALLED = 2;
-    /** Above those flags is the count of its alarms, which starts again from 1 after the most. */
-    public static final int EPISODE_SHIFT = 3;
-
+    /** The count of a track's alarms starts again from 1 after this. */
     public static final int MOST_EPISODE = 511;
 
     static final int ID = 0;
@@ -56,12 +51,21 @@ public final class TrackRows {
     static final int VELOCITY = 4;
     static final int ERROR_AND_ALTITUDE = 5;
     static final int IDENTITY = 6;
-    static final int MEMO = 7;
-    static final int WORDS = MEMO + MEMO_WORDS;
+    static final int SURVIVOR = 7;
+    static final int REMOVED = 8;
+    static final int SENT_IDENTITY = 9;
+    static final int MARKS = 10;
+    static final int WORDS = 11;
     static final int TIME_BITS = 48;
     private static final long TIME_MASK = (1L << TIME_BITS) - 1;
+    private static final int RELIC = 1 << 8;
+    private static final int ONLY_CALLED = 1 << 9;
+    private static final int ONCE_LIVE = 1 << 10;
+    private static final int COLUMNS_AS_BEFORE = 1 << 11;
+    private static final int EPISODE_SHIFT = 16;
 
     private long[] words;
+    private Memos memos = new Memos();
 
     /** Stale where the key needs none. */
     private @Nullable String[] identityText;
@@ -92,6 +96,7 @@ public final class TrackRows {
     }
 
     public void clear() {
+        memos.clear(size);
         size = 0;
     }
 
@@ -111,35 +116,66 @@ public final class TrackRows {
         return row;
     }
 
-    public void set(int row, TrackRows source, int sourceRow) {
-        System.arraycopy(source.words, sourceRow * WORDS, words, row * WORDS, WORDS);
+    /** Adds a copy of only what clients are told. */
+    public int addPublished(TrackRows source, int sourceRow) {
+        int row = add(source.id(sourceRow));
+        System.arraycopy(source.words, sourceRow * WORDS, words, row * WORDS, SURVIVOR);
         identityText[row] = source.identityText[sourceRow];
+        setMergedInto(row, source.status(sourceRow) == Status.MERGED ? source.mergedInto(sourceRow) : 0);
+        return row;
     }
 
-    /** Like {@link #set}, but keeps the memo if the change has none. */
+    public void set(int row, TrackRows source, int sourceRow) {
+        if (source != this || sourceRow != row) {
+            System.arraycopy(source.words, sourceRow * WORDS, words, row * WORDS, WORDS);
+            identityText[row] = source.identityText[sourceRow];
+            memos.forget(row);
+            memos.update(row, source.memos, sourceRow);
+        }
+    }
+
+    /** Like {@link #set}, but keeps the memo or the notes if the change has none. */
     public void update(int row, TrackRows changes, int changedRow) {
         long[] from = changes.words;
         long[] to = words;
         int source = changedRow * WORDS;
         int target = row * WORDS;
         // Nothing of the old row is read, so the processor need not wait for it.
-        for (int word = 0; word < MEMO; word++) {
+        for (int word = 0; word < SURVIVOR; word++) {
             to[target + word] = from[source + word];
         }
-        if (changes.hasMemo(changedRow)) {
-            System.arraycopy(from, source + MEMO, to, target + MEMO, MEMO_WORDS);
+        if ((from[source + MARKS] & COLUMNS_AS_BEFORE) == 0) {
+            System.arraycopy(from, source + SURVIVOR, to, target + SURVIVOR, WORDS - SURVIVOR);
         }
+        memos.update(row, changes.memos, changedRow);
         if (Identity.needsText(from[source + IDENTITY])) {
             identityText[row] = changes.identityText[changedRow];
+        }
+    }
+
+    /** Gives a change the memo or the notes of an earlier one, if it has none. */
+    public void complete(int row, TrackRows earlier, int earlierRow) {
+        memos.complete(row, earlier.memos, earlierRow);
+        if ((words[row * WORDS + MARKS] & COLUMNS_AS_BEFORE) != 0) {
+            System.arraycopy(
+                    earlier.words, earlierRow * WORDS + SURVIVOR, words, row * WORDS + SURVIVOR, WORDS - SURVIVOR);
         }
     }
 
     /** Removes a row by moving the last row into its place. */
     public void removeBySwap(int row) {
         set(row, this, --size);
+        memos.forget(size);
     }
 
     public TrackRows copy() {
+        TrackRows copy = withoutMemos();
+        copy.memos = memos.copy(size);
+        return copy;
+    }
+
+    /** A copy for anyone but a tracker. */
+    public TrackRows withoutMemos() {
         var copy = new TrackRows(0);
         copy.words = Arrays.copyOf(words, size * WORDS);
         copy.identityText = Arrays.copyOf(identityText, size);
@@ -149,9 +185,9 @@ public final class TrackRows {
 
     /** A copy for the first binary stream format, whose readers take the whole of word 2 for the time. */
     public TrackRows withoutConditions() {
-        TrackRows copy = copy();
+        var copy = new TrackRows(size);
         for (int row = 0; row < size; row++) {
-            copy.setCondition(row, Condition.NONE);
+            copy.setCondition(copy.addPublished(this, row), Condition.NONE);
         }
         return copy;
     }
@@ -188,12 +224,51 @@ public final class TrackRows {
         identityText[row] = unpackedText;
     }
 
-    public void setMemo(int row, int word, long value) {
-        words[row * WORDS + MEMO + word] = value;
+    /** Copies what was written. */
+    public void setMemo(int row, ByteWriter memo) {
+        memos.set(row, memo.room(0), 0, memo.size());
     }
 
+    /** They are kept, and must not change. Empty notes replace earlier ones too. */
+    public void setNotes(int row, byte[] notes) {
+        memos.setNotes(row, notes);
+    }
+
+    /** Leaves a row with only what clients are told, and without the track that it was merged into. */
+    public void forgetPrivate(int row) {
+        Arrays.fill(words, row * WORDS + SURVIVOR, (row + 1) * WORDS, 0);
+        memos.forget(row);
+    }
+
+    /** Of a merged track, or of a suppressed one that a supervisor has merged. */
     public void setMergedInto(int row, long survivor) {
-        setMemo(row, 0, survivor);
+        words[row * WORDS + SURVIVOR] = survivor;
+    }
+
+    /** Of a suppressed track. A relic follows nothing, and is only kept for an undo. */
+    public void setRemoval(int row, long removedId, boolean isRelic) {
+        words[row * WORDS + REMOVED] = removedId;
+        words[row * WORDS + MARKS] = (words[row * WORDS + MARKS] & ~RELIC) | (isRelic ? RELIC : 0);
+    }
+
+    public void setSentIdentity(int row, long key) {
+        words[row * WORDS + SENT_IDENTITY] = key;
+    }
+
+    public void setAlarm(int row, int episode, boolean isOnlyCalled) {
+        words[row * WORDS + MARKS] = (words[row * WORDS + MARKS] & RELIC)
+                | (long) episode << EPISODE_SHIFT
+                | (isOnlyCalled ? ONLY_CALLED : 0);
+    }
+
+    /** For a change that was converted from 0.9.0 or earlier, where the last four words came only with a memo. */
+    public void keepColumnsAsBefore(int row) {
+        words[row * WORDS + MARKS] |= COLUMNS_AS_BEFORE;
+    }
+
+    /** For a row that was converted from before 0.5.0, which lacks {@link #FLAG_WAS_SHOWN}. */
+    public void markOnceLive(int row) {
+        words[row * WORDS + MARKS] |= ONCE_LIVE;
     }
 
     public long id(int row) {
@@ -229,10 +304,8 @@ public final class TrackRows {
         return status == Status.LIVE || (flags & FLAG_UNCONFIRMED) != 0;
     }
 
-    /** Before 0.5.0, only a bit of the first memo format told this. */
     public boolean wasEverShown(int row) {
-        long inOldMemo = 1L << 39 | 1;
-        return isOnScreen(row) || (flags(row) & FLAG_WAS_SHOWN) != 0 || (memo(row, 3) & (inOldMemo | 0xf)) == inOldMemo;
+        return isOnScreen(row) || (flags(row) & FLAG_WAS_SHOWN) != 0 || (words[row * WORDS + MARKS] & ONCE_LIVE) != 0;
     }
 
     /** The moment that the position and velocity describe. */
@@ -281,43 +354,46 @@ public final class TrackRows {
     }
 
     public boolean hasMemo(int row) {
-        return (memo(row, 0) | memo(row, 1) | memo(row, 2) | memo(row, 3)) != 0;
+        return memos.has(row);
     }
 
-    public long memo(int row, int word) {
-        return words[row * WORDS + MEMO + word];
+    /** Empty if it has none. Valid until the table changes. */
+    public ByteReader memo(int row) {
+        return memos.reader(row);
+    }
+
+    public byte @Nullable [] notes(int row) {
+        return memos.notes(row);
     }
 
     /** The id of the track whose reports a suppressed one has taken over, and else zero. */
     public long suppressedFor(int row) {
-        return (flags(row) & FLAG_SUPPRESSED) != 0 && (memo(row, 3) & 0xf) >= CORRECTED_MEMO ? memo(row, 0) : 0;
+        return words[row * WORDS + REMOVED];
     }
 
-    /** True if the track shows an identity, or if its transponder sends that one while a supervisor has set another. */
+    /** What its transponder sends while a supervisor has set another identity, and else {@link Identity#NONE}. */
+    public long sentIdentity(int row) {
+        return words[row * WORDS + SENT_IDENTITY];
+    }
+
+    /** True if the track shows an identity, or sends it. */
     public boolean answersTo(int row, long key) {
-        boolean keepsSent = (flags(row) & (FLAG_IDENTITY_CORRECTED | FLAG_SUPPRESSED)) == FLAG_IDENTITY_CORRECTED
-                && (memo(row, 3) & 0xf) == CORRECTED_MEMO;
-        return identity(row) == key || (keepsSent && memo(row, 0) == key);
+        return identity(row) == key || (key != Identity.NONE && sentIdentity(row) == key);
     }
 
     /** True if the track has its identity from calls alone, so that it may be a wrong place of a ship that has another. */
     public boolean isOnlyCalled(int row) {
-        return (alarmFlags(row) & ONLY_CALLED) != 0;
+        return (words[row * WORDS + MARKS] & ONLY_CALLED) != 0;
     }
 
-    /** It changes when an alarm has ended and another begun. Zero for an alarm that an older release raised. */
+    /** It changes when an alarm has ended and another begun. */
     public int episode(int row) {
-        return alarmFlags(row) >> EPISODE_SHIFT;
-    }
-
-    private int alarmFlags(int row) {
-        boolean hasThem = (flags(row) & FLAG_SUPPRESSED) == 0 && (memo(row, 3) & 0xf) == CORRECTED_MEMO;
-        return hasThem ? (char) (memo(row, 2) >>> Short.SIZE) : 0;
+        return (char) (words[row * WORDS + MARKS] >>> EPISODE_SHIFT);
     }
 
     /** True if the track still takes the reports of an object that a supervisor has removed. */
     public boolean followsRemoved(int row) {
-        return (flags(row) & FLAG_SUPPRESSED) != 0 && (memo(row, 3) & 0xf) != RELIC_MEMO;
+        return (flags(row) & FLAG_SUPPRESSED) != 0 && (words[row * WORDS + MARKS] & RELIC) == 0;
     }
 
     /** A copy under other ids, in which a suppressed track names the new id of the track that it was merged into. */
@@ -326,16 +402,17 @@ public final class TrackRows {
         for (int row = 0; row < size(); row++) {
             copy.words[row * WORDS + ID] = newIds.applyAsLong(id(row));
             if (suppressedFor(row) != 0) {
-                copy.setMemo(row, 1, newIds.applyAsLong(memo(row, 1)));
+                copy.setMergedInto(row, newIds.applyAsLong(mergedInto(row)));
             }
         }
         return copy;
     }
 
     public long mergedInto(int row) {
-        return memo(row, 0);
+        return words[row * WORDS + SURVIVOR];
     }
 
+    /** In 88 bytes a row, without memos and notes. */
     public void write(ByteWriter out) {
         writeTexts(out.putVarint(size).putLongs(words, size * WORDS));
     }
@@ -346,11 +423,57 @@ public final class TrackRows {
         rows.size = size;
         in.getLongs(rows.words, size * WORDS);
         rows.readTexts(in);
+        for (int row = 0; row < size; row++) {
+            rows.dropFixedMemo(row);
+        }
+        return rows;
+    }
+
+    /** Up to 0.9.0 the last four words were the memo, whose lowest bits are not zero. At first only it told what was once shown. */
+    private void dropFixedMemo(int row) {
+        long last = words[row * WORDS + MARKS];
+        if ((last & 0xf) != 0) {
+            long onceLive = 1L << 39 | 1;
+            long survivor = status(row) == Status.MERGED ? mergedInto(row) : 0;
+            forgetPrivate(row);
+            setMergedInto(row, survivor);
+            if ((last & (onceLive | 0xf)) == onceLive && (flags(row) & FLAG_WAS_SHOWN) == 0) {
+                markOnceLive(row);
+            }
+        }
+    }
+
+    /** Exactly, and with memos and notes. */
+    public void writeWhole(ByteWriter out) {
+        out.putVarint(size);
+        for (int row = 0; row < size; row++) {
+            for (int word = 0; word < SURVIVOR; word++) {
+                out.putLong(words[row * WORDS + word]);
+            }
+        }
+        writeTexts(out);
+        RowDetails.write(out, this, true);
+    }
+
+    public static TrackRows readWhole(ByteReader in) {
+        int size = in.getCount();
+        var rows = new TrackRows(size);
+        rows.size = size;
+        for (int row = 0; row < size; row++) {
+            for (int word = 0; word < SURVIVOR; word++) {
+                rows.words[row * WORDS + word] = in.getLong();
+            }
+        }
+        rows.readTexts(in);
+        RowDetails details = RowDetails.take(in);
+        details.readColumns(rows);
+        details.readMemos(rows, PackedRows.everyRow(size), 0);
         return rows;
     }
 
     /** Makes this a table of so many rows, whose {@link #words} the caller fills. */
     void overwrite(int rows) {
+        memos.clear(size);
         if (rows > identityText.length) {
             int capacity = Math.max(rows, identityText.length * 3 / 2);
             words = new long[capacity * WORDS];
@@ -361,6 +484,10 @@ public final class TrackRows {
 
     long[] words() {
         return words;
+    }
+
+    Memos memos() {
+        return memos;
     }
 
     void writeTexts(ByteWriter out) {

@@ -2,6 +2,7 @@ package harborwatch.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -24,10 +25,20 @@ class PackedRowsTest {
             rows.setCondition(row, (char) (random.nextInt(2) * random.nextInt()));
             String text = random.nextBoolean() ? "uas:Δ" + i : null;
             rows.setIdentity(row, text == null ? random.nextInt(2) * Identity.mmsi(i) : Identity.keyOf(text), text);
-            rows.setMemo(row, random.nextInt(TrackRows.MEMO_WORDS), random.nextInt(2) * random.nextLong());
+            rows.setMergedInto(row, random.nextInt(2) * random.nextLong());
+            if (random.nextInt(4) == 0) {
+                rows.setRemoval(row, random.nextLong(), random.nextBoolean());
+                rows.setSentIdentity(row, random.nextLong());
+                rows.setAlarm(row, random.nextInt(512), random.nextBoolean());
+            }
+            rows.setMemo(row, new ByteWriter().putBytes(ByteBuffer.wrap(anyBytes())));
+            if (random.nextBoolean()) {
+                rows.setNotes(row, anyBytes());
+            }
         }
 
         assertThat(plain(repacked(rows))).isEqualTo(plain(rows));
+        assertThat(plain(TrackRows.readWhole(new ByteReader(plain(rows))))).isEqualTo(plain(rows));
     }
 
     @Test
@@ -57,13 +68,21 @@ class PackedRowsTest {
     @Test
     void aTableKeepsTheLastMemoOfATrack() {
         var changes = new TrackRows();
-        changes.setMemo(changes.add(7), 3, 99);
+        changes.setMemo(changes.add(7), new ByteWriter().putByte(99));
+        changes.setNotes(0, new byte[] {5});
         changes.setHead(changes.add(7), 2, Status.LIVE, Kind.VESSEL, 0);
         var table = new TrackTable();
         table.apply(repacked(changes));
 
         assertThat(table.rows().version(0)).isEqualTo(2);
-        assertThat(table.rows().memo(0, 3)).isEqualTo(99);
+        assertThat(table.rows().memo(0).getRest()).containsExactly(99);
+        assertThat(table.rows().notes(0)).containsExactly(5);
+    }
+
+    private byte[] anyBytes() {
+        byte[] bytes = new byte[random.nextInt(2) * random.nextInt(400)];
+        random.nextBytes(bytes);
+        return bytes;
     }
 
     private float rounded() {
@@ -78,7 +97,7 @@ class PackedRowsTest {
 
     private static byte[] plain(TrackRows rows) {
         var out = new ByteWriter();
-        rows.write(out);
+        rows.writeWhole(out);
         return out.toBytes();
     }
 }

@@ -2,8 +2,11 @@ package harborwatch.tracking;
 
 import harborwatch.model.Lineage;
 import harborwatch.model.Revisions;
+import harborwatch.model.Succession;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -19,6 +22,7 @@ import java.util.TreeMap;
  * @param parcels by neighbour
  * @param ghosts by neighbour: soft state, which may be lost, delayed or repeated on the way
  * @param sensorModels what it has learnt about its sensors, every few seconds, for {@link Tracking#restore}; else empty
+ * @param successions the ids that go on under others, where no merged row says so
  */
 public record Step(
         TrackRows changes,
@@ -27,7 +31,19 @@ public record Step(
         TrackedObservations observations,
         SortedMap<Integer, Parcel> parcels,
         SortedMap<Integer, byte[]> ghosts,
-        byte[] sensorModels) {
+        byte[] sensorModels,
+        List<Succession> successions) {
+    public Step(
+            TrackRows changes,
+            Lineage lineage,
+            Revisions revisions,
+            TrackedObservations observations,
+            SortedMap<Integer, Parcel> parcels,
+            SortedMap<Integer, byte[]> ghosts,
+            byte[] sensorModels) {
+        this(changes, lineage, revisions, observations, parcels, ghosts, sensorModels, new ArrayList<>());
+    }
+
     /** A step that no tracker made, to which its maker may add. */
     public static Step of(TrackRows changes) {
         return new Step(

@@ -67,9 +67,7 @@ class LargeTakeoverTest {
             rows.setPosition(row, NOW_MS, latE7(ship), lonE7(ship), model.errM(0), model.altM(0));
             rows.setVelocity(row, 0, 0);
             rows.setIdentity(row, model.identity(0) + ship, null);
-            for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
-                rows.setMemo(row, word, model.memo(0, word));
-            }
+            rows.complete(row, model, 0);
         }
         return rows;
     }

@@ -121,7 +121,7 @@ class PlantedBugTest {
             new Bug(
                     "a handoff that names no cause",
                     "stream/shard/Composer.java",
-                    "dependencies = dependencies.raise(causes);",
+                    "dependencies = dependencies.raise(cargo.causes());",
                     "",
                     "VERSIONS_RISE"));
 

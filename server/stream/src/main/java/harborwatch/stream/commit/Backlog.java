@@ -85,7 +85,7 @@ public final class Backlog {
             }
             Commit commit = held.get(aside);
             blocks.getLast().lastSequence = commit.position().sequence();
-            held.set(aside, commit.isOld() ? commit : commit.copyInto(blocks.getLast().bytes, kind));
+            held.set(aside, commit.copyInto(blocks.getLast().bytes, kind));
         }
     }
 

@@ -4,17 +4,41 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellSet;
 import harborwatch.model.PackedRows;
-import harborwatch.model.TrackRows;
+import harborwatch.model.Sections;
+import harborwatch.model.TableRow;
 import harborwatch.tracking.Parcel;
+import java.util.List;
 
-/** What a {@link Transfer} carries. Everything that changes owner is one of these. */
+/** What a {@link Transfer} carries. Everything that changes owner is one of these. It is encoded as a type and {@link Sections}. */
 public sealed interface Cargo {
-    /**
-     * Tracks and forwarded observations.
-     *
-     * @param causes the commits that must be published before the receiver publishes these tracks
-     */
-    record Tracks(Parcel parcel, ShardCounters causes) implements Cargo {}
+    // Types.
+    int TRACKS = 1;
+    int RELAYED = 2;
+    int IDS = 3;
+    int CELL = 4;
+
+    // Sections.
+    int BODY = 1;
+    int DETAIL = 2;
+    int CAUSES = 3;
+    int ROWS = 4;
+
+    /** The rows of tables that change owner with it. */
+    default List<TableRow> rows() {
+        return List.of();
+    }
+
+    /** The commits that must be published before the one that takes it. */
+    default ShardCounters causes() {
+        return ShardCounters.ZERO;
+    }
+
+    /** Tracks, forwarded observations, and the rows that are anchored to those tracks or to the receiver. */
+    record Tracks(Parcel parcel, ShardCounters causes, List<TableRow> rows) implements Cargo {
+        public Tracks(Parcel parcel, ShardCounters causes) {
+            this(parcel, causes, List.of());
+        }
+    }
 
     /** Goes ahead of reports that are forwarded a second time. It names the transfers that brought them: see {@link Relays}. */
     record Relayed(ShardCounters taken) implements Cargo {}
@@ -23,48 +47,53 @@ public sealed interface Cargo {
     record Ids(IdSet savedIds) implements Cargo {}
 
     /**
-     * The right to admit observations in some cells. Their tracks and older ids are in the transfers before this one.
+     * The right to admit observations in some cells, and the rows that are anchored to them. Their tracks and older ids are in the transfers before this one.
      *
      * @param logTime the old owner's, which sets the watermark
      */
-    record Cell(CellSet cells, IdSet newestIds, long logTime) implements Cargo {}
+    record Cell(CellSet cells, IdSet newestIds, long logTime, List<TableRow> rows, ShardCounters causes)
+            implements Cargo {}
 
     default byte[] encode() {
         var out = new ByteWriter();
         switch (this) {
-            case Tracks(Parcel parcel, ShardCounters causes) -> {
-                // Rounded as in a record, so that a version is the same wherever it is read.
-                PackedRows.write(out.putByte('P'), parcel.tracks());
-                causes.write(out.putBlob(parcel.detail()));
-            }
-            case Relayed(ShardCounters taken) -> taken.write(out.putByte('L'));
-            case Ids(IdSet savedIds) -> savedIds.write(out.putByte('I'));
-            case Cell(CellSet cells, IdSet newestIds, long logTime) -> {
-                cells.write(out.putByte('R'));
-                newestIds.write(out);
-                out.putLong(logTime);
-            }
+            // Rounded as in a record, so that a version is the same wherever it is read.
+            case Tracks(Parcel parcel, var _, var _) ->
+                out.putByte(TRACKS)
+                        .putSection(BODY, body -> PackedRows.write(body, parcel.tracks()))
+                        .putSection(DETAIL, parcel.detail());
+            case Relayed(ShardCounters taken) -> out.putByte(RELAYED).putSection(BODY, taken::write);
+            case Ids(IdSet savedIds) -> out.putByte(IDS).putSection(BODY, savedIds::write);
+            case Cell(CellSet cells, IdSet newestIds, long logTime, var _, var _) ->
+                out.putByte(CELL)
+                        .putSection(BODY, body -> cells.write(body.putLong(logTime)))
+                        .putSection(DETAIL, newestIds::write);
         }
-        return out.toBytes();
+        if (causes().shardLimit() > 0) {
+            out.putSection(CAUSES, causes()::write);
+        }
+        return out.putSection(ROWS, body -> TableRow.write(body, rows())).toBytes();
     }
 
     static boolean isCell(byte[] encoded) {
-        return encoded[0] == 'R' || encoded[0] == 'C';
+        return encoded[0] == CELL;
     }
 
     static Cargo decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        int type = in.getByte();
+        int type = in.getVersion("a transfer's cargo", CELL);
+        Sections sections = Sections.read("a transfer's cargo", in, ROWS);
+        ByteReader body = sections.reader(BODY);
+        ShardCounters causes = sections.has(CAUSES) ? ShardCounters.read(sections.reader(CAUSES)) : ShardCounters.ZERO;
+        List<TableRow> rows = TableRow.read(sections.reader(ROWS));
         return switch (type) {
-            case 'P' -> new Tracks(new Parcel(PackedRows.read(in), in.getBlob()), ShardCounters.read(in));
-            // From a release before 0.5.0.
-            case 'T' -> new Tracks(new Parcel(TrackRows.read(in), in.getBlob()), ShardCounters.read(in));
-            case 'L' -> new Relayed(ShardCounters.read(in));
-            case 'I' -> new Ids(IdSet.read(in));
-            case 'R' -> new Cell(CellSet.read(in), IdSet.read(in), in.getLong());
-            // As stored by releases before 0.5.0.
-            case 'C' -> new Cell(CellSet.of(in.getLong()), IdSet.read(in), in.getLong());
-            default -> throw new IllegalStateException("a transfer has cargo of unknown type " + type);
+            case TRACKS -> new Tracks(new Parcel(PackedRows.read(body), sections.copy(DETAIL)), causes, rows);
+            case RELAYED -> new Relayed(ShardCounters.read(body));
+            case IDS -> new Ids(IdSet.read(body));
+            default -> {
+                long logTime = body.getLong();
+                yield new Cell(CellSet.read(body), IdSet.read(sections.reader(DETAIL)), logTime, rows, causes);
+            }
         };
     }
 }

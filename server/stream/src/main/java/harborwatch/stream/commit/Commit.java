@@ -5,8 +5,13 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Lineage;
 import harborwatch.model.PackedRows;
 import harborwatch.model.Revisions;
+import harborwatch.model.Sections;
+import harborwatch.model.Succession;
+import harborwatch.model.TableChanges;
 import harborwatch.model.TrackRows;
+import harborwatch.stream.migration.OldRecords;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param released the tracks that leave for another shard, after any row above
  * @param observations an encoded {@link harborwatch.stream.segment.SegmentPart}, or nothing
  * @param summaryPiece one of {@link SummaryPieces}, or nothing
+ * @param origin the version in which it was first written
  */
 public record Commit(
         int shard,
@@ -36,15 +42,66 @@ public record Commit(
         ByteBuffer encodedRevisions,
         ByteBuffer summaryPiece,
         ByteBuffer encodedLedger,
+        ByteBuffer encodedTables,
+        ByteBuffer encodedSuccessions,
+        int origin,
         ByteBuffer entry) {
     /** A worker appends no more records than this before the first of them is committed. */
     public static final int MOST_IN_FLIGHT = 3;
 
-    /** Versions 3 and 4 have the same layout. History tells them apart. */
-    private static final int VERSION = 5;
+    /** The version, epoch, sequences and log time come first, and then these {@link Sections}. */
+    public static final int VERSION = 6;
 
-    private static final int BEFORE_SUMMARIES = 2;
+    public static final int DEPENDENCIES = 1;
+    public static final int ROWS = 2;
+    public static final int RELEASED = 3;
+    public static final int LINEAGE = 4;
+    public static final int OBSERVATIONS = 5;
+    public static final int REVISIONS = 6;
+    public static final int LEDGER = 7;
+    public static final int ORIGIN = 8;
+    private static final int TABLES = 9;
+    private static final int SUCCESSIONS = 10;
+    private static final int SUMMARY_PIECE = Sections.FIRST_OPTIONAL;
+
     private static final int FIRST_VERSION = 1;
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+    /** One that says nothing of tables. */
+    public Commit(
+            int shard,
+            long previous,
+            LogPosition position,
+            long epoch,
+            long logTime,
+            ShardCounters dependencies,
+            PackedRows rows,
+            long[] released,
+            ByteBuffer encodedLineage,
+            ByteBuffer observations,
+            ByteBuffer encodedRevisions,
+            ByteBuffer summaryPiece,
+            ByteBuffer encodedLedger,
+            ByteBuffer entry) {
+        this(
+                shard,
+                previous,
+                position,
+                epoch,
+                logTime,
+                dependencies,
+                rows,
+                released,
+                encodedLineage,
+                observations,
+                encodedRevisions,
+                summaryPiece,
+                encodedLedger,
+                NOTHING,
+                NOTHING,
+                entry.hasRemaining() ? entry.get(entry.position()) : VERSION,
+                entry);
+    }
 
     /** A record as the worker composes it, before the log has had its say. */
     public record Draft(
@@ -59,25 +116,54 @@ public record Commit(
             ByteBuffer observations,
             Revisions revisions,
             ByteBuffer summaryPiece,
-            Ledger ledger) {
+            Ledger ledger,
+            TableChanges tables,
+            List<Succession> successions) {
+
+        /** One that says nothing of tables. */
+        public Draft(
+                long epoch,
+                long previous,
+                long sequence,
+                long logTime,
+                ShardCounters dependencies,
+                TrackRows tracks,
+                long[] released,
+                Lineage lineage,
+                ByteBuffer observations,
+                Revisions revisions,
+                ByteBuffer summaryPiece,
+                Ledger ledger) {
+            this(
+                    epoch,
+                    previous,
+                    sequence,
+                    logTime,
+                    dependencies,
+                    tracks,
+                    released,
+                    lineage,
+                    observations,
+                    revisions,
+                    summaryPiece,
+                    ledger,
+                    TableChanges.NONE,
+                    List.of());
+        }
 
         /** Composes the entry in {@code scratch}, whose earlier content is lost. */
         public ByteBuffer toEntry(ByteWriter scratch) {
             scratch.clear();
             scratch.putByte(VERSION).putVarint(epoch).putVarint(previous + 1);
             scratch.putVarint(sequence - previous - 1).putLong(logTime);
-            dependencies.write(scratch);
-            PackedRows.write(scratch, tracks);
-            scratch.putVarint(released.length).putLongs(released, released.length);
-            int section = scratch.beginSection();
-            lineage.write(scratch);
-            scratch.endSection(section);
-            section = scratch.putVarint(observations.remaining())
-                    .putBytes(observations)
-                    .beginSection();
-            revisions.write(scratch);
-            scratch.endSection(section);
-            ledger.write(scratch.putVarint(summaryPiece.remaining()).putBytes(summaryPiece));
+            scratch.putSection(DEPENDENCIES, dependencies::write);
+            scratch.putSection(ROWS, body -> PackedRows.write(body, tracks));
+            scratch.putSection(RELEASED, body -> body.putLongs(released, released.length));
+            scratch.putSection(LINEAGE, lineage::write).putSection(OBSERVATIONS, observations);
+            scratch.putSection(REVISIONS, revisions::write).putSection(LEDGER, ledger::write);
+            scratch.putSection(TABLES, tables::write);
+            scratch.putSection(SUCCESSIONS, body -> Succession.write(body, successions));
+            scratch.putSection(SUMMARY_PIECE, summaryPiece);
             return ByteBuffer.wrap(scratch.toBytes());
         }
     }
@@ -92,39 +178,39 @@ public record Commit(
     public static @Nullable Commit accept(int shard, LogPosition previous, long index, long term, ByteBuffer entry) {
         // All the parts share one array, which may be a copy.
         ByteBuffer whole = new ByteReader(entry).take(entry.remaining());
-        var in = new ByteReader(whole);
-        int version = in.getVersion("a record of shard " + shard, VERSION);
+        if (OldRecords.isOldRecord(whole)) {
+            whole = OldRecords.record(whole);
+        }
+        var in = new ByteReader(whole).expectVersion("a shard's record", VERSION);
         long epoch = in.getVarint();
         long sequence = in.getVarint();
         if (epoch != term || sequence != previous.sequence() + 1) {
             return null;
         }
-        long skipped = version == FIRST_VERSION ? 0 : in.getVarint();
+        var position = new LogPosition(index, sequence + in.getVarint());
         long logTime = in.getLong();
-        ShardCounters dependencies = ShardCounters.read(in);
-        PackedRows rows = version == FIRST_VERSION ? PackedRows.unrounded(TrackRows.read(in)) : PackedRows.take(in);
-        long[] released = new long[in.getCount()];
-        in.getLongs(released, released.length);
-        ByteBuffer lineage = in.take(in.getInt());
-        ByteBuffer observations = in.take(version == FIRST_VERSION ? 0 : in.getCount());
-        ByteBuffer revisions = in.take(version == FIRST_VERSION ? 0 : in.getInt());
-        ByteBuffer summaryPiece = in.take(version <= BEFORE_SUMMARIES ? 0 : in.getCount());
-        ByteBuffer ledger = in.take(in.remaining());
-        var position = new LogPosition(index, sequence + skipped);
+        Sections sections = Sections.read("a shard's record", in, SUCCESSIONS);
+        int origin = sections.has(ORIGIN) ? sections.reader(ORIGIN).getByte() : VERSION;
+        ByteReader leaving = sections.reader(RELEASED);
+        long[] released = new long[leaving.remaining() / Long.BYTES];
+        leaving.getLongs(released, released.length);
         return new Commit(
                 shard,
                 previous.sequence(),
                 position,
                 epoch,
                 logTime,
-                dependencies,
-                rows,
+                ShardCounters.read(sections.reader(DEPENDENCIES)),
+                PackedRows.take(sections.reader(ROWS), origin != FIRST_VERSION),
                 released,
-                lineage,
-                observations,
-                revisions,
-                summaryPiece,
-                ledger,
+                sections.bytes(LINEAGE),
+                sections.bytes(OBSERVATIONS),
+                sections.bytes(REVISIONS),
+                sections.bytes(SUMMARY_PIECE),
+                sections.bytes(LEDGER),
+                sections.bytes(TABLES),
+                sections.bytes(SUCCESSIONS),
+                origin,
                 whole);
     }
 
@@ -143,14 +229,12 @@ public record Commit(
 
     /** A copy of only the parts that one of the tables reads. It lasts while those bytes of {@code block} do. */
     Commit copyInto(ByteWriter block, Summary.Kind table) {
-        ByteBuffer none = ByteBuffer.allocate(0);
-        ByteBuffer lineage = table == Summary.Kind.TRAILS ? encodedLineage : none;
-        ByteBuffer revisions = table == Summary.Kind.TRAILS ? encodedRevisions : none;
+        ByteBuffer lineage = table == Summary.Kind.TRAILS ? encodedLineage : NOTHING;
+        ByteBuffer revisions = table == Summary.Kind.TRAILS ? encodedRevisions : NOTHING;
         int start = block.size();
-        rows.write(block.putByte(version()));
+        rows.write(block);
         var in = new ByteReader(
                 block.putBytes(lineage).putBytes(revisions).view().position(start));
-        ByteBuffer onlyVersion = in.take(1);
         return new Commit(
                 shard,
                 previous,
@@ -158,33 +242,45 @@ public record Commit(
                 epoch,
                 logTime,
                 dependencies,
-                PackedRows.take(in),
+                PackedRows.take(in, !isOld()),
                 released,
                 in.take(lineage.remaining()),
-                none,
+                NOTHING,
                 in.take(revisions.remaining()),
-                none,
-                none,
-                onlyVersion);
+                NOTHING,
+                NOTHING,
+                NOTHING,
+                NOTHING,
+                origin,
+                NOTHING);
     }
 
     /** True if a release before 0.5.0 wrote the record. */
     public boolean isOld() {
-        return version() == FIRST_VERSION;
+        return origin == FIRST_VERSION;
     }
 
     /** True if a release before 0.7.0 wrote the record. */
     public boolean isBefore070() {
-        return version() < 4;
+        return origin < 4;
     }
 
     /** False if 0.8.0 or an earlier release wrote the record. */
     public boolean isCurrent() {
-        return version() == VERSION;
+        return origin >= 5;
     }
 
-    private int version() {
-        return entry.hasRemaining() ? entry.get(entry.position()) : VERSION;
+    public boolean hasTables() {
+        return encodedTables.hasRemaining();
+    }
+
+    public TableChanges tables() {
+        return TableChanges.read(new ByteReader(encodedTables));
+    }
+
+    /** Those that no merged row states. */
+    public List<Succession> successions() {
+        return Succession.read(new ByteReader(encodedSuccessions));
     }
 
     public Revisions revisions() {

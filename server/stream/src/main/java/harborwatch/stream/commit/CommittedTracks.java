@@ -25,9 +25,9 @@ public final class CommittedTracks implements Backlog.Table {
     private boolean isSummaryDue;
 
     /** Reads what {@link #capture} wrote. Only before the first commit. */
-    public void restore(ByteReader in, boolean listsFinished) {
-        table.apply(TrackRows.read(in));
-        for (int left = listsFinished ? in.getCount() : 0; left > 0; left--) {
+    public void restore(ByteReader in) {
+        table.apply(TrackRows.readWhole(in));
+        for (int left = in.getCount(); left > 0; left--) {
             recentlyFinished.add(in.getVarint());
         }
     }
@@ -62,7 +62,7 @@ public final class CommittedTracks implements Backlog.Table {
         });
         return out -> {
             CommittedTracks copy = whole.get();
-            copy.table.rows().write(out);
+            copy.table.rows().writeWhole(out);
             out.putVarint(copy.recentlyFinished.size());
             copy.recentlyFinished.forEach((long id) -> out.putVarint(id));
         };

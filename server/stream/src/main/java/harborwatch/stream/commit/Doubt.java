@@ -25,7 +25,7 @@ public record Doubt(
         }
     }
 
-    static Doubt read(ByteReader in) {
+    public static Doubt read(ByteReader in) {
         return new Doubt(
                 in.getVarint(), in.getLong(), in.getByte() != 0, in.getByte() == 0 ? null : ShardCounters.read(in));
     }

@@ -3,6 +3,7 @@ package harborwatch.stream.commit;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.Sections;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,15 @@ public record Ledger(
         @Nullable Doubt doubt,
         Relays relays,
         boolean overlaps) {
-    private static final int HAS_OWNERSHIP = 1;
-    private static final int HAS_DOUBT = 2;
-    private static final int HAS_RELAYS = 4;
+    /** The tracks born, and what is received and delivered. */
+    private static final int COUNTS = 1;
+
+    private static final int SAVED_IDS = 2;
+    private static final int TRANSFERS = 3;
+    private static final int OWNERSHIP = 4;
+    private static final int SENSOR_MODELS = 5;
+    private static final int DOUBT = 6;
+    private static final int RELAYS = 7;
     private static final int OVERLAPS = 8;
 
     public Ledger(
@@ -55,51 +62,45 @@ public record Ledger(
     }
 
     public void write(ByteWriter out) {
-        out.putVarint(tracksBorn);
-        savedIds.write(out);
-        out.putVarint(transfers.size());
-        transfers.forEach(transfer -> transfer.write(out));
-        received.write(out);
-        delivered.write(out);
-        out.putByte((ownership == null ? 0 : HAS_OWNERSHIP)
-                | (doubt == null ? 0 : HAS_DOUBT)
-                | (relays.isEmpty() ? 0 : HAS_RELAYS)
-                | (overlaps ? OVERLAPS : 0));
+        out.putSection(COUNTS, body -> {
+            received.write(body.putVarint(tracksBorn));
+            delivered.write(body);
+        });
+        out.putSection(SAVED_IDS, savedIds::write);
+        out.putSection(TRANSFERS, body -> transfers.forEach(transfer -> transfer.write(body)));
         if (ownership != null) {
-            ownership.write(out);
+            out.putSection(OWNERSHIP, ownership::write);
         }
+        out.putSection(SENSOR_MODELS, sensorModels);
         if (doubt != null) {
-            doubt.write(out);
+            out.putSection(DOUBT, doubt::write);
         }
         if (!relays.isEmpty()) {
-            relays.write(out);
+            out.putSection(RELAYS, relays::write);
         }
-        out.putLastBlob(sensorModels);
+        if (overlaps) {
+            out.putSection(OVERLAPS, body -> body.putByte(1));
+        }
     }
 
+    /** Takes the rest of the input. */
     public static Ledger read(ByteReader in) {
-        long tracksBorn = in.getVarint();
-        IdSet savedIds = IdSet.read(in);
+        Sections sections = Sections.read("a record's ledger", in, OVERLAPS);
         var transfers = new ArrayList<Transfer>();
-        for (int left = in.getCount(); left > 0; left--) {
-            transfers.add(Transfer.read(in));
+        for (ByteReader each = sections.reader(TRANSFERS); each.remaining() > 0; ) {
+            transfers.add(Transfer.read(each));
         }
-        ShardCounters received = ShardCounters.read(in);
-        ShardCounters delivered = ShardCounters.read(in);
-        int parts = in.getByte();
-        CellMap ownership = (parts & HAS_OWNERSHIP) == 0 ? null : CellMap.read(in);
-        Doubt doubt = (parts & HAS_DOUBT) == 0 ? null : Doubt.read(in);
-        Relays relays = (parts & HAS_RELAYS) == 0 ? Relays.NONE : Relays.read(in);
+        ByteReader counts = sections.reader(COUNTS);
         return new Ledger(
-                tracksBorn,
-                savedIds,
+                counts.getVarint(),
+                IdSet.read(sections.reader(SAVED_IDS)),
                 transfers,
-                received,
-                delivered,
-                ownership,
-                in.getLastBlob(),
-                doubt,
-                relays,
-                (parts & OVERLAPS) != 0);
+                ShardCounters.read(counts),
+                ShardCounters.read(counts),
+                sections.has(OWNERSHIP) ? CellMap.read(sections.reader(OWNERSHIP)) : null,
+                sections.copy(SENSOR_MODELS),
+                sections.has(DOUBT) ? Doubt.read(sections.reader(DOUBT)) : null,
+                sections.has(RELAYS) ? Relays.read(sections.reader(RELAYS)) : Relays.NONE,
+                sections.has(OVERLAPS));
     }
 }

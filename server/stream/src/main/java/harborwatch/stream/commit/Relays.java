@@ -46,7 +46,7 @@ public final class Relays {
         byRelay.forEach((relay, taken) -> taken.write(out.putVarint(relay)));
     }
 
-    static Relays read(ByteReader in) {
+    public static Relays read(ByteReader in) {
         var byRelay = new TreeMap<Integer, ShardCounters>();
         for (int left = in.getCount(); left > 0; left--) {
             byRelay.put(in.getVarintAsInt(), ShardCounters.read(in));

@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * What a series of commits does to a shard's tracks: first some leave, and then some are replaced.
  *
- * @param rows the last of each track that has not left after it, with its last memo
+ * @param rows the last of each track that has not left after it, with its last memo and notes
  */
 public record TrackChanges(long[] released, TrackRows rows) {
     public static TrackChanges of(List<Commit> commits) {
@@ -43,15 +43,18 @@ public record TrackChanges(long[] released, TrackRows rows) {
 
     /** Goes back in time, and reads only the ids of nearly all rows. */
     private static final class Condenser {
-        private static final int COMPLETE = -1;
+        private static final int CLOSED = -1;
 
         final LongArrayList released = new LongArrayList();
         final TrackRows rows = new TrackRows();
 
         private final Slots seen = new Slots();
 
-        /** By slot: the track's row if it still lacks a memo, and else {@link #COMPLETE}. */
-        private final IntArrayList lackingMemo = new IntArrayList();
+        /** By slot: the track's row, or {@link #CLOSED} if nothing earlier matters. */
+        private final IntArrayList rowsBySlot = new IntArrayList();
+
+        /** By slot: 1 unless the track's row still lacks a memo. */
+        private final IntArrayList hasMemo = new IntArrayList();
 
         private final RowPicker picker = new RowPicker();
         private final int[] slots = new int[RowBlock.ROWS];
@@ -59,13 +62,14 @@ public record TrackChanges(long[] released, TrackRows rows) {
         void addEarlier(Commit commit) {
             for (long id : commit.released()) {
                 released.add(id);
-                note(seen.add(id), COMPLETE);
+                note(seen.add(id), CLOSED);
             }
             picker.clear();
             picker.add(commit.rows());
             picker.pickThoseWithMemos(commit.rows(), 0);
             picker.skim(commit.rows(), this::pick);
-            TrackRows earlier = picker.unpack(commit.rows(), 0);
+            picker.pickThoseWithNotes(commit.rows(), 0);
+            TrackRows earlier = picker.unpackWithMemos(commit.rows(), 0);
             picker.pickedRows().forEach((int row) -> take(earlier, row));
         }
 
@@ -78,7 +82,7 @@ public record TrackChanges(long[] released, TrackRows rows) {
             long complete = 0;
             for (long left = picker.picked(block.first()) & ~unseen; left != 0; left &= left - 1) {
                 int i = Long.numberOfTrailingZeros(left);
-                complete |= (long) (lackingMemo.getInt(slots[i]) >>> 31) << i;
+                complete |= (long) hasMemo.getInt(slots[i]) << i;
             }
             picker.pick(block.first(), unseen);
             picker.drop(block.first(), complete);
@@ -86,25 +90,20 @@ public record TrackChanges(long[] released, TrackRows rows) {
 
         private void take(TrackRows earlier, int row) {
             int slot = seen.add(earlier.id(row));
-            int known;
-            if (slot == lackingMemo.size()) {
-                known = rows.add(earlier, row);
-            } else {
-                known = lackingMemo.getInt(slot);
-                for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
-                    rows.setMemo(known, word, earlier.memo(row, word));
-                }
+            int known = slot == rowsBySlot.size() ? rows.add(earlier, row) : rowsBySlot.getInt(slot);
+            if (known != CLOSED) {
+                rows.complete(known, earlier, row);
+                note(slot, rows.status(known).isFinal() ? CLOSED : known);
             }
-            boolean isComplete = earlier.hasMemo(row) || rows.status(known).isFinal();
-            note(slot, isComplete ? COMPLETE : known);
         }
 
         private void note(int slot, int row) {
-            if (slot == lackingMemo.size()) {
-                lackingMemo.add(row);
-            } else {
-                lackingMemo.set(slot, row);
+            if (slot == rowsBySlot.size()) {
+                rowsBySlot.add(row);
+                hasMemo.add(0);
             }
+            rowsBySlot.set(slot, row);
+            hasMemo.set(slot, row == CLOSED || rows.hasMemo(row) ? 1 : 0);
         }
     }
 }

@@ -2,12 +2,15 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.CellSet;
 import harborwatch.model.CellSet.Range;
+import harborwatch.model.TableRow;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.IdSet.Group;
+import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The preparation for giving cells away. The saved ids go ahead in chunks while the cells are still served, so the
@@ -68,9 +71,9 @@ final class CellMove {
         return transfer;
     }
 
-    Transfer release(TransferSender outgoing, long logTime) {
+    Transfer release(TransferSender outgoing, long logTime, List<TableRow> rows, ShardCounters causes) {
         newestIds.addExpired(committedIds);
-        return outgoing.compose(receiver, new Cargo.Cell(cells, newestIds, logTime));
+        return outgoing.compose(receiver, new Cargo.Cell(cells, newestIds, logTime, rows, causes));
     }
 
     private boolean touches(long baseCell) {

@@ -6,8 +6,12 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
+import harborwatch.model.TableChanges;
+import harborwatch.model.TableRow;
+import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.UnknownFormatException;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -56,6 +60,9 @@ final class Composer {
     private final LoadMeter meter;
     private final ShardTerritory territory;
     private final CellMoves moves;
+    private final Tables tables;
+    private final TableKeeper keeper;
+    private final RowShipping shipping;
     /** The log time of the last record before this composer's first. */
     private final long stoppedAt;
 
@@ -93,6 +100,9 @@ final class Composer {
         dependencies = state.dependencies;
         territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
         territory.useHint(context.directory().cells());
+        tables = new Tables(state.tables());
+        keeper = context.keepers().get();
+        shipping = new RowShipping(tables, territory);
         received = state.received;
         recordedOwnership = state.ownership;
         outgoing.rollBack();
@@ -111,6 +121,9 @@ final class Composer {
         Step step = Step.of(rewrite.renumbers() ? repair.renumber(rewrite.rows()) : rewrite.rows());
         repair.finish(step);
         repair.listNewIds(newIds);
+        finishTables(step);
+        // These went to another shard in records that are lost, and their rows with them.
+        rewrite.released().forEach((long track) -> shipping.takeOn(track));
         return encode(record, step, rewrite.released().toLongArray());
     }
 
@@ -142,6 +155,7 @@ final class Composer {
                     record,
                     delivery,
                     earlierIds,
+                    repair,
                     parcel -> tracking.acceptParcel(delivery.fromShard(), repair.screen(delivery, parcel), logTime));
         }
         admit(record, input.slices(), earlierIds);
@@ -156,9 +170,16 @@ final class Composer {
         }
         repair.finish(step);
         repair.listNewIds(newIds);
+        finishTables(step);
         long[] released = writeToNeighbours(record, step);
-        releasing.forEach(move -> record.transfers.add(move.release(outgoing, logTime)));
-        published = step.changes().size() > 0;
+        for (CellMove move : releasing) {
+            List<TableRow> rows = shipping.takeIn(move.cells);
+            record.transfers.add(move.release(outgoing, logTime, rows, causesOf(record, !rows.isEmpty())));
+        }
+        shipping.takeStrays().forEach((receiver, rows) -> {
+            Parcel empty = Parcel.bare(new TrackRows(0), new Observations(0));
+            record.transfers.add(outgoing.compose(receiver, new Cargo.Tracks(empty, causesOf(record, true), rows)));
+        });
         return encode(record, step, released);
     }
 
@@ -167,11 +188,15 @@ final class Composer {
         begin(record, clusterTimeMs);
         Step step = Step.of(new TrackRows());
         try {
-            take(record, delivery, earlierIds, parcel -> Salvage.add(parcel, step, this::newTrackId));
+            Repair.Part repair = Repair.NONE.new Part(this::newTrackId);
+            take(record, delivery, earlierIds, repair, parcel -> Salvage.add(parcel, step, this::newTrackId));
+        } catch (UnknownFormatException later) {
+            throw later;
         } catch (RuntimeException unreadable) {
             // The quarantine has its bytes. Holding it back would stop all later transfers from its shard.
             log.error("transfer-unreadable shard={} from={}", shard, delivery.fromShard(), unreadable);
         }
+        finishTables(step);
         return encode(record, step, new long[0]);
     }
 
@@ -272,7 +297,19 @@ final class Composer {
         received = received.raise(record.repair.confirmed());
     }
 
+    private void finishTables(Step step) {
+        tables.follow(step.changes(), step.successions());
+        keeper.step(tables, step, logTime);
+    }
+
+    /** What has no published past, such as a forwarded observation, need not hold the receiver's updates back. */
+    private ShardCounters causesOf(Pending record, boolean hasPast) {
+        return hasPast ? dependencies.raise(shard, record.sequence) : ShardCounters.ZERO;
+    }
+
     private ByteBuffer encode(Pending record, Step step, long[] released) {
+        TableChanges tableChanges = tables.takeChanges();
+        published = step.changes().size() > 0 || !tableChanges.isEmpty();
         CellMap ownership = territory.ownership().equals(recordedOwnership) ? null : territory.ownership();
         recordedOwnership = territory.ownership();
         var ledger = new Ledger(
@@ -301,21 +338,26 @@ final class Composer {
                                 record.restored == null ? new byte[0] : record.restored.part()),
                         step.revisions(),
                         record.summaryPiece,
-                        ledger)
+                        ledger,
+                        tableChanges,
+                        step.successions())
                 .toEntry(scratch);
     }
 
-    private void take(Pending record, Delivery delivery, List<IdSet> earlierIds, Consumer<Parcel> taker) {
+    private void take(
+            Pending record, Delivery delivery, List<IdSet> earlierIds, Repair.Part repair, Consumer<Parcel> taker) {
         received = received.raise(delivery.fromShard(), delivery.transfer().number());
-        switch (Cargo.decode(delivery.transfer().cargo())) {
-            case Cargo.Tracks(Parcel parcel, ShardCounters causes) -> {
-                dependencies = dependencies.raise(causes);
+        Cargo cargo = Cargo.decode(delivery.transfer().cargo());
+        dependencies = dependencies.raise(cargo.causes());
+        repair.screenRows(delivery, cargo).forEach(tables::adopt);
+        switch (cargo) {
+            case Cargo.Tracks(Parcel parcel, var _, var _) -> {
                 taker.accept(parcel);
                 noteForwarded(record, delivery, parcel.forwarded());
             }
             case Cargo.Relayed(ShardCounters taken) -> record.relays = record.relays.raise(delivery.fromShard(), taken);
             case Cargo.Ids(IdSet savedIds) -> record.savedIds.addUnknown(savedIds, earlierIds.toArray(IdSet[]::new));
-            case Cargo.Cell(CellSet cells, IdSet newestIds, long releasedAt) -> {
+            case Cargo.Cell(CellSet cells, IdSet newestIds, long releasedAt, var _, var _) -> {
                 record.savedIds.addUnknown(newestIds, earlierIds.toArray(IdSet[]::new));
                 // From further ahead, it is a wrong clock's, or this shard's own clock is about to jump.
                 if (releasedAt - logTime <= ClusterTime.LONGEST_WAIT_MS) {
@@ -377,10 +419,9 @@ final class Composer {
             for (int row = 0; row < parcel.tracks().size(); row++) {
                 released.add(parcel.tracks().id(row));
             }
-            // Forwarded observations have no published past, so they need not hold the receiver's updates back.
-            ShardCounters causes =
-                    parcel.tracks().size() == 0 ? ShardCounters.ZERO : dependencies.raise(shard, record.sequence);
-            record.transfers.add(outgoing.compose(neighbour, new Cargo.Tracks(parcel, causes)));
+            ShardCounters causes = causesOf(record, parcel.tracks().size() > 0);
+            record.transfers.add(
+                    outgoing.compose(neighbour, new Cargo.Tracks(parcel, causes, shipping.takeOn(parcel.tracks()))));
         });
         step.ghosts()
                 .forEach((neighbour, ghosts) ->

@@ -4,13 +4,18 @@ import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
+import harborwatch.model.Succession;
+import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
+import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.Step;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -66,9 +71,31 @@ record Repair(
                 return parcel;
             }
             TrackRows tracks = parcel.tracks();
-            TrackRows current = Salvage.part(tracks, row -> tracks.version(row) >= newestElsewhere.get(tracks.id(row)));
+            TrackRows current = Salvage.part(tracks, row -> isNewest(tracks, row));
             boolean wasTaken = delivery.transfer().number() <= relayed.get(delivery.fromShard());
             return Parcel.lastHop(renumber(current), wasTaken ? new Observations(0) : parcel.forwarded());
+        }
+
+        /** The rows of a transfer, without those of the tracks that {@link #screen} leaves out: they went on with them. */
+        List<TableRow> screenRows(Delivery delivery, Cargo cargo) {
+            if (delivery.transfer().number() > inFlight.get(delivery.fromShard())
+                    || !(cargo instanceof Cargo.Tracks sent)) {
+                return cargo.rows();
+            }
+            TrackRows tracks = sent.parcel().tracks();
+            var passedOn = new LongOpenHashSet();
+            for (int row = 0; row < tracks.size(); row++) {
+                if (!isNewest(tracks, row)) {
+                    passedOn.add(tracks.id(row));
+                }
+            }
+            return cargo.rows().stream()
+                    .filter(row -> !passedOn.contains(row.track()))
+                    .toList();
+        }
+
+        private boolean isNewest(TrackRows tracks, int row) {
+            return tracks.version(row) >= newestElsewhere.get(tracks.id(row));
         }
 
         TrackRows renumber(TrackRows tracks) {
@@ -92,9 +119,7 @@ record Repair(
                         Status.MERGED,
                         tracks.kind(row),
                         tracks.flags(row) & ~TrackRows.FLAG_UNCONFIRMED);
-                for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
-                    merged.setMemo(last, word, 0);
-                }
+                merged.forgetPrivate(last);
                 merged.setMergedInto(last, newIds.get(tracks.id(row)));
             }
             return raised.renumbered(id -> newIds.getOrDefault(id, id));
@@ -107,10 +132,11 @@ record Repair(
             }
         }
 
-        /** Adds the old ids' last rows. */
+        /** Adds the old ids' last rows, and their successors. */
         void finish(Step step) {
             for (int row = 0; row < merged.size(); row++) {
                 step.changes().add(merged, row);
+                step.successions().add(new Succession(merged.id(row), merged.mergedInto(row)));
             }
         }
     }

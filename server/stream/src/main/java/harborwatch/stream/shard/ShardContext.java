@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * All that a replica needs from the world, apart from its log.
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
  * @param publishingLagMs how long a commit has been waiting to be made ready for this node's readers
  * @param deliveryLagMs the same for its views and for compression, on which readers can put any load
  * @param background runs, in order, what would hold up the replica's thread
+ * @param keepers makes what decides on a shard's tables
  */
 public record ShardContext(
         LongSupplier nanoTime,
@@ -29,7 +31,46 @@ public record ShardContext(
         Evidence evidence,
         LongSupplier publishingLagMs,
         LongSupplier deliveryLagMs,
-        Executor background) {
+        Executor background,
+        Supplier<TableKeeper> keepers) {
+
+    /** For shards whose tables stay as they are. */
+    public ShardContext(
+            LongSupplier nanoTime,
+            ClusterTime time,
+            Network network,
+            Directory directory,
+            BiFunction<Territory, LongSupplier, Tracking> trackers,
+            Evidence evidence,
+            LongSupplier publishingLagMs,
+            LongSupplier deliveryLagMs,
+            Executor background) {
+        this(
+                nanoTime,
+                time,
+                network,
+                directory,
+                trackers,
+                evidence,
+                publishingLagMs,
+                deliveryLagMs,
+                background,
+                () -> TableKeeper.NONE);
+    }
+
+    public ShardContext keptBy(Supplier<TableKeeper> others) {
+        return new ShardContext(
+                nanoTime,
+                time,
+                network,
+                directory,
+                trackers,
+                evidence,
+                publishingLagMs,
+                deliveryLagMs,
+                background,
+                others);
+    }
 
     /** For a trial run. */
     public ShardContext(

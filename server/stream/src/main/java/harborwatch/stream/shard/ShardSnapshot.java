@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
@@ -10,12 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A shard's tracks as of one commit.
+ * A shard's tracks and tables as of one commit.
  *
  * @param tracks the tentative and live tracks that it owns
- * @param inTransit tracks that it has released, and does not yet know to have arrived
+ * @param inTransit tracks and rows that it has released, and does not yet know to have arrived
  * @param received by sender, the last transfer that it has consumed. A sender's transfers above this are still on the way.
  * @param ownership its own cell map
+ * @param tables the rows of all its tables
  */
 public record ShardSnapshot(
         int shard,
@@ -26,11 +28,30 @@ public record ShardSnapshot(
         TrackRows tracks,
         List<InTransit> inTransit,
         ShardCounters received,
-        CellMap ownership) {
-    private static final int VERSION = 2;
+        CellMap ownership,
+        List<TableRow> tables) {
+    private static final int VERSION = 3;
 
-    /** The tracks of one transfer. */
-    public record InTransit(int toShard, long transferNumber, TrackRows tracks) {}
+    /** The tracks and rows of one transfer. */
+    public record InTransit(int toShard, long transferNumber, TrackRows tracks, List<TableRow> rows) {
+        public InTransit(int toShard, long transferNumber, TrackRows tracks) {
+            this(toShard, transferNumber, tracks, List.of());
+        }
+    }
+
+    /** Of a shard whose tables are empty. */
+    public ShardSnapshot(
+            int shard,
+            LogPosition position,
+            long epoch,
+            long logTime,
+            ShardCounters dependencies,
+            TrackRows tracks,
+            List<InTransit> inTransit,
+            ShardCounters received,
+            CellMap ownership) {
+        this(shard, position, epoch, logTime, dependencies, tracks, inTransit, received, ownership, List.of());
+    }
 
     public void write(ByteWriter out) {
         out.putByte(VERSION).putVarint(shard).putLong(position.index()).putVarint(position.sequence());
@@ -39,9 +60,11 @@ public record ShardSnapshot(
         out.putVarint(inTransit.size());
         for (InTransit transfer : inTransit) {
             transfer.tracks().write(out.putVarint(transfer.toShard()).putVarint(transfer.transferNumber()));
+            writeRows(out, transfer.rows());
         }
         received.write(out);
         ownership.write(out);
+        writeRows(out, tables);
     }
 
     public static ShardSnapshot read(ByteReader in) {
@@ -54,14 +77,23 @@ public record ShardSnapshot(
                 TrackRows.read(in),
                 readInTransit(in),
                 ShardCounters.read(in),
-                CellMap.read(in));
+                CellMap.read(in),
+                readRows(in));
     }
 
     private static List<InTransit> readInTransit(ByteReader in) {
         var transfers = new ArrayList<InTransit>();
         for (int left = in.getCount(); left > 0; left--) {
-            transfers.add(new InTransit(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in)));
+            transfers.add(new InTransit(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in), readRows(in)));
         }
         return transfers;
+    }
+
+    private static void writeRows(ByteWriter out, List<TableRow> rows) {
+        out.putBlob(ByteWriter.bytesOf(body -> TableRow.write(body, rows)));
+    }
+
+    private static List<TableRow> readRows(ByteReader in) {
+        return TableRow.read(new ByteReader(in.take(in.getCount())));
     }
 }

@@ -3,6 +3,9 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.Sections;
+import harborwatch.model.TableChanges;
+import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -13,26 +16,29 @@ import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.Relays;
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.StateFormat;
 import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.Transfer;
+import harborwatch.stream.migration.OldRecords;
 import harborwatch.stream.shard.ShardSnapshot.InTransit;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's committed state, the same on every replica. Only commits change it; the worker just reads it. */
 final class ShardState {
-    /** Version 1 lacks the finished tracks, and version 2 the new ids. That one serves while there are none. */
-    private static final int VERSION = 3;
-
-    private static final int WITHOUT_NEW_IDS = 2;
-
     private final CommittedTracks tracks = new CommittedTracks();
 
     private final CommittedIds savedIds = new CommittedIds();
+
+    private final SortedMap<TableRow.Key, TableRow> tables = new TreeMap<>();
 
     final Outbox outbox = new Outbox();
     final NewIds newIds = new NewIds();
@@ -60,8 +66,11 @@ final class ShardState {
     }
 
     void apply(Commit commit) {
-        tracks.add(commit);
+        // What may be in an unknown format is read before anything changes.
         Ledger ledger = commit.ledger();
+        TableChanges changes = commit.tables();
+        tracks.add(commit);
+        changes.applyTo(tables);
         applyLedger(ledger);
         newIds.apply(commit, doubt != null);
         ownershipRevision = ledger.ownership() == null
@@ -78,6 +87,11 @@ final class ShardState {
     /** The newest row of each track. The table itself, not a copy. */
     TrackRows tracks() {
         return tracks.rows();
+    }
+
+    /** The rows of all tables, in the order of their keys. A view. */
+    Collection<TableRow> tables() {
+        return tables.values();
     }
 
     @Nullable
@@ -103,24 +117,38 @@ final class ShardState {
     ShardSnapshot snapshot(int shard) {
         var inTransit = new ArrayList<InTransit>();
         for (Transfer transfer : outbox.transfers()) {
-            if (Cargo.decode(transfer.cargo()) instanceof Cargo.Tracks cargo) {
-                inTransit.add(new InTransit(
-                        transfer.toShard(), transfer.number(), cargo.parcel().tracks()));
+            Cargo cargo = Cargo.decode(transfer.cargo());
+            if (cargo instanceof Cargo.Tracks || !cargo.rows().isEmpty()) {
+                TrackRows leaving =
+                        cargo instanceof Cargo.Tracks sent ? sent.parcel().tracks() : new TrackRows(0);
+                inTransit.add(
+                        new InTransit(transfer.toShard(), transfer.number(), leaving.withoutMemos(), cargo.rows()));
             }
         }
         return new ShardSnapshot(
-                shard, position, epoch, logTime, dependencies, tracks().copy(), inTransit, received, ownership);
+                shard,
+                position,
+                epoch,
+                logTime,
+                dependencies,
+                tracks().withoutMemos(),
+                inTransit,
+                received,
+                ownership,
+                List.copyOf(tables()));
     }
 
     /** Writes the whole state as it is now, on any thread, as the one record that would build it from nothing. */
     Consumer<ByteWriter> capture() {
-        ByteWriter head = new ByteWriter()
-                .putByte(newIds.isEmpty() ? WITHOUT_NEW_IDS : VERSION)
-                .putLong(position.index());
-        dependencies.write(head.putVarint(position.sequence()).putVarint(epoch).putLong(logTime));
+        ByteWriter head = new ByteWriter().putByte(StateFormat.VERSION);
+        head.putSection(StateFormat.HEAD, body -> {
+            body.putLong(position.index()).putVarint(position.sequence());
+            dependencies.write(body.putVarint(epoch).putLong(logTime));
+        });
         if (!newIds.isEmpty()) {
-            newIds.write(head);
+            head.putSection(StateFormat.NEW_IDS, newIds::write);
         }
+        List<TableRow> tableRows = List.copyOf(tables());
         Consumer<ByteWriter> rows = tracks.capture();
         Consumer<Consumer<IdSet>> ids = savedIds().snapshot();
         var ledger = new Ledger(
@@ -134,25 +162,30 @@ final class ShardState {
                 doubt,
                 relays);
         return out -> {
-            rows.accept(out.putBytes(head.view()));
-            ids.accept(saved -> ledger.with(saved).write(out));
+            out.putBytes(head.view()).putSection(StateFormat.TRACKS, rows);
+            ids.accept(saved -> out.putSection(StateFormat.LEDGER, ledger.with(saved)::write));
+            out.putSection(StateFormat.TABLES, body -> TableRow.write(body, tableRows));
         };
     }
 
     static ShardState restore(CellMap foundingCells, byte[] checkpoint) {
-        var in = new ByteReader(checkpoint);
-        int version = in.getVersion("a shard's checkpoint", VERSION);
+        var whole =
+                new ByteReader(OldRecords.isOldCheckpoint(checkpoint) ? OldRecords.checkpoint(checkpoint) : checkpoint);
+        whole.expectVersion("a shard's checkpoint", StateFormat.VERSION);
+        Sections sections = Sections.read("a shard's checkpoint", whole, StateFormat.TABLES);
+        ByteReader in = sections.reader(StateFormat.HEAD);
         var state = new ShardState(foundingCells);
         state.position = new LogPosition(in.getLong(), in.getVarint());
         state.ownershipRevision = state.position.sequence();
         state.epoch = in.getVarint();
         state.logTime = in.getLong();
         state.dependencies = ShardCounters.read(in);
-        if (version > WITHOUT_NEW_IDS) {
-            state.newIds.read(in);
+        if (sections.has(StateFormat.NEW_IDS)) {
+            state.newIds.read(sections.reader(StateFormat.NEW_IDS));
         }
-        state.tracks.restore(in, version > 1);
-        Ledger ledger = Ledger.read(in);
+        state.tracks.restore(sections.reader(StateFormat.TRACKS));
+        TableRow.read(sections.reader(StateFormat.TABLES)).forEach(row -> state.tables.put(row.key(), row));
+        Ledger ledger = Ledger.read(sections.reader(StateFormat.LEDGER));
         state.applyLedger(ledger);
         state.savedIds().addAll(ledger.savedIds());
         return state;

@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.ByteWriter;
 import harborwatch.model.TrackRows;
+import harborwatch.model.UnknownFormatException;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a worker's steps, so that only a whole and valid record reaches the log. When one fails, all that it computed is
- * dropped, and its input is tried again without what the {@link Quarantine} takes out.
+ * dropped, and its input is tried again without what the {@link Quarantine} takes out. What only a later release can read is no
+ * fault of that kind: its {@link UnknownFormatException} goes to the caller, which stops the node before anything has changed.
  */
 final class Stepper {
     private static final Logger log = LoggerFactory.getLogger(Stepper.class);
@@ -115,6 +117,8 @@ final class Stepper {
                 return entry;
             }
             log.error("record-too-large shard={} bytes={}", shard, entry.remaining());
+        } catch (UnknownFormatException later) {
+            throw later;
         } catch (RuntimeException | StackOverflowError failure) {
             log.error("step-failed shard={}", shard, failure);
         }
@@ -138,7 +142,7 @@ final class Stepper {
                     faulty.size(),
                     state.tracks().size());
             var tracks = new ByteWriter();
-            state.tracks().write(tracks);
+            state.tracks().writeWhole(tracks);
             context.evidence()
                     .keep("tracks-" + shard, tracks.putBlob(state.sensorModels).toBytes());
             rewrites.addAll(composer.startWithout(faulty));
@@ -182,6 +186,8 @@ final class Stepper {
                             && Salvage.items(tracks.parcel()) > 0
                     ? tracks
                     : null;
+        } catch (UnknownFormatException later) {
+            throw later;
         } catch (RuntimeException _) {
             // The composer meets this again, and logs it.
             return null;
@@ -189,7 +195,7 @@ final class Stepper {
     }
 
     private static StepInput partOf(Delivery delivery, Cargo.Tracks cargo, BitSet kept) {
-        byte[] part = new Cargo.Tracks(Salvage.part(cargo.parcel(), kept::get), cargo.causes()).encode();
+        byte[] part = new Cargo.Tracks(Salvage.part(cargo.parcel(), kept::get), cargo.causes(), cargo.rows()).encode();
         Transfer whole = delivery.transfer();
         return StepInput.of(List.of(new Delivery(
                 delivery.fromShard(), delivery.follows(), new Transfer(whole.toShard(), whole.number(), part))));
@@ -200,6 +206,8 @@ final class Stepper {
             var scratch = new Pending(record.previous, record.sequence);
             ByteBuffer entry = fresh.compose(scratch, clusterTime, input, List.of(state.savedIds()));
             return entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES ? Trial.PASSED : Trial.TOO_LARGE;
+        } catch (UnknownFormatException later) {
+            throw later;
         } catch (RuntimeException | StackOverflowError failure) {
             return Trial.THREW;
         }

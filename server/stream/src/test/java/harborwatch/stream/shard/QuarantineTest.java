@@ -83,7 +83,9 @@ class QuarantineTest {
     @Test
     void aTransferThatCannotBeReadDoesNotHoldUpTheNext() {
         rig.replica.onLeader(1);
-        byte[] garbled = new Cargo.Tracks(new Parcel(new TrackRows(), new byte[] {99}), ShardCounters.ZERO).encode();
+        byte[] garbled = new Cargo.Tracks(
+                        new Parcel(new TrackRows(), new byte[] {Parcel.BARE_FORMAT}), ShardCounters.ZERO)
+                .encode();
         rig.replica.receive(new Delivery(1, 0, new Transfer(0, 5, garbled)));
         rig.submit(1, rig.reports("ais", 0, 10, 0));
 
@@ -147,7 +149,12 @@ class QuarantineTest {
         };
         rig.replica.onLeader(1);
         rig.replica.receive(new Delivery(
-                1, 0, new Transfer(0, 5, new Cargo.Cell(CellSet.of(cell), ids, releasedAt).encode())));
+                1,
+                0,
+                new Transfer(
+                        0,
+                        5,
+                        new Cargo.Cell(CellSet.of(cell), ids, releasedAt, List.of(), ShardCounters.ZERO).encode())));
         rig.submit(1, saved);
 
         assertThat(rig.verdicts(1, 1, 1)).containsOnly(Verdict.SAVED);

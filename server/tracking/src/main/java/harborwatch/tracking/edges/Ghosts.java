@@ -43,7 +43,7 @@ public final class Ghosts {
     /** It keeps its object off the screen, for as long as its course says where that is. */
     private static final long SUPPRESSED_ORPHAN_LIFE_MS = 60_000;
 
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
     // Flags in a note.
     private static final int BELIED = 1;
     private static final int HAS_RECEIVERS = 2;
@@ -144,7 +144,7 @@ public final class Ghosts {
         for (int left = in.getCount(); left > 0; left--) {
             redirect(tracks.withId(in.getLong()), in.getLong(), (int) in.getLong());
         }
-        TrackRows rows = TrackRows.read(in);
+        TrackRows rows = TrackRows.readWhole(in);
         fetchKnown(rows);
         for (int row = 0; row < rows.size(); row++) {
             long renewalMs = in.getVarint();
@@ -369,7 +369,7 @@ public final class Ghosts {
         message.withdrawn.forEach(out::putLong);
         out.putVarint(message.redirections.size() / 3);
         message.redirections.forEach(out::putLong);
-        message.rows.write(out);
+        message.rows.writeWhole(out);
         out.putBytes(message.notes.view());
         if (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS) {
             message.radarsToldAwakeMs = clock.awakeMs();

@@ -127,7 +127,9 @@ public final class Prefetch {
         if (place % ROWS_AT_ONCE == 0) {
             int end = Math.min(order.length, place + ROWS_AT_ONCE);
             for (int at = place; at < end; at++) {
-                checksum += (int) (rows.id(order[at]) + rows.memo(order[at], TrackRows.MEMO_WORDS - 1));
+                checksum += (int) (rows.id(order[at])
+                        + rows.episode(order[at])
+                        + rows.memo(order[at]).remaining());
             }
             for (int at = place; at < end; at++) {
                 checksum += tracks.withId(rows.id(order[at])) == null ? 0 : 1;

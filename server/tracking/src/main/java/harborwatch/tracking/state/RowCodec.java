@@ -1,23 +1,25 @@
 package harborwatch.tracking.state;
 
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
-import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.UnknownFormatException;
 import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Suspicion;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.StatedVelocity;
-import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Objects;
 
 /**
- * Packs a track into a row, and back. The memo holds the covariance as a Cholesky factor in half floats, which is
+ * Packs a track into a row, and back. The memo begins with four words, which {@link Pieces} follow. They hold the covariance as a Cholesky factor in half floats, which is
  * a valid covariance however it is rounded.
  *
  * <pre>
@@ -28,44 +30,13 @@ import it.unimi.dsi.fastutil.HashCommon;
  * </pre>
  *
  * A nameless track has its {@link Foresight} in place of the identity interval.
- *
- * <p>A track that a supervisor has corrected, or that is or just was in distress, has more to keep, and so keeps a round covariance:
- *
- * <pre>
- * memo 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
- *      1  the id that it was merged into if it is suppressed, and else the time of its last signal or cancellation (42),
- *         and how long before that the newest was made (22)
- *      2  bytes: position error, velocity error; the survivor's shard, or a casualty's flags and episode (16); birth time (32)
- *      3  as above, with format 2, or 4 for a relic
- * </pre>
- *
- * A track that was merged away also keeps its first gap to the survivor, with format 3:
- *
- * <pre>
- * memo 2  the two errors; 12 bits each: the survivor's shard, the second of birth, the gap east and north in 4 m
- * </pre>
  */
 public final class RowCodec {
+    static final byte[] NO_NOTES = {};
+
     private static final int FORMAT = 1;
-    private static final int CORRECTED_FORMAT = TrackRows.CORRECTED_MEMO;
-    private static final int MERGED_FORMAT = 3;
-    private static final int RELIC_FORMAT = TrackRows.RELIC_MEMO;
-    private static final int FIELD_BITS = 12;
-    private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
-    private static final int GAP_UNIT_M = Removal.GAP_WRAP_M >> FIELD_BITS;
-    /** A byte holds a standard deviation from 2.5 cm to 50 km. */
-    private static final double STEPS_PER_E_FOLD = 17.5;
-
-    private static final double LEAST_ERROR = 0.025;
+    private static final int CORE_WORDS = 4;
     private static final long MEMO_EVERY_MS = 4_096;
-    /** No signal that a cancellation has overtaken comes later than this. */
-    private static final long CANCELLED_FOR_MS = Observations.MOST_SIGNAL_AGE_MS + 60_000;
-
-    private static final int TIME_BITS = 42;
-    private static final long TIME_MASK = (1L << TIME_BITS) - 1;
-    private static final int IN_COMPANY = 1;
-    private static final int ONLY_CALLED = TrackRows.ONLY_CALLED;
-    private static final int NEVER_CALLED = 4;
 
     private static final double LEAST_VARIANCE = 1e-4;
     private static final double LARGEST_HALF_FLOAT = 65_000;
@@ -74,7 +45,7 @@ public final class RowCodec {
 
     private static final double SCORE_UNITS = 4;
     private static final int IDENTITY_AGE_UNIT_MS = 100;
-    /** Above the identity's age: its positions belie the velocity that it states. Releases to 0.9.0 used the bit for ages over 54 minutes. */
+    /** Above the identity's age: its positions belie the velocity that it states. */
     private static final int BELIED = 0x8000;
     /** The low bits of a birth time span 49.7 days. An older track is written as this old. */
     private static final long OLDEST_MS = 49 * 86_400_000L;
@@ -85,21 +56,30 @@ public final class RowCodec {
     /** A kind that was only read off the speed must not come back as one that a sensor stated. */
     private static final int KIND_INFERRED = 0x20;
 
-    // Releases before 0.6.0 also set 0x40.
     private static final int EVER_LIVE = 0x80;
     /** No vessel is this fast, whatever its track's velocity error. */
     private static final double SURELY_FLYING_MPS = 55;
 
     private final Tracks tracks;
     private final Gaussian belief = new Gaussian();
+    private final ByteWriter scratch = new ByteWriter();
+    private final long[] core = new long[CORE_WORDS];
+    private final Pieces memoPieces;
+    private final Pieces notesPieces;
 
     public RowCodec(Tracks tracks) {
         this.tracks = tracks;
+        memoPieces = Pieces.ofMemo(tracks);
+        notesPieces = Pieces.ofNotes(tracks);
     }
 
+    /** All of a track, for another tracker. */
     public void write(Track track, TrackRows rows, int row) {
         writeUpdate(track, rows, row);
         writeMemo(track, rows, row);
+        if (composeNotes(track).size() > 0) {
+            rows.setNotes(row, scratch.toBytes());
+        }
     }
 
     /** A settled track's memo changes little, so a worker that takes over can start from one a few seconds old. */
@@ -115,19 +95,38 @@ public final class RowCodec {
                 | (track.hasCompany ? 2 : 0)
                 | (track.wasEverLive ? 1 : 0);
         long stamp = HashCommon.murmurHash3(
-                HashCommon.murmurHash3(track.id + track.identity * 31 + alarmTimes(track)) + (period << 32 | standing));
+                HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs + (track.saidMs << 21))
+                        + (period << 32 | standing));
         // A version that was published by another tracker meanwhile breaks the count. A row that is written again
         // in one step needs a memo if it did the first time.
         long versionsSince = stamp + track.version - track.memoStamp;
         boolean isAsBefore = versionsSince == 1 || (versionsSince == 0 && !rows.hasMemo(row));
         track.memoStamp = stamp + track.version;
         if (track.status.isFinal()) {
-            for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
-                rows.setMemo(row, word, 0);
-            }
+            rows.forgetPrivate(row);
         } else if (!(isAsBefore && track.isLive())) {
             writeMemo(track, rows, row);
+            writeChangedNotes(track, rows, row);
         }
+    }
+
+    private void writeChangedNotes(Track track, TrackRows rows, int row) {
+        composeNotes(track);
+        boolean isKnown = track.notesId == track.id;
+        if (!isKnown || !scratch.holds(track.notes)) {
+            track.notesId = track.id;
+            track.notes = scratch.size() == 0 ? NO_NOTES : scratch.toBytes();
+            // Any id but a newborn one may have other notes in the table.
+            if (scratch.size() > 0 || track.version > 1 || rows.notes(row) != null) {
+                rows.setNotes(row, track.notes);
+            }
+        }
+    }
+
+    private ByteWriter composeNotes(Track track) {
+        scratch.clear();
+        notesPieces.write(track, scratch);
+        return scratch;
     }
 
     private static boolean flies(Track track) {
@@ -156,9 +155,15 @@ public final class RowCodec {
         } else {
             rows.setIdentity(row, track.label.identity(), track.label.text());
         }
+        Removal removal = track.removal;
+        rows.setRemoval(row, removal == null ? 0 : removal.removedId, track.isRelic());
+        rows.setMergedInto(row, removal == null ? 0 : removal.survivorId);
+        rows.setSentIdentity(row, track.label != null && removal == null ? track.identity : Identity.NONE);
+        boolean keepsAlarm = AlarmNotes.areKept(track);
+        rows.setAlarm(row, keepsAlarm ? track.episode : 0, keepsAlarm && track.isOnlyCalled);
     }
 
-    private void writeCovariance(Track track, TrackRows rows, int row) {
+    private void writeCovariance(Track track) {
         Gaussian p = tracks.filters.mixture(track, belief);
         double xx = root(p.xx);
         double yx = p.xy / xx;
@@ -170,79 +175,34 @@ public final class RowCodec {
         double uu = root(p.uu - ux * ux - uy * uy);
         double vu = (p.uv - vx * ux - vy * uy) / uu;
         double vv = root(p.vv - vx * vx - vy * vy - vu * vu);
-        rows.setMemo(row, 0, half(xx) | half(yx) << 16 | half(yy) << 32 | half(ux) << 48);
-        rows.setMemo(row, 1, half(uy) | half(uu) << 16 | half(vx) << 32 | half(vy) << 48);
-        rows.setMemo(row, 2, half(vu) | half(vv) << 16);
+        core[0] = half(xx) | half(yx) << 16 | half(yy) << 32 | half(ux) << 48;
+        core[1] = half(uy) | half(uu) << 16 | half(vx) << 32 | half(vy) << 48;
+        core[2] = half(vu) | half(vv) << 16;
     }
 
     private void writeMemo(Track track, TrackRows rows, int row) {
-        Removal removal = track.removal;
-        boolean keepsMore = removal != null
-                || track.label != null
-                || track.isInDistress()
-                || track.timeMs - track.distressMs < CANCELLED_FOR_MS;
-        if (keepsMore) {
-            rows.setMemo(row, 0, removal == null ? track.identity : removal.removedId);
-            rows.setMemo(row, 1, removal == null ? alarmTimes(track) : removal.survivorId);
-            int alarmFlags = (track.hasCompany ? IN_COMPANY : 0)
-                    | (track.isOnlyCalled ? ONLY_CALLED : 0)
-                    | (track.emergencyMs == 0 ? NEVER_CALLED : 0)
-                    | track.episode << TrackRows.EPISODE_SHIFT;
-            long peer = inField(removal != null ? removal.survivorShard : alarmFlags, 0);
-            rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | peer);
-        } else {
-            writeCovariance(track, rows, row);
-        }
-        int format = keepsMore ? CORRECTED_FORMAT : FORMAT;
-        if (removal != null && !Double.isNaN(removal.eastM)) {
-            format = MERGED_FORMAT;
-            rows.setMemo(
-                    row,
-                    2,
-                    rows.memo(row, 2)
-                            | inField(Math.floorDiv(track.birthMs, 1_000), 1)
-                            | inField(Math.round(removal.eastM / GAP_UNIT_M), 2)
-                            | inField(Math.round(removal.northM / GAP_UNIT_M), 3));
-        } else {
-            format = track.isRelic() ? RELIC_FORMAT : format;
-            rows.setMemo(row, 2, rows.memo(row, 2) | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
-        }
+        writeCovariance(track);
+        core[2] |= Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32;
         long identityAge = Math.clamp((track.timeMs - track.transponder.heardMs) / IDENTITY_AGE_UNIT_MS, 0, BELIED - 1);
-        rows.setMemo(
-                row,
-                3,
-                format
-                        | octet(tracks.filters.stillness(track) * 16) << 4
-                        | octet(tracks.filters.agility(track) * 255) << 8
-                        | octet(track.score * SCORE_UNITS + 128) << 16
-                        | octet(Math.min(track.hits, 15)) << 24
-                        | nibble(track.usualGapMs) << 28
-                        | octet(Math.min(track.missesInARow, DEMOTED - 1)
-                                        | (rows.isUnconfirmed(row) && track.isLive() ? DEMOTED : 0)
-                                        | (flies(track) ? KIND_INFERRED : 0)
-                                        | (track.wasEverLive ? EVER_LIVE : 0))
-                                << 32
-                        | octet(isNameless(track) ? Foresight.pack(track) : Math.ceil(track.transponder.intervalS))
-                                << 40
-                        | (identityAge | (track.believesVelocities() ? 0 : BELIED)) << 48);
-    }
-
-    private static long alarmTimes(Track track) {
-        return Math.min(track.distressMs - track.saidMs, -1L >>> TIME_BITS) << TIME_BITS | track.distressMs;
-    }
-
-    private static void readAlarm(Track track, long times, int flags) {
-        track.distressMs = times & TIME_MASK;
-        if (track.isInDistress() && track.distressMs == 0) {
-            // Releases before 0.7.0 did not keep it.
-            track.distressMs = track.timeMs;
+        core[3] = FORMAT
+                | octet(tracks.filters.stillness(track) * 16) << 4
+                | octet(tracks.filters.agility(track) * 255) << 8
+                | octet(track.score * SCORE_UNITS + 128) << 16
+                | octet(Math.min(track.hits, 15)) << 24
+                | nibble(track.usualGapMs) << 28
+                | octet(Math.min(track.missesInARow, DEMOTED - 1)
+                                | (rows.isUnconfirmed(row) && track.isLive() ? DEMOTED : 0)
+                                | (flies(track) ? KIND_INFERRED : 0)
+                                | (track.wasEverLive ? EVER_LIVE : 0))
+                        << 32
+                | octet(isNameless(track) ? Foresight.pack(track) : Math.ceil(track.transponder.intervalS)) << 40
+                | (identityAge | (track.believesVelocities() ? 0 : BELIED)) << 48;
+        scratch.clear();
+        for (long word : core) {
+            scratch.putLong(word);
         }
-        track.saidMs = track.distressMs - (times >>> TIME_BITS);
-        track.episode = (char) (flags >> TrackRows.EPISODE_SHIFT);
-        track.isOnlyCalled = (flags & ONLY_CALLED) != 0;
-        track.hasCompany = track.isInDistress() && (flags & IN_COMPANY) != 0;
-        track.companyMs = track.timeMs;
-        track.emergencyMs = (flags & NEVER_CALLED) == 0 ? track.distressMs : 0;
+        memoPieces.write(track, scratch);
+        rows.setMemo(row, scratch);
     }
 
     private static boolean isNameless(Track track) {
@@ -251,10 +211,15 @@ public final class RowCodec {
 
     /** Makes or overwrites the track that a row describes, and indexes it. */
     public Track read(TrackRows rows, int row, AwakeClock clock) {
-        long format = rows.memo(row, 3) & 0xf;
-        if (format < FORMAT || format > RELIC_FORMAT) {
-            throw new FormatException("track %s has format version %d; this program reads up to version %d"
-                    .formatted(TrackRows.idText(rows.id(row)), format, RELIC_FORMAT));
+        ByteReader memo = rows.memo(row);
+        for (int word = 0; word < CORE_WORDS; word++) {
+            core[word] = memo.getLong();
+        }
+        long counts = core[3];
+        if ((counts & 0xf) != FORMAT) {
+            String message = "track %s has format version %d; this program reads version %d"
+                    .formatted(TrackRows.idText(rows.id(row)), counts & 0xf, FORMAT);
+            throw (counts & 0xf) > FORMAT ? new UnknownFormatException(message) : new FormatException(message);
         }
         Track known = tracks.withId(rows.id(row));
         Track track = known == null ? tracks.add() : known;
@@ -263,12 +228,12 @@ public final class RowCodec {
         }
         track.version = rows.version(row);
         track.isUnconfirmed = rows.isUnconfirmed(row);
-        boolean demoted = track.isUnconfirmed && (octet(rows.memo(row, 3), 4) & DEMOTED) != 0;
+        boolean demoted = track.isUnconfirmed && (octet(counts, 4) & DEMOTED) != 0;
         track.status = demoted ? Status.LIVE : rows.status(row);
         if (demoted) {
             Suspicion.resume(track, clock);
         }
-        track.kind = (octet(rows.memo(row, 3), 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
+        track.kind = (octet(counts, 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
         track.flags = rows.flags(row) & (TrackRows.FLAG_COASTING | TrackRows.FLAG_IDENTITY_CONFLICT);
         track.wasEverShown = rows.wasEverShown(row);
         track.timeMs = rows.time(row);
@@ -279,12 +244,13 @@ public final class RowCodec {
         track.altM = rows.altM(row);
         track.heardAwakeMs = clock.awakeMs();
         track.leap = null;
-        readCorrections(track, rows, row, format);
-        boolean keepsAlarm = format == CORRECTED_FORMAT && !track.isSuppressed();
-        readAlarm(track, keepsAlarm ? rows.memo(row, 1) : 0, keepsAlarm ? field(rows.memo(row, 2), 0) : 0);
+        track.notesId = 0;
+        track.memoIsDue();
+        readCorrections(track, rows, row);
+        track.episode = (char) rows.episode(row);
+        track.isOnlyCalled = rows.isOnlyCalled(row);
 
-        long counts = rows.memo(row, 3);
-        track.transponder.firstMs = track.birthMs = readBirth(rows.memo(row, 2), format, track.timeMs);
+        track.transponder.firstMs = track.birthMs = readBirth(core[2], track.timeMs);
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
@@ -295,16 +261,14 @@ public final class RowCodec {
         track.transponder.intervalS = isNameless(track) ? 0 : octet(counts, 5);
         Foresight.unpack(track, isNameless(track) ? octet(counts, 5) : 0);
         track.transponder.heardMs = track.timeMs - (counts >>> 48 & (BELIED - 1)) * IDENTITY_AGE_UNIT_MS;
-        tracks.filters.start(
-                track,
-                format == FORMAT ? readBelief(rows, row) : readRoundBelief(rows, row),
-                octet(counts, 1) / 255.0,
-                (octet(counts, 0) >> 4) / 15.2);
+        tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.2);
         track.transponder.fix = track.hasIdentity() ? Course.of(track) : null;
         track.lastErrorM = REPORT_ERRORS * track.errM;
         if ((counts >>> 48 & BELIED) != 0 && track.hasIdentity()) {
             track.statedVelocity = StatedVelocity.belied(track);
         }
+        memoPieces.read(track, memo);
+        notesPieces.read(track, new ByteReader(Objects.requireNonNullElse(rows.notes(row), NO_NOTES)));
         tracks.index.follow(track);
         if (known == null) {
             tracks.name(track, rows.id(row));
@@ -314,14 +278,13 @@ public final class RowCodec {
         return track;
     }
 
-    /** Releases before 0.6.0 kept only the flags. An identity that is not packed comes again with the next fix. */
-    private void readCorrections(Track track, TrackRows rows, int row, long format) {
-        boolean hasMemo = format != FORMAT;
+    /** An identity that is not packed comes again with the next fix. */
+    private void readCorrections(Track track, TrackRows rows, int row) {
         boolean isSuppressed = (rows.flags(row) & TrackRows.FLAG_SUPPRESSED) != 0;
-        if (track.isRelic() || format == RELIC_FORMAT) {
+        if (track.isRelic() || (isSuppressed && !rows.followsRemoved(row))) {
             tracks.holders.unbind(track);
         }
-        track.removal = !isSuppressed ? null : hasMemo ? readRemoval(rows, row, format) : new Removal(0, 0, 0, false);
+        track.removal = isSuppressed ? readRemoval(rows, row) : null;
         if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) == 0) {
             tracks.labels.set(track, null);
             if (track.isRelic()) {
@@ -332,65 +295,35 @@ public final class RowCodec {
             }
         } else {
             tracks.labels.set(track, new Track.Label(rows.identity(row), rows.identityText(row)));
-            long heard = hasMemo && !isSuppressed ? rows.memo(row, 0) : Identity.NONE;
+            long heard = rows.sentIdentity(row);
             tracks.holders.bind(track, Identity.isPacked(heard) ? heard : Identity.NONE, null);
         }
     }
 
-    private Removal readRemoval(TrackRows rows, int row, long format) {
-        long word = rows.memo(row, 2);
-        var removal = new Removal(rows.memo(row, 0), rows.memo(row, 1), field(word, 0), format == RELIC_FORMAT);
-        if (format == MERGED_FORMAT) {
-            removal.eastM = field(word, 2) * GAP_UNIT_M;
-            removal.northM = field(word, 3) * GAP_UNIT_M;
+    private Removal readRemoval(TrackRows rows, int row) {
+        var removal = new Removal(rows.suppressedFor(row), rows.mergedInto(row), 0, !rows.followsRemoved(row));
+        if (removal.removedId != 0) {
+            tracks.heirs.note(removal.removedId, removal.isRelic ? removal.survivorId : rows.id(row), Track.NONE);
         }
-        tracks.heirs.note(removal.removedId, removal.isRelic ? removal.survivorId : rows.id(row), Track.NONE);
         return removal;
     }
 
-    private static long readBirth(long word, long format, long timeMs) {
-        if (format == MERGED_FORMAT) {
-            long second = Math.floorDiv(timeMs, 1_000);
-            int unusedBits = Long.SIZE - FIELD_BITS;
-            return 1_000 * (second - ((second - field(word, 1)) << unusedBits >> unusedBits));
-        }
+    private static long readBirth(long word, long timeMs) {
         long ageMs = Integer.toUnsignedLong((int) (timeMs - (word >> 32)));
         return timeMs - (ageMs > OLDEST_MS ? (int) ageMs : ageMs);
     }
 
-    private static long inField(long value, int place) {
-        return (value & FIELD_MASK) << (Short.SIZE + FIELD_BITS * place);
-    }
-
-    private static int field(long word, int place) {
-        return (int) (word >>> (Short.SIZE + FIELD_BITS * place)) & FIELD_MASK;
-    }
-
-    private Gaussian readRoundBelief(TrackRows rows, int row) {
-        double variance = Numbers.square(LEAST_ERROR * Math.exp(octet(rows.memo(row, 2), 0) / STEPS_PER_E_FOLD));
-        double speedError = LEAST_ERROR * Math.exp(octet(rows.memo(row, 2), 1) / STEPS_PER_E_FOLD);
-        return belief.start(
-                new Measurement().spread(variance, 0, variance),
-                rows.eastMps(row),
-                rows.northMps(row),
-                speedError * speedError);
-    }
-
-    private static long logOctet(double error) {
-        return octet(Math.rint(STEPS_PER_E_FOLD * Math.log(error / LEAST_ERROR)));
-    }
-
     private Gaussian readBelief(TrackRows rows, int row) {
-        double xx = half(rows.memo(row, 0), 0);
-        double yx = half(rows.memo(row, 0), 1);
-        double yy = half(rows.memo(row, 0), 2);
-        double ux = half(rows.memo(row, 0), 3);
-        double uy = half(rows.memo(row, 1), 0);
-        double uu = half(rows.memo(row, 1), 1);
-        double vx = half(rows.memo(row, 1), 2);
-        double vy = half(rows.memo(row, 1), 3);
-        double vu = half(rows.memo(row, 2), 0);
-        double vv = half(rows.memo(row, 2), 1);
+        double xx = half(core[0], 0);
+        double yx = half(core[0], 1);
+        double yy = half(core[0], 2);
+        double ux = half(core[0], 3);
+        double uy = half(core[1], 0);
+        double uu = half(core[1], 1);
+        double vx = half(core[1], 2);
+        double vy = half(core[1], 3);
+        double vu = half(core[2], 0);
+        double vv = half(core[2], 1);
         belief.x = 0;
         belief.y = 0;
         belief.u = rows.eastMps(row);

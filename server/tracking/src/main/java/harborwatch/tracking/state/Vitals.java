@@ -25,6 +25,11 @@ public abstract sealed class Vitals extends Estimate permits Track {
     /** A hash of what decides on a new memo, plus the version, as of the last change. */
     long memoStamp;
 
+    /** The notes that its shard's table has under the id {@code notesId}. */
+    byte[] notes = RowCodec.NO_NOTES;
+
+    long notesId;
+
     /** It is published as unconfirmed. The tracker's own rules go by the status, which may be live all the same. */
     public boolean isUnconfirmed;
 
@@ -127,6 +132,11 @@ public abstract sealed class Vitals extends Estimate permits Track {
 
     Vitals(int slot) {
         super(slot);
+    }
+
+    /** Its next row gets a memo, and its notes if they have changed. Else that can take four seconds. */
+    public final void memoIsDue() {
+        memoStamp = 0;
     }
 
     /** See {@link Prefetch}. */

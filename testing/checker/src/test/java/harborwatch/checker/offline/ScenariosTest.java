@@ -15,6 +15,7 @@ import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.simulator.scenario.Storms;
 import harborwatch.simulator.scenario.Traffic;
 import harborwatch.tracking.SensorEstimate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -231,7 +232,8 @@ class ScenariosTest {
                 digest.set(31 * digest.get()
                         + step.changes().id(row)
                         + step.changes().latE7(row)
-                        + step.changes().memo(row, 0));
+                        + step.changes().mergedInto(row)
+                        + Arrays.hashCode(step.changes().memo(row).getRest()));
             }
         });
         return digest.get();

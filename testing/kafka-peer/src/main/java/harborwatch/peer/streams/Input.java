@@ -29,7 +29,7 @@ public sealed interface Input {
         switch (this) {
             case Reports(Observations rows) -> ObservationCodec.write(out.putByte(Reports.TAG), rows);
             case Handoff(int from, Parcel parcel) -> {
-                parcel.tracks().write(out.putByte(Handoff.TAG).putVarint(from));
+                parcel.tracks().writeWhole(out.putByte(Handoff.TAG).putVarint(from));
                 out.putBlob(parcel.detail());
             }
             case Ghosts(int from, byte[] ghosts) ->
@@ -42,7 +42,7 @@ public sealed interface Input {
         var in = new ByteReader(bytes).expectVersion("an input record", VERSION);
         return switch (in.getByte()) {
             case Reports.TAG -> new Reports(ObservationCodec.read(in));
-            case Handoff.TAG -> new Handoff(in.getVarintAsInt(), new Parcel(TrackRows.read(in), in.getBlob()));
+            case Handoff.TAG -> new Handoff(in.getVarintAsInt(), new Parcel(TrackRows.readWhole(in), in.getBlob()));
             default -> new Ghosts(in.getVarintAsInt(), in.getBlob());
         };
     }

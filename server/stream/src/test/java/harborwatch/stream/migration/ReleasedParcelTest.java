@@ -1,10 +1,14 @@
-package harborwatch.tracking;
+package harborwatch.stream.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.tracking.Parcel;
+import harborwatch.tracking.SensorEstimate;
+import harborwatch.tracking.Territory;
+import harborwatch.tracking.Tracker;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +32,7 @@ class ReleasedParcelTest {
         Base64.Decoder decoder = Base64.getMimeDecoder();
 
         tracker.acceptParcel(
-                1, new Parcel(TrackRows.read(new ByteReader(decoder.decode(ROWS))), decoder.decode(DETAIL)), NOW_MS);
+                1, new Parcel(OldRows.readFixed(new ByteReader(decoder.decode(ROWS))), decoder.decode(DETAIL)), NOW_MS);
 
         TrackRows rows = tracker.finishStep(NOW_MS).changes();
         assertThat(List.of(rows.id(0), rows.id(1))).containsExactlyInAnyOrder(1L, 2L);

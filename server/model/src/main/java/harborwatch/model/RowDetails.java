@@ -1,0 +1,73 @@
+package harborwatch.model;
+
+import java.nio.ByteBuffer;
+
+/** What {@link TrackRows} have beyond what clients are told, encoded: a 32-bit length, and {@link Sections}. Immutable. */
+final class RowDetails {
+    /** For the few rows that have any of the last four words: the row, and those. */
+    private static final int COLUMNS = 1;
+
+    private static final int MEMOS = 2;
+    private static final int NOTES = 3;
+
+    private final ByteBuffer encoded;
+    private final Sections sections;
+
+    private RowDetails(ByteBuffer encoded) {
+        this.encoded = encoded;
+        sections = Sections.read("a batch of tracks", new ByteReader(encoded), NOTES);
+    }
+
+    static RowDetails take(ByteReader in) {
+        return new RowDetails(in.take(in.getInt()));
+    }
+
+    /** @param withSurvivors false if those of merged tracks are written elsewhere */
+    static void write(ByteWriter out, TrackRows rows, boolean withSurvivors) {
+        int begun = out.beginSection();
+        out.putSection(COLUMNS, body -> writeColumns(body, rows, withSurvivors));
+        out.putSection(MEMOS, body -> rows.memos().writeMemos(body, rows.size()));
+        out.putSection(NOTES, body -> rows.memos().writeNotes(body, rows.size()));
+        out.endSection(begun);
+    }
+
+    void write(ByteWriter out) {
+        out.putInt(encoded.remaining()).putBytes(encoded);
+    }
+
+    void readColumns(TrackRows rows) {
+        for (ByteReader in = sections.reader(COLUMNS); in.remaining() > 0; ) {
+            int at = in.getVarintAsInt() * TrackRows.WORDS;
+            for (int word = TrackRows.SURVIVOR; word < TrackRows.WORDS; word++) {
+                rows.words()[at + word] = in.getVarint();
+            }
+        }
+    }
+
+    /** {@code wanted} has a word of bits for each 64 rows, from {@code firstWord} on. */
+    void readMemos(TrackRows rows, long[] wanted, int firstWord) {
+        rows.memos().read(sections.reader(MEMOS), sections.reader(NOTES), wanted, firstWord);
+    }
+
+    void markMemos(long[] bits, int firstWord) {
+        Memos.markMemos(sections.reader(MEMOS), bits, firstWord);
+    }
+
+    void markNotes(long[] bits, int firstWord) {
+        Memos.markNotes(sections.reader(NOTES), bits, firstWord);
+    }
+
+    private static void writeColumns(ByteWriter out, TrackRows rows, boolean withSurvivors) {
+        long[] words = rows.words();
+        for (int row = 0; row < rows.size(); row++) {
+            int at = row * TrackRows.WORDS;
+            boolean hasSurvivor = rows.mergedInto(row) != 0 && (withSurvivors || rows.status(row) != Status.MERGED);
+            if (hasSurvivor || (rows.suppressedFor(row) | rows.sentIdentity(row) | words[at + TrackRows.MARKS]) != 0) {
+                out.putVarint(row);
+                for (int word = TrackRows.SURVIVOR; word < TrackRows.WORDS; word++) {
+                    out.putVarint(words[at + word]);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package harborwatch.model;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a shard keeps beside its tracks, as its worker has them. What changes here goes into the next record, so it is
+ * saved, fenced and handed over together with the tracks. All lists are in the order of their keys, or of arrival.
+ */
+public final class Tables {
+    private final NavigableMap<TableRow.Key, TableRow> rows = new TreeMap<>();
+    private final Long2ObjectMap<SortedSet<TableRow.Key>> keysByTrack = new Long2ObjectOpenHashMap<>();
+
+    // Since the last record.
+    private final SortedMap<TableRow.Key, TableRow> puts = new TreeMap<>();
+    private final SortedSet<TableRow.Key> deleted = new TreeSet<>();
+    private final List<TableRow.Key> released = new ArrayList<>();
+    private final List<TableRow> arrived = new ArrayList<>();
+    private final List<TableRow> collided = new ArrayList<>();
+    private final List<TableRow> moved = new ArrayList<>();
+
+    public Tables(Collection<TableRow> committed) {
+        committed.forEach(this::store);
+    }
+
+    public @Nullable TableRow get(TableRow.Key key) {
+        return rows.get(key);
+    }
+
+    /** A view, which must not be walked while rows are put or deleted. */
+    public Collection<TableRow> rows() {
+        return Collections.unmodifiableCollection(rows.values());
+    }
+
+    /** The same for one table. */
+    public Collection<TableRow> rows(int table) {
+        var first = new TableRow.Key(table, Long.MIN_VALUE, Long.MIN_VALUE);
+        var last = new TableRow.Key(table, Long.MAX_VALUE, Long.MAX_VALUE);
+        return Collections.unmodifiableCollection(
+                rows.subMap(first, true, last, true).values());
+    }
+
+    public List<TableRow> onTrack(long track) {
+        SortedSet<TableRow.Key> keys = keysByTrack.get(track);
+        return keys == null
+                ? List.of()
+                : keys.stream()
+                        .map(key -> Objects.requireNonNull(rows.get(key)))
+                        .toList();
+    }
+
+    /** Adds a row, or replaces the one with its key. A track must be this shard's. A row anchored elsewhere is sent there. */
+    public void put(TableRow row) {
+        if (!row.equals(store(row))) {
+            puts.put(row.key(), row);
+            deleted.remove(row.key());
+        }
+    }
+
+    public void delete(TableRow.Key key) {
+        if (remove(key) != null) {
+            puts.remove(key);
+            deleted.add(key);
+        }
+    }
+
+    /** The rows that have come from other shards in this step. */
+    public List<TableRow> arrived() {
+        return arrived;
+    }
+
+    /** The rows that have come in this step and found their keys taken. They are kept only if they are put. */
+    public List<TableRow> collided() {
+        return collided;
+    }
+
+    /** The rows whose tracks have ended or been succeeded in this step, as they were before. */
+    public List<TableRow> moved() {
+        return moved;
+    }
+
+    // The rest is for the worker.
+
+    public void adopt(TableRow row) {
+        if (rows.containsKey(row.key())) {
+            collided.add(row);
+        } else {
+            put(row);
+            arrived.add(row);
+        }
+    }
+
+    /** Anchors the rows of each track that is over to its successor if that is here, and else to its last place. */
+    public void follow(TrackRows changes, List<Succession> successions) {
+        if (keysByTrack.isEmpty()) {
+            return;
+        }
+        var next = new Long2LongOpenHashMap(0);
+        var lastPlaces = new Long2LongOpenHashMap(0);
+        SortedSet<Long> orphaned = new TreeSet<>();
+        for (int row = 0; row < changes.size(); row++) {
+            if (changes.status(row) == Status.MERGED) {
+                next.put(changes.id(row), changes.mergedInto(row));
+            }
+            if (changes.status(row).isFinal() && keysByTrack.containsKey(changes.id(row))) {
+                orphaned.add(changes.id(row));
+                lastPlaces.put(changes.id(row), Cells.leafAt(changes.latE7(row), changes.lonE7(row)));
+            }
+        }
+        for (Succession succession : successions) {
+            next.put(succession.from(), succession.to());
+            if (keysByTrack.containsKey(succession.from())) {
+                orphaned.add(succession.from());
+            }
+        }
+        LongSet here = orphaned.isEmpty() ? LongSet.of() : goingOn(changes);
+        for (long track : orphaned) {
+            long heir = next.get(track);
+            for (int left = next.size(); heir != 0 && !here.contains(heir); left--) {
+                heir = left == 0 ? 0 : next.get(heir);
+            }
+            if (heir != 0 || lastPlaces.containsKey(track)) {
+                for (TableRow row : onTrack(track)) {
+                    moved.add(row);
+                    put(
+                            heir == 0
+                                    ? TableRow.inCell(row.key(), lastPlaces.get(track), row.payload())
+                                    : TableRow.onTrack(row.key(), heir, row.payload()));
+                }
+            }
+        }
+    }
+
+    /** The rows that have been put since the last record. */
+    public Collection<TableRow> changed() {
+        return puts.values();
+    }
+
+    /** Gives up a row to another shard. */
+    public void release(TableRow.Key key) {
+        if (remove(key) != null) {
+            released.add(key);
+        }
+    }
+
+    /** Ends the step. */
+    public TableChanges takeChanges() {
+        var changes = new TableChanges(List.copyOf(puts.values()), List.copyOf(deleted), List.copyOf(released));
+        puts.clear();
+        deleted.clear();
+        released.clear();
+        arrived.clear();
+        collided.clear();
+        moved.clear();
+        return changes;
+    }
+
+    /** A successor that is here has always changed in the same step. */
+    private static LongSet goingOn(TrackRows changes) {
+        var ids = new LongOpenHashSet(changes.size());
+        for (int row = 0; row < changes.size(); row++) {
+            if (changes.status(row).isFinal()) {
+                ids.remove(changes.id(row));
+            } else {
+                ids.add(changes.id(row));
+            }
+        }
+        return ids;
+    }
+
+    private @Nullable TableRow store(TableRow row) {
+        TableRow before = remove(row.key());
+        rows.put(row.key(), row);
+        if (row.isOnTrack()) {
+            keysByTrack.computeIfAbsent(row.track(), _ -> new TreeSet<>()).add(row.key());
+        }
+        return before;
+    }
+
+    private @Nullable TableRow remove(TableRow.Key key) {
+        TableRow row = rows.remove(key);
+        if (row != null && row.isOnTrack()) {
+            SortedSet<TableRow.Key> keys = keysByTrack.get(row.track());
+            keys.remove(key);
+            if (keys.isEmpty()) {
+                keysByTrack.remove(row.track());
+            }
+        }
+        return row;
+    }
+}
