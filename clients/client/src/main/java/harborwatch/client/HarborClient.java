@@ -86,6 +86,10 @@ public final class HarborClient implements AutoCloseable {
         return new Follower(nodes, new ViewSource(box, listener), ViewSource.PATIENCE);
     }
 
+    public Alerts alerts() {
+        return new Alerts(this, nodes);
+    }
+
     /**
      * The body of a reply, from the first node that gives one. A node is left after 15 s of silence.
      *

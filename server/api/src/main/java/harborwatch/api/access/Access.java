@@ -12,6 +12,8 @@ public enum Access {
     HISTORY,
     BACKUP,
     WRITE,
+    /** To acknowledge and close alerts, and to add notes. */
+    ACKNOWLEDGE,
     CORRECT,
     MANAGE,
     /** For the same, to bring back a controller that waits, and so can confirm no list of tokens. */
@@ -20,7 +22,8 @@ public enum Access {
     public boolean allows(Role role) {
         return switch (this) {
             case PUBLIC, ANY_TOKEN -> true;
-            case STATUS, READ, HISTORY -> role == Role.OFFICER || role == Role.SUPERVISOR || role == Role.ADMIN;
+            case STATUS, READ, HISTORY, ACKNOWLEDGE ->
+                role == Role.OFFICER || role == Role.SUPERVISOR || role == Role.ADMIN;
             case BACKUP -> role == Role.BACKUP || role == Role.ADMIN;
             case WRITE -> role == Role.SENSOR || role == Role.ADMIN;
             case CORRECT -> role == Role.SUPERVISOR || role == Role.ADMIN;

@@ -11,6 +11,7 @@ import harborwatch.api.http.Routes;
 import harborwatch.model.Bbox;
 import harborwatch.model.UpdateFrame;
 import harborwatch.picture.Picture;
+import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
 import harborwatch.picture.view.Layer;
@@ -47,6 +48,11 @@ public final class PictureEndpoints implements Endpoints {
                 picture.viewsLagMs(),
                 Compressor.lagMs(),
                 Math.min(Compressor.busyForMs(), picture.stragglersMs()));
+    }
+
+    /** For an endless reply in JSON Lines. */
+    public static Subscriber linesTo(RoutingContext request, Outlet outlet) {
+        return new HttpSubscriber(request, outlet, ChunkedReply.plain(request, "application/x-ndjson"));
     }
 
     @Override

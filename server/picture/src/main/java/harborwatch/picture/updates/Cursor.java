@@ -5,11 +5,8 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardConfig;
-import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.zip.CRC32;
 
 /**
  * A place in the update stream: a position in each shard's log. It is closed under dependencies, so whatever a
@@ -44,21 +41,12 @@ public record Cursor(
                 .putSignedVarint(position.index() - position.sequence()));
         out.putVarint(joinTimes.size());
         joinTimes.forEach((shard, time) -> out.putVarint(shard).putVarint(time));
-        out.putInt(checksum(out.view()));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+        return CursorText.of(out);
     }
 
     /** Throws {@link FormatException} for any text but a cursor's. */
     public static Cursor parse(String text) {
-        var whole = new ByteReader(decode(text));
-        if (whole.remaining() <= Integer.BYTES) {
-            throw notACursor();
-        }
-        ByteBuffer content = whole.take(whole.remaining() - Integer.BYTES);
-        if (whole.getInt() != checksum(content.duplicate())) {
-            throw notACursor();
-        }
-        var in = new ByteReader(content);
+        ByteReader in = CursorText.content(text);
         int version = in.getVersion("the cursor", VERSION);
         var cursor = new Cursor(in.getByte() != 0, new TreeMap<>(), version == 1 ? 0 : in.getVarint());
         for (int left = in.getCount(); left > 0; left--) {
@@ -66,7 +54,7 @@ public record Cursor(
             long sequence = in.getVarint();
             long index = sequence + in.getSignedVarint();
             if (shard < 0 || shard >= ShardConfig.MAX_SHARDS || sequence < 0 || index < LogPosition.START.index()) {
-                throw notACursor();
+                throw CursorText.notACursor();
             }
             cursor.positions.put(shard, new LogPosition(index, sequence));
         }
@@ -74,23 +62,5 @@ public record Cursor(
             cursor.joinTimes.put(in.getVarintAsInt(), in.getVarint());
         }
         return cursor;
-    }
-
-    private static byte[] decode(String text) {
-        try {
-            return Base64.getUrlDecoder().decode(text);
-        } catch (IllegalArgumentException e) {
-            throw notACursor();
-        }
-    }
-
-    private static int checksum(ByteBuffer bytes) {
-        var crc = new CRC32();
-        crc.update(bytes);
-        return (int) crc.getValue();
-    }
-
-    private static FormatException notACursor() {
-        return new FormatException("after is not a cursor; pass the text of a cursor line, whole and unchanged");
     }
 }
