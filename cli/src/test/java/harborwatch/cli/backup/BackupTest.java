@@ -2,6 +2,7 @@ package harborwatch.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.cli.Main;
 import harborwatch.cli.cluster.FreePorts;
@@ -103,6 +104,7 @@ final class BackupTest {
             cluster.awaitReady();
             damageIsFoundBeforeAnythingIsLoaded(fresh);
             aClusterIsNotBackedUpHalfRestored(fresh);
+            aCommandThatCannotFinishARestoreLoadsNothing(fresh);
             Files.writeString(backup.resolve("manifest"), "damaged, so that its copy has to serve");
             assertThat(run("restore", fresh, 0)).contains("token restore");
             aTokenThatWasRevokedSinceTheBackupStaysOut(fresh, leaver);
@@ -208,6 +210,18 @@ final class BackupTest {
                         fresh.path().toString(),
                         work.resolve("half").toString()))
                 .contains("a restore is unfinished");
+    }
+
+    /** Those of 0.6.0 to 0.8.0 send these requests. */
+    private static void aCommandThatCannotFinishARestoreLoadsNothing(ClusterFolder fresh) throws IOException {
+        try (var client = new HarborClient(
+                fresh.urls(), Files.readString(fresh.adminToken()).strip())) {
+            client.post("/v1/restore", "{\"backup\":\"of an old command\"}".getBytes(UTF_8));
+            for (String item : List.of("observations-1799100000000-0-1", "trails-1799100000000-0", "table-names")) {
+                assertThatThrownBy(() -> client.post("/v1/restore/" + item + "?part=0&complete_from=0", new byte[] {0}))
+                        .hasMessageContaining("run this release's");
+            }
+        }
     }
 
     private void damageIsFoundBeforeAnythingIsLoaded(ClusterFolder fresh) throws IOException {

@@ -199,6 +199,12 @@ public final class BackupEndpoints implements Endpoints {
         }
         long completeFrom = Params.time(request, "complete_from").orElse(0);
         long asOf = Params.time(request, "backup_time").orElse(0);
+        if (asOf == 0 && !id.equals(TOKENS_ITEM) && !id.equals(GAPS)) {
+            // Such a command would report success, though the cluster could vouch for none of what it had loaded.
+            throw new ApiException(
+                    400,
+                    "backup_time is missing, as with the restore command of releases before 0.9.0; nothing was loaded, so run this release's");
+        }
         byte[] content = Params.body(request);
         if (id.equals(TOKENS_ITEM)) {
             boolean bothAreOld = Params.number(request, "backup_format", 1, Integer.MAX_VALUE, 2) == 1

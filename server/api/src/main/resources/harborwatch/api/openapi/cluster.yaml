@@ -107,7 +107,7 @@ paths:
         - {name: item, in: path, required: true, description: 'Or `gaps`, for the periods that the backup lacks.', schema: {type: string}}
         - {name: complete_from, in: query, schema: {type: integer, format: int64}}
         - {name: backup_format, in: query, description: 'With `table-tokens`. If it is 1, a cluster from before 0.7.0 refuses tokens that it does not know.', schema: {type: integer}}
-        - {name: backup_time, in: query, schema: {type: integer, format: int64}}
+        - {name: backup_time, in: query, description: 'Needed, except with `gaps` and `table-tokens`.', schema: {type: integer, format: int64}}
       requestBody:
         required: true
         content:
