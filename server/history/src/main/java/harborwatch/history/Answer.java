@@ -30,7 +30,7 @@ record Answer(
         LongList merged,
         Map<Long, Presence> presences,
         long newestRestored) {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     ByteBuffer encode() {
         var out = new ByteWriter().putByte(VERSION).putLong(oldest).putLong(droppedBefore);

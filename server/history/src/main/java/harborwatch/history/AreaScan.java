@@ -25,7 +25,9 @@ final class AreaScan {
     private static final int MAX_BLOCKS = 4_000;
     /** Enough for the next point of whatever moves. */
     private static final int MINUTES_AFTER_A_SPAN = 1;
-    /** A track's first point outside the box says that it has left. An aircraft's can be 3 km out. */
+    /** And of a ship that reports seldom, which may have crossed the box on its way there. */
+    private static final int MINUTES_OF_A_CROSSING = (int) Math.ceilDiv(Crossing.LONGEST_MS, Minute.LENGTH_MS);
+    /** A track's first point outside the box says that it has left, or has crossed it. An aircraft's can be 3 km out. */
     private static final double MARGIN_DEG = 0.027;
 
     private static final int MAX_TRACKS_PER_IDENTITY_AND_ERA = 1_000;
@@ -37,6 +39,7 @@ final class AreaScan {
     private final ShardHistory.View view;
     private final Question.Area question;
     private final Bbox surroundings;
+    private final List<Period> stalls;
     private final Map<Integer, LongSet> identifiedByEra = new HashMap<>();
     private final LongSet restored = new LongOpenHashSet();
     private int blocksRead;
@@ -46,8 +49,10 @@ final class AreaScan {
         this.history = history;
         this.view = view;
         this.question = question;
-        paths = new Paths(question.from(), question.to(), question.stepMs());
+        paths = Paths.toBeSpaced(question.from(), question.to(), question.stepMs());
         surroundings = widened(question.box());
+        stalls = history.stallsNear(
+                Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS, Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
     }
 
     /** Returns the last time that it has covered. */
@@ -102,26 +107,33 @@ final class AreaScan {
         boolean hasEarlier =
                 history.archive.minutes(first, lastBefore - 1).iterator().hasNext();
         LongSet placed = hasEarlier ? placedIn(lastBefore) : LongSet.of();
-        for (long minute : history.archive.minutes(first, Math.min(last, view.lastArchivedMinute()))) {
+        long lastAwaited = Math.max(last, Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
+        for (long minute : history.archive.minutes(first, Math.min(lastAwaited, view.lastArchivedMinute()))) {
             if (mustStopBefore(minute)) {
                 return minute * Minute.LENGTH_MS - 1;
             }
             for (long block : blocksFor(minute)) {
                 blocksRead += minute >= Minute.of(question.from()) ? 1 : 0;
                 history.archive
-                        .block(minute, block, id -> minute >= lastBefore || !placed.contains(id))
+                        .block(minute, block, id -> minute > last ? isAwaited(id, minute) : minute >= lastBefore || !placed.contains(id))
                         .forEach(chunk -> collect(chunk, minute, Archive.isRestored(block)));
             }
         }
         for (Minute minute : view.minutes()) {
-            if (minute.number >= first && minute.number <= last) {
+            if (minute.number >= first && minute.number <= lastAwaited) {
                 if (mustStopBefore(minute.number)) {
                     return minute.number * Minute.LENGTH_MS - 1;
                 }
-                history.forEachChunk(minute, _ -> true, chunk -> collect(chunk, minute.number, false));
+                history.forEachChunk(minute, slot -> minute.number <= last || isAwaited(minute.rows().id(slot), minute.number), chunk -> collect(chunk, minute.number, false));
             }
         }
         return question.to();
+    }
+
+    /** Whether the track's first point after the span is yet to be found, and may end a crossing in this minute. */
+    private boolean isAwaited(long id, long minute) {
+        Presence presence = presences.get(id);
+        return presence != null && presence.latestTime() <= question.to() && Minute.of(presence.latestTime() + Crossing.LONGEST_MS) >= minute;
     }
 
     /** The tracks that a minute before the span places in or near the box. Their earlier minutes could only add to an emergency. */
@@ -173,15 +185,15 @@ final class AreaScan {
                         && stored.points().stream().noneMatch(point -> isIn(surroundings, point)))) {
             return false;
         }
+        Presence presence = presenceOf(stored.id());
         Chunk chunk = stored.spaced();
-        Presence presence = presenceOf(chunk.id());
         noted -= presence.size();
-        List<Phase> phases = stored.phasesIn(minute);
+        List<Phase> phases = (isRestored ? stored : stored.heldUpBy(stalls, minute)).phasesIn(minute);
         phases.forEach(presence::add);
         Predicate<Point> isInside = point -> isIn(question.box(), point);
         var inside = new ArrayList<Point>();
         for (Point point : chunk.points()) {
-            presence.add(point, isInside);
+            presence.add(point, question.box(), isInside);
             if (isInside.test(point)) {
                 inside.add(point);
             }
@@ -191,11 +203,9 @@ final class AreaScan {
             restored.add(chunk.id());
         }
         // An update that came after the span can be dated before it.
-        boolean isLater = chunk.points().isEmpty() && phases.getFirst().since() > question.to();
-        if (!isLater
-                && (!inside.isEmpty()
-                        || paths.has(chunk.id())
-                        || isIn(question.box(), last.latE7(0), last.lonE7(0), chunk.identity()))) {
+        boolean isLater = stored.points().isEmpty() && phases.getFirst().since() > question.to();
+        // Also one that has no point inside, since it may cross the box on its way to another shard's.
+        if (!isLater) {
             paths.add(new Chunk(chunk.shard(), chunk.epoch(), placedAt(question.to(), chunk), inside, List.of())
                     .firmUntil(chunk.firmUntil()));
         }

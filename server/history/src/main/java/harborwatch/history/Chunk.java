@@ -1,6 +1,7 @@
 package harborwatch.history;
 
 import com.google.common.base.Strings;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Condition;
@@ -114,6 +115,25 @@ public record Chunk(
     /** Or 0. */
     static long lastTimeOf(List<Point> points) {
         return points.isEmpty() ? 0 : points.getLast().time();
+    }
+
+    /**
+     * Reports that waited out a stall of the shard are dated within it, but what they changed reached no screen until its end.
+     * A track that they began would else be shown beside the frozen one that it replaced.
+     */
+    Chunk heldUpBy(List<Period> stalls, long minute) {
+        if (stalls.isEmpty()) {
+            return this;
+        }
+        List<Phase> dated = phasesIn(minute);
+        List<Phase> held = dated.stream()
+                .map(phase -> stalls.stream()
+                        .filter(stall -> stall.contains(phase.since()))
+                        .findAny()
+                        .map(stall -> phase.since(stall.to() + 1))
+                        .orElse(phase))
+                .toList();
+        return held.equals(dated) ? this : with(held);
     }
 
     /** For a backup of a restored chunk, which would else seem to go on until that backup's time. */

@@ -32,6 +32,14 @@ final class Paths {
         this.stepMs = stepMs;
     }
 
+    /**
+     * For points of which those that come too soon are yet to be left out. One of those must not take the place of the next
+     * in a step, and after that a short step has one point at most anyway.
+     */
+    static Paths toBeSpaced(long from, long to, long stepMs) {
+        return new Paths(from, to, stepMs <= Minute.SHORTEST_GAP_MS ? 1 : stepMs);
+    }
+
     void add(Chunk chunk) {
         Chunk known = byTrack.get(chunk.id());
         if (known == null) {

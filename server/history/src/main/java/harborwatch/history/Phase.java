@@ -45,8 +45,12 @@ record Phase(int look, long since, long version) {
         return Status.of(look & STATUS_MASK);
     }
 
+    boolean isUnconfirmed() {
+        return (look & UNCONFIRMED) != 0;
+    }
+
     int flags() {
-        return (look & UNCONFIRMED) == 0 ? 0 : TrackRows.FLAG_UNCONFIRMED;
+        return isUnconfirmed() ? TrackRows.FLAG_UNCONFIRMED : 0;
     }
 
     Emergency emergency() {

@@ -12,8 +12,11 @@ import java.util.Map;
  * @param newest the end of the retained history, which is now
  * @param coveredFrom the first time covered: later than was asked if some shard has dropped that
  * @param coveredTo the last: earlier than was asked if there was too much for one answer
+ * @param frozen the periods in which some of the area was not being updated
  * @param tracks as they were then, with their points, and the nearest one before and after where there is one
  * @param shown by track, when it was on the screens and in the area
+ * @param unconfirmed by track, the parts of that time in which it was not vouched for
+ * @param crossings by track, for those that passed through the area between two points
  * @param distress by track, for those that had any
  */
 public record Playback(
@@ -21,8 +24,11 @@ public record Playback(
         long newest,
         long coveredFrom,
         long coveredTo,
+        List<Period> frozen,
         List<Chunk> tracks,
         Map<Long, List<Period>> shown,
+        Map<Long, List<Period>> unconfirmed,
+        Map<Long, List<Crossing>> crossings,
         Map<Long, List<Distress>> distress) {
     public List<Period> gaps() {
         return missing.periods();

@@ -2,12 +2,14 @@ package harborwatch.history;
 
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
 import harborwatch.model.Condition;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Gathers a playback from all shards. It blocks, so use a virtual thread. */
 final class PlaybackSearch {
@@ -27,7 +29,7 @@ final class PlaybackSearch {
                 question = question.during(from, from == question.from() ? to : question.to());
                 continue;
             }
-            Playback playback = join(answers, from, question.to(), question.stepMs());
+            Playback playback = join(answers, question.box(), from, question.to(), question.stepMs());
             long[] silent = longSilent(playback);
             if (silent.length == 0 || question.followed().length > 0) {
                 return playback;
@@ -40,13 +42,13 @@ final class PlaybackSearch {
     private static long[] longSilent(Playback playback) {
         long usualFirst = Minute.of(playback.coveredFrom()) - Presence.SILENT_MINUTES;
         return playback.tracks().stream()
-                .filter(track -> Minute.of(track.points().getFirst().time()) < usualFirst)
+                .filter(track -> !track.points().isEmpty() && Minute.of(track.points().getFirst().time()) < usualFirst)
                 .mapToLong(Chunk::id)
                 .toArray();
     }
 
-    private static Playback join(List<Answer> answers, long from, long to, long stepMs) {
-        var paths = new Paths(from, to, stepMs);
+    private static Playback join(List<Answer> answers, Bbox box, long from, long to, long stepMs) {
+        var paths = Paths.toBeSpaced(from, to, stepMs);
         var presences = new HashMap<Long, Presence>();
         for (Answer answer : answers) {
             answer.chunks().forEach(paths::add);
@@ -61,28 +63,43 @@ final class PlaybackSearch {
         }
         long newest = answers.stream().mapToLong(Answer::logTime).max().orElseThrow();
         var playback =
-                new Playback(gapsOf(answers), newest, from, to, new ArrayList<>(), new HashMap<>(), new HashMap<>());
-        for (Chunk path : paths.joined()) {
-            Chunk track = path.spaced(to);
+                new Playback(gapsOf(answers), newest, from, to, frozen(answers, new Period(from, to)), new ArrayList<>(), new HashMap<>(), new HashMap<>(), new HashMap<>(), new HashMap<>());
+        var spaced = new Paths(from, to, stepMs);
+        paths.joined().forEach(path -> spaced.add(path.spaced(to)));
+        for (Chunk track : spaced.joined()) {
             Presence presence = presences.getOrDefault(track.id(), new Presence());
             // A report can be dated a little ahead.
             long lastMs = Chunk.lastTimeOf(track.points());
             var span = new Period(from, Math.min(to, Math.max(newest, lastMs)));
             List<Period> shown = presence.shownIn(span);
+            List<Crossing> crossings = presence.crossings(box, span, track.points());
             // Late reports also give points to a time at which their track was on no screen.
-            if (!shown.isEmpty()) {
+            if (!shown.isEmpty() || !crossings.isEmpty()) {
                 playback.tracks()
                         .add(presence.phaseAt(to)
                                 .map(phase -> inPhase(track, phase))
                                 .orElse(track));
-                playback.shown().put(track.id(), shown);
-                List<Distress> emergencies = presence.emergenciesIn(span);
-                if (!emergencies.isEmpty()) {
-                    playback.distress().put(track.id(), emergencies);
-                }
+                putIfAny(playback.shown(), track, shown);
+                putIfAny(playback.unconfirmed(), track, presence.unconfirmedIn(span));
+                putIfAny(playback.crossings(), track, crossings);
+                putIfAny(playback.distress(), track, presence.emergenciesIn(span));
             }
         }
         return playback;
+    }
+
+    private static <T> void putIfAny(Map<Long, List<T>> byTrack, Chunk track, List<T> some) {
+        if (!some.isEmpty()) {
+            byTrack.put(track.id(), some);
+        }
+    }
+
+    /** The stalls of the shards that had a track in or near the box. */
+    private static List<Period> frozen(List<Answer> answers, Period span) {
+        return Period.union(answers.stream()
+                .filter(answer -> !answer.presences().isEmpty())
+                .flatMap(answer -> answer.holes().stalls().stream())
+                .filter(span::overlaps));
     }
 
     /** A minute keeps only its last update, which may have come after the span. */

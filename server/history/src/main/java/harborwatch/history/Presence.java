@@ -1,6 +1,7 @@
 package harborwatch.history;
 
 import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Emergency;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** When one track was on the screens, and when in an area, as far as some minutes and shards tell. */
@@ -26,8 +28,16 @@ final class Presence {
     /** In a longer gap, the track may have been on another shard. */
     private static final long UNBROKEN_MS = 35_000;
 
-    /** The times of the first and last of some points that follow each other, all inside the area or all outside. */
-    private record Stay(boolean isInside, long first, long last, boolean isFlying) {
+    /**
+     * The times of the first and last of some points that follow each other, all inside the area or all outside.
+     *
+     * @param outerEnds those two points if they are outside, and else none
+     */
+    private record Stay(long first, long last, boolean isFlying, List<Point> outerEnds) {
+        boolean isInside() {
+            return outerEnds.isEmpty();
+        }
+
         long silentUntil(Phase phase) {
             int usual = isFlying ? SILENT_MINUTES_IN_FLIGHT : SILENT_MINUTES;
             return last + Minute.LENGTH_MS * (phase.emergency() == Emergency.NONE ? usual : SILENT_MINUTES_IN_DISTRESS);
@@ -35,7 +45,7 @@ final class Presence {
     }
 
     /** The track was on the screens and in the area. */
-    private record Showing(Period period, Emergency emergency) {}
+    private record Showing(Period period, Phase phase) {}
 
     private final List<Phase> phases = new ArrayList<>(1);
     private final List<Stay> stays = new ArrayList<>(1);
@@ -54,22 +64,34 @@ final class Presence {
         }
     }
 
-    void add(Point point, Predicate<Point> area) {
+    /** {@code area} holds for the points in the box that were asked for. */
+    void add(Point point, Bbox box, Predicate<Point> area) {
         boolean isInside = area.test(point);
         long first = point.time();
+        Point firstOutside = point;
         if (latest != null && goesOnAt(first)) {
-            if (stays.getLast().isInside == isInside) {
+            if (stays.getLast().isInside() && isInside) {
                 first = stays.removeLast().first;
-            } else if (!isInside && first - latest.time() < Minute.LONGEST_GAP_MS) {
-                first = crossing(latest, point, area);
+            } else if (stays.getLast().isInside()) {
+                first = first - latest.time() < Minute.LONGEST_GAP_MS ? leaving(latest, point, area) : first;
+            } else if (!isInside && Crossing.of(latest, point, box).isEmpty()) {
+                Stay before = stays.removeLast();
+                first = before.first;
+                firstOutside = before.outerEnds.getFirst();
             }
         }
-        stays.add(new Stay(isInside, first, point.time(), point.speedMps() > FLIGHT_MPS));
+        List<Point> outerEnds = isInside ? List.of() : List.of(firstOutside, point);
+        stays.add(new Stay(first, point.time(), point.speedMps() > FLIGHT_MPS, outerEnds));
         latest = point;
     }
 
+    /** Of the last point that it was given, or of a later phase, as when a shard has adopted the track. */
+    long latestTime() {
+        return Math.max(latest == null ? 0 : latest.time(), phases.isEmpty() ? 0 : phases.getLast().since());
+    }
+
     /** Screens had the reports between two points that are so close in time, and saw the track leave on its way. */
-    private static long crossing(Point inside, Point outside, Predicate<Point> area) {
+    private static long leaving(Point inside, Point outside, Predicate<Point> area) {
         while (outside.time() - inside.time() > 1) {
             Point middle = inside.halfwayTo(outside);
             if (area.test(middle)) {
@@ -138,12 +160,44 @@ final class Presence {
         return Period.union(showings(span).stream().map(Showing::period));
     }
 
+    List<Period> unconfirmedIn(Period span) {
+        return Period.union(showings(span).stream()
+                .filter(showing -> showing.phase.isUnconfirmed())
+                .map(Showing::period));
+    }
+
+    /**
+     * The ways that took the track through the box in a span without leaving a point there. They lie between two stays,
+     * which may be two shards'.
+     *
+     * @param path its points in the box, with the nearest after the span
+     */
+    List<Crossing> crossings(Bbox box, Period span, List<Point> path) {
+        stays.sort(Comparator.comparingLong(Stay::first));
+        var crossings = new ArrayList<Crossing>();
+        Stay before = null;
+        for (Stay next : stays) {
+            if (before != null && !before.isInside() && phaseAt(before.last).filter(Phase::isOnScreen).isPresent()) {
+                Point start = before.outerEnds.getLast();
+                Stream.concat(
+                                next.outerEnds.stream(),
+                                path.stream().filter(point -> point.time() == next.first && next.first > span.to()))
+                        .findFirst()
+                        .flatMap(end -> Crossing.of(start, end, box))
+                        .filter(crossing -> crossing.inside().overlaps(span))
+                        .ifPresent(crossings::add);
+            }
+            before = before == null || next.last > before.last ? next : before;
+        }
+        return crossings;
+    }
+
     /** Those that touch the span. They keep their beginnings, as far as those are known. */
     List<Distress> emergenciesIn(Period span) {
         var spells = new ArrayList<Distress>();
         for (Showing next : showings(new Period(0, span.to()))) {
-            if (next.emergency != Emergency.NONE) {
-                var spell = new Distress(next.emergency, next.period.from(), next.period.to());
+            if (next.phase.emergency() != Emergency.NONE) {
+                var spell = new Distress(next.phase.emergency(), next.period.from(), next.period.to());
                 if (!spells.isEmpty()
                         && spells.getLast().emergency() == spell.emergency()
                         && spells.getLast().to() + 1 >= spell.from()) {
@@ -168,8 +222,8 @@ final class Presence {
                 Stay stay = stays.get(s);
                 long from = Math.max(span.from(), Math.max(phase.since(), stay.first));
                 long to = Math.min(Math.min(span.to(), phaseEnd), Math.min(stay.silentUntil(phase), leftAt(s)));
-                if (stay.isInside && from <= to) {
-                    showings.add(new Showing(new Period(from, to), phase.emergency()));
+                if (stay.isInside() && from <= to) {
+                    showings.add(new Showing(new Period(from, to), phase));
                 }
             }
         }
@@ -191,8 +245,8 @@ final class Presence {
         Phase.write(out, phases);
         out.putVarint(stays.size());
         for (Stay stay : stays) {
-            out.putByte((stay.isInside ? 1 : 0) | (stay.isFlying ? 2 : 0));
-            out.putVarint(stay.first).putVarint(stay.last - stay.first);
+            out.putVarint(stay.first).putVarint(stay.last - stay.first).putByte(stay.isFlying ? 1 : 0);
+            Point.write(out, stay.outerEnds);
         }
     }
 
@@ -200,9 +254,8 @@ final class Presence {
         var presence = new Presence();
         presence.phases.addAll(Phase.read(in));
         for (int left = in.getCount(); left > 0; left--) {
-            int bits = in.getByte();
             long first = in.getVarint();
-            presence.stays.add(new Stay((bits & 1) != 0, first, first + in.getVarint(), (bits & 2) != 0));
+            presence.stays.add(new Stay(first, first + in.getVarint(), in.getByte() != 0, Point.read(in, null)));
         }
         return presence;
     }

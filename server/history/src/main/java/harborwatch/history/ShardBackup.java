@@ -96,11 +96,12 @@ final class ShardBackup {
 
     private List<Chunk> chunks(long number, Optional<Phase> endOfRestored, LongPredicate wanted) {
         var chunks = new ArrayList<Chunk>();
+        // A backup does not say which shard a stall was of, so its chunks have their true times.
+        List<Period> stalls = history.stallsNear(number, number);
         if (number <= view.lastArchivedMinute()) {
             for (long block : history.archive.blocksIn(number, Bbox.WORLD)) {
-                Optional<Phase> end = endOfRestored.filter(_ -> Archive.isRestored(block));
                 for (Chunk chunk : history.archive.block(number, block, wanted)) {
-                    chunks.add(end.map(chunk::endedBy).orElse(chunk));
+                    chunks.add(Archive.isRestored(block) ? endOfRestored.map(chunk::endedBy).orElse(chunk) : chunk.heldUpBy(stalls, number));
                 }
             }
         }
@@ -109,7 +110,7 @@ final class ShardBackup {
                 Map<Long, List<Chunk>> stored = chunks.stream().collect(Collectors.groupingBy(Chunk::id));
                 history.forEachChunk(minute, slot -> wanted.test(minute.rows().id(slot)), chunk -> {
                     if (stored.getOrDefault(chunk.id(), List.of()).stream().noneMatch(chunk::isCopyOf)) {
-                        chunks.add(chunk);
+                        chunks.add(chunk.heldUpBy(stalls, number));
                     }
                 });
             }

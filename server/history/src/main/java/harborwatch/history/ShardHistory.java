@@ -2,6 +2,7 @@ package harborwatch.history;
 
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Origin;
+import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Holdings;
 import harborwatch.history.observations.ObservationStore;
 import harborwatch.history.observations.OldCheckpoint;
@@ -82,6 +83,8 @@ public final class ShardHistory implements CommitListener {
         }
         if (commit.logTime() < timeline.logTime()) {
             writeAllMinutes();
+        } else if (timeline.logTime() > 0 && commit.logTime() - timeline.logTime() > Gaps.SHORTEST_STALL_MS) {
+            origin = origin.withStall(new Period(timeline.logTime() + 1, commit.logTime() - 1));
         }
         newestSequence = commit.position().sequence();
         timeline.advanceTo(commit.logTime());
@@ -152,6 +155,12 @@ public final class ShardHistory implements CommitListener {
     /** What is missing here without having expired. */
     Gaps gaps() {
         return origin.gaps().and(Gaps.inObservations(observations.unkept()));
+    }
+
+    /** The stalls that may have held up what these minutes recorded. */
+    List<Period> stallsNear(long firstMinute, long lastMinute) {
+        var near = new Period(firstMinute * Minute.LENGTH_MS, OpenMinutes.finalAt(lastMinute));
+        return origin.gaps().stalls().stream().filter(near::overlaps).toList();
     }
 
     /** The cluster that showed a restored track is gone, so the track ended with its backup. */

@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +42,7 @@ final class PlaybackTest {
         final long id;
         int shard;
         long version;
+        int flags;
         int heard;
         int handedOver;
         int nextReport;
@@ -65,7 +68,7 @@ final class PlaybackTest {
         void publish() {
             TrackRows rows = node.shards.get(shard).updates;
             int row = rows.add(id);
-            rows.setHead(row, ++version, status, Kind.VESSEL, TrackRows.FLAG_WAS_SHOWN);
+            rows.setHead(row, ++version, status, Kind.VESSEL, TrackRows.FLAG_WAS_SHOWN | flags);
             rows.setPosition(row, at(heard), Degrees.toE7(39), Degrees.toE7(lon), 5, Float.NaN);
             rows.setCondition(row, Condition.with(Condition.NONE, emergency));
         }
@@ -184,6 +187,127 @@ final class PlaybackTest {
 
         assertThat(play(box, 9, 20, 1).tracks()).hasSize(1);
         assertThat(play(box, 11, 20, 1).tracks()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {23, 179.999})
+    void aShipThatPassesThroughTheBoxBetweenTwoReportsIsFoundWhereverTheyAreStored(double middle) {
+        var random = new Random(4);
+        List<Ship> ships = IntStream.range(1, 30).mapToObj(Ship::new).toList();
+        var ways = new HashMap<Long, TreeMap<Integer, Double>>();
+        while (second < 1_500) {
+            for (Ship ship : ships) {
+                if (second >= ship.nextReport) {
+                    double east = 0.002 * random.nextInt(-8, 9);
+                    ways.computeIfAbsent(ship.id, _ -> new TreeMap<>()).put(second, east);
+                    ship.lon = Math.IEEEremainder(middle + east, 360);
+                    ship.report();
+                    ship.nextReport = second + 20 + random.nextInt(180);
+                    // A track is handed over at a report.
+                    if (random.nextInt(3) == 0 && second - ship.handedOver > 60) {
+                        ship.shard = 1 - ship.shard;
+                        ship.handedOver = second;
+                        ship.flags = random.nextBoolean() ? TrackRows.FLAG_HANDED_OVER : 0;
+                        ship.publish();
+                        ship.flags = 0;
+                    }
+                }
+            }
+            tick();
+        }
+
+        int crossers = 0;
+        for (int round = 0; round < 100; round++) {
+            int from = random.nextInt(1_100);
+            int to = from + 1 + random.nextInt(120);
+            double west = 0.002 * random.nextInt(-4, 4) + 0.0007;
+            double east = west + (random.nextBoolean() ? 0.0005 : 0.0021);
+            var box = Bbox.ofDegrees(
+                    Math.IEEEremainder(middle + west, 360), 38.999, Math.IEEEremainder(middle + east, 360), 39.001);
+            Playback playback = play(box, from, to, random.nextInt(1, 90_000));
+            List<Long> expected = ships.stream()
+                    .map(ship -> ship.id)
+                    .filter(id -> touches(requireNonNull(ways.get(id)), from, to, west, east))
+                    .toList();
+            assertThat(playback.tracks()).extracting(Chunk::id).containsExactlyInAnyOrderElementsOf(expected);
+            crossers += playback.tracks().size() - playback.shown().size();
+        }
+        assertThat(crossers).isGreaterThan(100);
+    }
+
+    /** Whether a ship was between two longitudes at some moment, by its last report or on its way to the next. */
+    private static boolean touches(NavigableMap<Integer, Double> way, int from, int to, double west, double east) {
+        return IntStream.rangeClosed(from * 100, to * 100).anyMatch(hundredths -> {
+            Map.Entry<Integer, Double> last = requireNonNull(way.floorEntry(hundredths / 100));
+            Map.Entry<Integer, Double> next = requireNonNull(way.higherEntry(hundredths / 100));
+            double share = (hundredths / 100.0 - last.getKey()) / (next.getKey() - last.getKey());
+            double lon = last.getValue() + share * (next.getValue() - last.getValue());
+            return (lon >= west && lon <= east) || (last.getValue() >= west && last.getValue() <= east);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 25, 100})
+    void aStallIsToldAndWhatItsLateReportsBeganIsNotShownBesideTheFrozenTrack(int stallS) {
+        var frozen = new Ship(1);
+        var heir = new Ship(2);
+        var elsewhere = new Ship(3);
+        elsewhere.shard = 1;
+        elsewhere.lon = 24;
+        int back = 50 + stallS;
+        while (second < 400) {
+            if (second <= 50) {
+                frozen.report();
+            } else if (second == back) {
+                frozen.become(Status.ENDED);
+                heir.heard = Math.max(52, back - 28);
+                heir.publish();
+            } else if (second > back) {
+                heir.report();
+            }
+            if (second > 52) {
+                elsewhere.report();
+            }
+            node.shards.get(1).commit(at(second));
+            if (second <= 50 || second >= back) {
+                node.shards.get(0).commit(at(second));
+            }
+            second++;
+        }
+        Runnable check = () -> {
+            Playback playback = play(Bbox.WORLD, 0, 399, 1);
+            assertThat(playback.frozen()).containsExactly(new Period(at(50) + 1, at(back) - 1));
+            assertThat(playback.shown())
+                    .containsEntry(1L, List.of(new Period(START, at(back) - 1)))
+                    .containsEntry(2L, List.of(new Period(at(back), at(399))))
+                    .containsEntry(3L, List.of(new Period(at(53), at(399))));
+        };
+
+        check.run();
+        assertThat(play(Bbox.ofDegrees(23.9, 38, 24.1, 40), 0, 399, 1).frozen()).isEmpty();
+        node.shards.getFirst().restartFrom(node.shards.getFirst().machine.checkpoint());
+        check.run();
+        node.commit(at(400));
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(at(3_600));
+            old.copyTo(node);
+        }
+        check.run();
+    }
+
+    @Test
+    void theTimeInWhichATrackWasUnconfirmedIsTold() {
+        var ship = new Ship(1);
+        while (second < 60) {
+            boolean isDoubted = second >= 20 && second < 30;
+            ship.flags = isDoubted ? TrackRows.FLAG_UNCONFIRMED : 0;
+            ship.heard = second;
+            ship.become(isDoubted ? Status.TENTATIVE : Status.LIVE);
+            tick();
+        }
+
+        assertThat(play(Bbox.WORLD, 0, 59, 1).unconfirmed().get(1L)).containsExactly(new Period(at(20), at(30) - 1));
     }
 
     @Test

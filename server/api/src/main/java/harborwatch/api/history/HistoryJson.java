@@ -5,6 +5,7 @@ import static harborwatch.model.JsonBytes.literal;
 import harborwatch.api.http.Replies;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
+import harborwatch.history.Crossing;
 import harborwatch.history.Distress;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
@@ -26,6 +27,7 @@ final class HistoryJson {
     private static final byte[] AFTER = literal(",\"after\":");
     private static final byte[] IDENTITIES = literal(",\"identities\":");
     private static final byte[] SHOWN = literal(",\"shown\":[");
+    private static final byte[] UNCONFIRMED = literal(",\"unconfirmed_during\":[");
     private static final byte[] FROM = literal("{\"from\":");
     private static final byte[] TO = literal(",\"to\":");
     private static final byte[] NULL = literal("null");
@@ -65,6 +67,9 @@ final class HistoryJson {
         if (playback.gaps().size() > 1) {
             out.put(literal(",\"gaps\":")).put(Replies.JSON.writeValueAsBytes(playback.gaps()));
         }
+        if (!playback.frozen().isEmpty()) {
+            out.put(literal(",\"frozen\":")).put(Replies.JSON.writeValueAsBytes(playback.frozen()));
+        }
         out.put(literal(",\"newest\":")).putNumber(playback.newest());
         out.put(literal(",\"from\":")).putNumber(from);
         out.put(literal(",\"to\":")).putNumber(playback.coveredTo());
@@ -80,8 +85,13 @@ final class HistoryJson {
             List<Point> points = track.points();
             writeIdentities(out, points);
             writeEmergencies(out, playback.distress().getOrDefault(track.id(), List.of()));
-            writeShown(out, playback.shown().getOrDefault(track.id(), List.of()));
-            if (points.getFirst().time() < playback.coveredFrom()) {
+            writePeriods(out.put(SHOWN), playback.shown().getOrDefault(track.id(), List.of()));
+            List<Period> unconfirmed = playback.unconfirmed().get(track.id());
+            if (unconfirmed != null) {
+                writePeriods(out.put(UNCONFIRMED), unconfirmed);
+            }
+            writeCrossings(out, playback.crossings().getOrDefault(track.id(), List.of()));
+            if (!points.isEmpty() && points.getFirst().time() < playback.coveredFrom()) {
                 writePoint(out.put(BEFORE), points.getFirst());
                 points = points.subList(1, points.size());
             }
@@ -135,8 +145,21 @@ final class HistoryJson {
         out.put(IDENTITIES).put(Replies.JSON.writeValueAsBytes(spells));
     }
 
-    private static void writeShown(JsonBytes out, List<Period> periods) {
-        out.put(SHOWN);
+    private static void writeCrossings(JsonBytes out, List<Crossing> crossings) {
+        for (int i = 0; i < crossings.size(); i++) {
+            Crossing crossing = crossings.get(i);
+            (i == 0 ? out.put(literal(",\"crossings\":[")) : out.put(',')).put(FROM).putNumber(crossing.inside().from());
+            out.put(TO).putNumber(crossing.inside().to());
+            writePoints(out.put(POINTS), List.of(crossing.start(), crossing.end()));
+            out.put('}');
+        }
+        if (!crossings.isEmpty()) {
+            out.put(']');
+        }
+    }
+
+    /** After the list's opening. */
+    private static void writePeriods(JsonBytes out, List<Period> periods) {
         for (int i = 0; i < periods.size(); i++) {
             (i == 0 ? out : out.put(',')).put(FROM).putNumber(periods.get(i).from());
             out.put(TO).putNumber(periods.get(i).to()).put('}');

@@ -143,6 +143,10 @@ paths:
                 properties:
                   oldest: {type: integer, format: int64, description: 'Nothing is missing from this time on, except from a backup to its restore.'}
                   gaps: {$ref: '#/components/schemas/Gaps'}
+                  frozen:
+                    description: When some of the box was not being updated, for 5 s or more.
+                    type: array
+                    items: {$ref: '#/components/schemas/Period'}
                   newest: {type: integer, format: int64}
                   from: {type: integer, format: int64}
                   to: {type: integer, format: int64}
@@ -170,10 +174,21 @@ paths:
                             shown:
                               description: When the track was on the screens, with its last position in the box.
                               type: array
+                              items: {$ref: '#/components/schemas/Period'}
+                            unconfirmed_during:
+                              description: The parts of `shown` in which it was unconfirmed.
+                              type: array
+                              items: {$ref: '#/components/schemas/Period'}
+                            crossings:
+                              description: When it passed through the box between two points, and left no point there in the period.
+                              type: array
                               items:
                                 type: object
-                                required: [from, to]
-                                properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}
+                                required: [from, to, points]
+                                properties:
+                                  from: {type: integer, format: int64}
+                                  to: {type: integer, format: int64}
+                                  points: {$ref: '#/components/schemas/Points'}
                             emergencies:
                               description: When it was shown in distress. In history from before 0.7.0, each end may be a minute out.
                               type: array
@@ -390,10 +405,11 @@ components:
         The periods that may lack something, if there are several, as after a restore. The first is all
         before what is kept, and the times between them are whole.
       type: array
-      items:
-        type: object
-        required: [from, to]
-        properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}
+      items: {$ref: '#/components/schemas/Period'}
+    Period:
+      type: object
+      required: [from, to]
+      properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}
     Time:
       description: Milliseconds, or RFC 3339.
       oneOf: [{type: integer, format: int64, minimum: 0}, {type: string, format: date-time}]

@@ -11,21 +11,30 @@ import java.util.stream.Stream;
  * The periods of which a backup, or a cluster that was restored from it, may lack something.
  *
  * @param outages each from a backup to its restore. Manifests of 0.7.0 have none.
+ * @param stalls the newest periods in which a shard committed nothing, so that its part of the picture stood still. They lose
+ *     nothing that was saved. Manifests before 0.10.0 have none.
  */
-public record Gaps(List<Period> observations, List<Period> trails, List<Period> outages) {
+public record Gaps(List<Period> observations, List<Period> trails, List<Period> outages, List<Period> stalls) {
     public static final Gaps NONE = new Gaps(List.of(), List.of());
 
     /** What is saved is dated at most this long before, if it is forwarded across a takeover. */
     public static final long LATEST_MS = Verdict.LATE_AFTER_MS + 5_000;
 
+    /** Longer than a takeover. By then the screens say that the picture is behind. */
+    public static final long SHORTEST_STALL_MS = 5_000;
+
+    private static final int MAX_STALLS = 500;
+
     public Gaps {
         observations = Period.union(observations.stream());
         trails = Period.union(trails.stream());
         outages = Period.union(Objects.requireNonNullElse(outages, List.<Period>of()).stream());
+        stalls = Period.union(Objects.requireNonNullElse(stalls, List.<Period>of()).stream());
+        stalls = stalls.subList(Math.max(0, stalls.size() - MAX_STALLS), stalls.size());
     }
 
     public Gaps(List<Period> observations, List<Period> trails) {
-        this(observations, trails, List.of());
+        this(observations, trails, List.of(), List.of());
     }
 
     public static Gaps inObservations(Period period) {
@@ -37,11 +46,15 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
     }
 
     public static Gaps outage(Period period) {
-        return new Gaps(List.of(), List.of(), List.of(period));
+        return new Gaps(List.of(), List.of(), List.of(period), List.of());
+    }
+
+    public static Gaps stall(Period period) {
+        return new Gaps(List.of(), List.of(), List.of(), List.of(period));
     }
 
     public Gaps and(Gaps more) {
-        return new Gaps(both(observations, more.observations), both(trails, more.trails), both(outages, more.outages));
+        return new Gaps(both(observations, more.observations), both(trails, more.trails), both(outages, more.outages), both(stalls, more.stalls));
     }
 
     /** What a read of observations lacks, if they are kept from a time on. */
@@ -103,9 +116,10 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
         Period.write(out, observations);
         Period.write(out, trails);
         Period.write(out, outages);
+        Period.write(out, stalls);
     }
 
     public static Gaps read(ByteReader in) {
-        return new Gaps(Period.read(in), Period.read(in), Period.read(in));
+        return new Gaps(Period.read(in), Period.read(in), Period.read(in), Period.read(in));
     }
 }

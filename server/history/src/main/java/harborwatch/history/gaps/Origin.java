@@ -5,7 +5,7 @@ import harborwatch.model.ByteWriter;
 import java.util.List;
 
 /**
- * The backup that a cluster was restored from.
+ * The backup that a cluster was restored from, with its gaps and the stalls since.
  *
  * @param asOf its time, or 0 unless a restore has finished
  */
@@ -17,17 +17,24 @@ public record Origin(Gaps gaps, long asOf) {
         return asOf == 0 ? this : new Origin(gaps.and(Gaps.outage(new Period(asOf + 1, time - 1))), asOf);
     }
 
+    public Origin withStall(Period stall) {
+        return new Origin(gaps.and(Gaps.stall(stall)), asOf);
+    }
+
     public void write(ByteWriter out) {
         Period.write(out, gaps.observations());
         Period.write(out, gaps.trails());
         Period.write(out.putVarint(asOf), gaps.outages());
+        Period.write(out, gaps.stalls());
     }
 
-    /** It must be the last thing in its input, since 0.7.0 wrote no outages. */
+    /** It must be the last thing in its input, since 0.7.0 wrote no outages, and 0.9.0 no stalls. */
     public static Origin read(ByteReader in) {
         List<Period> observations = Period.read(in);
         List<Period> trails = Period.read(in);
         long asOf = in.getVarint();
-        return new Origin(new Gaps(observations, trails, in.remaining() > 0 ? Period.read(in) : List.of()), asOf);
+        List<Period> outages = in.remaining() > 0 ? Period.read(in) : List.of();
+        List<Period> stalls = in.remaining() > 0 ? Period.read(in) : List.of();
+        return new Origin(new Gaps(observations, trails, outages, stalls), asOf);
     }
 }

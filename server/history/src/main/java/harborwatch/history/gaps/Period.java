@@ -34,6 +34,14 @@ public record Period(long from, long to) {
         return periods.isEmpty() ? 0 : periods.getLast().to + 1;
     }
 
+    public boolean contains(long time) {
+        return from <= time && time <= to;
+    }
+
+    public boolean overlaps(Period other) {
+        return from <= other.to && other.from <= to;
+    }
+
     public boolean encloses(Period other) {
         return from <= other.from && other.to <= to;
     }
