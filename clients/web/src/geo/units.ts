@@ -44,4 +44,12 @@ export const clockText = (timeMs: number) => `${new Date(timeMs).toISOString().s
 
 export const dateText = (timeMs: number) => `${new Date(timeMs).toISOString().slice(0, 10)} ${clockText(timeMs)}`;
 
+/** The reverse of `dateText`, with or without the seconds and "UTC". NaN for anything else, such as the 30th of February. */
+export function parseDate(text: string): number {
+  const [, day, clock, seconds = ':00'] =
+    /^(\d{4}-\d\d-\d\d)[ T]+(\d\d:\d\d)(:\d\d)? *(?:UTC|Z)?$/i.exec(text.trim()) ?? [];
+  const timeMs = Date.parse(`${day}T${clock}${seconds}Z`);
+  return !Number.isNaN(timeMs) && dateText(timeMs) === `${day} ${clock}${seconds} UTC` ? timeMs : NaN;
+}
+
 export const countOf = (count: number, noun: string) => `${countText(count)} ${noun}${count === 1 ? '' : 's'}`;

@@ -44,6 +44,7 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
   });
   chart.map.getCanvas().addEventListener('keydown', ({ key }) => {
     if (key === 'Enter') void pointAt(chart.map.getCenter().toArray(), Infinity);
+    if (key.startsWith('Arrow')) store.following.value = false;
   });
 }
 

@@ -1,11 +1,10 @@
 import { lonNear, worldPx, type Bbox, type LonLat } from '../geo/mercator';
-import type { Excerpt } from '../playback/excerpt';
 import { exportTracks, type ExportFormat } from '../playback/export';
-import { fetchRecording, type Period, type Summary } from '../playback/history';
+import { fetchExcerpt, fetchRecording, type Period, type Summary } from '../playback/history';
 import { fetchObservations, type Saved } from '../playback/observations';
 import { NO_RECORDING } from '../playback/recording';
 import { fetchSighting, type Sighting } from '../playback/sighting';
-import { explain, isBadToken, request, requestAny, requestView } from '../server/request';
+import { explain, isAnswer, isBadToken, request, requestAny, requestView } from '../server/request';
 import type { History } from '../server/shapes';
 import { areaFor, bboxParameter } from './coverage';
 import type { Frame, Overloaded } from './frames';
@@ -46,7 +45,6 @@ export interface Status {
 export class Engine {
   private picture = new Picture();
   private recording = NO_RECORDING;
-  private excerpt: Excerpt[] = [];
   private readonly builder = new SceneBuilder();
   private freshness = new Freshness(() => performance.now());
   private recovery = new Recovery();
@@ -72,8 +70,8 @@ export class Engine {
       (await requestView(`${node}/v1/view?format=binary&${query}`, this.token, signal)).body ?? new ReadableStream();
     const listener = {
       onFrame: (frame: Frame, askedAtMs: number) => this.take(frame, askedAtMs),
-      // Nodes fail in different ways, and the officer is given the first reason and not each in turn.
-      onFailure: (error: unknown) => (this.failure = isBadToken(error) ? { error } : (this.failure ?? { error })),
+      // Nodes fail in different ways, and the officer is not given each in turn: the first stands until a node gives its own.
+      onFailure: (error: unknown) => (this.failure = isAnswer(error) ? { error } : (this.failure ?? { error })),
     };
     this.link = new Link(origin, open, listener, Math.random);
   }
@@ -84,7 +82,7 @@ export class Engine {
     this.link.close();
     this.loading.abort();
     this.picture = new Picture();
-    [this.recording, this.excerpt] = [NO_RECORDING, []];
+    this.recording = NO_RECORDING;
     this.freshness = new Freshness(() => performance.now());
     this.answered = undefined;
     this.failure = undefined;
@@ -170,12 +168,12 @@ export class Engine {
       (await (await this.read(`/v1/history?${query}`, loading.signal)).json()) as History;
     this.loading.abort();
     const loading = (this.loading = new AbortController());
-    [this.recording, this.excerpt] = [NO_RECORDING, []];
+    this.recording = NO_RECORDING;
     this.sceneChanged();
     try {
-      const { recording, excerpt, summary } = await fetchRecording(ask, area, period, this.picture.size);
+      const { recording, summary } = await fetchRecording(ask, area, period, this.picture.size);
       loading.signal.throwIfAborted();
-      [this.recording, this.excerpt] = [recording, excerpt];
+      this.recording = recording;
       this.sceneChanged();
       return summary;
     } catch (error) {
@@ -195,8 +193,19 @@ export class Engine {
     }
   }
 
-  exportRecording(format: ExportFormat): Blob {
-    return exportTracks(this.excerpt, format);
+  /** The tracks that were in an area, as a file. */
+  async exportArea(
+    area: Bbox,
+    period: Period,
+    format: ExportFormat,
+  ): Promise<(Summary & { file: Blob }) | { problem: string }> {
+    const ask = async (query: string) => (await (await this.read(`/v1/history?${query}`)).json()) as History;
+    try {
+      const { excerpt, summary } = await fetchExcerpt(ask, area, period);
+      return { ...summary, tracks: excerpt.length, file: exportTracks(excerpt, format) };
+    } catch (error) {
+      return { problem: explain(error) };
+    }
   }
 
   /** The saved observations that a query picks, as lines that `harbor-watch track` can replay. */

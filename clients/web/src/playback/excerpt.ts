@@ -1,19 +1,22 @@
-import { covers, type Bbox } from '../geo/mercator';
-import type { RecordedTrack, TrailPoint } from '../server/shapes';
+import type { RecordedTrack } from '../server/shapes';
 
 /** A track with the positions that an export of an area and a period holds. There is at least one. */
-export interface Excerpt extends RecordedTrack {
-  /** It made no report in the period, and was shown at its last position before. */
+export interface Excerpt extends Omit<RecordedTrack, 'shown' | 'unconfirmed_during' | 'before' | 'after'> {
+  /** It made no report there in the period, and was shown at its first position, which is from before. */
   beforePeriod: boolean;
 }
 
-export function excerptOf(tracks: RecordedTrack[], area: Bbox, fromMs: number): Excerpt[] {
-  const isInside = ([, lat, lon]: TrailPoint) => covers(area, [lon, lat, lon, lat]);
-  return tracks.flatMap((track) => {
-    const inside = track.points.filter(isInside);
-    const points = inside.length === 0 && track.before ? [track.before].filter(isInside) : inside;
-    return points[0]
-      ? { ...track, before: undefined, after: undefined, points, beforePeriod: points[0][0] < fromMs }
-      : [];
-  });
+/** From the history of just that area and period. A way through the area brings the positions at both its ends. */
+export function excerptOf(recorded: RecordedTrack): Excerpt {
+  const { track, into, kind, identity, name, callsign, former_names, emergencies, crossings, before } = recorded;
+  const stoodAt = before && recorded.points.length === 0 && recorded.shown.length > 0 ? [before] : [];
+  const ends = crossings?.flatMap(({ points }) => points) ?? [];
+  const byTime = new Map([...ends, ...stoodAt, ...recorded.points].map((point) => [point[0], point]));
+  const named = identity === undefined ? [] : ends.map(([time]) => ({ identity, from: time, to: time }));
+  return {
+    ...{ track, into, kind, identity, name, callsign, former_names, emergencies, crossings },
+    identities: recorded.identities?.concat(named),
+    points: [...byTime.values()].sort(([one], [other]) => one - other),
+    beforePeriod: stoodAt.length > 0,
+  };
 }

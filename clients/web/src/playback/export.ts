@@ -18,8 +18,9 @@ function textCell(text = ''): string {
  */
 function* csv(tracks: Excerpt[]): Generator<string> {
   yield '\ufefftrack,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency,';
-  yield 'emergency_from,emergency_to,before_period\r\n';
+  yield 'emergency_from,emergency_to,before_period,crossing\r\n';
   for (const recorded of tracks) {
+    const crossingEnds = new Set(recorded.crossings?.flatMap(({ points }) => points.map(([time]) => time)));
     yield recorded.points
       .map(([time, ...rest], index) => {
         const { identity, name, callsign } = namesAt(recorded, time);
@@ -27,7 +28,8 @@ function* csv(tracks: Excerpt[]): Generator<string> {
         const spells = recorded.emergencies?.filter(({ from, to }) => from < untilMs && sinceMs <= to) ?? [];
         const times = [spells[0]?.from, spells.at(-1)?.to].map((each) => each && iso(each)).join();
         const texts = [recorded.kind, identity, name, callsign, spells[0]?.emergency].map(textCell).join();
-        return `${textCell(recorded.track)},${iso(time)},${rest.slice(0, 5).join()},${texts},${times},${recorded.beforePeriod}\r\n`;
+        const marks = [recorded.beforePeriod && index === 0, crossingEnds.has(time)].join();
+        return `${textCell(recorded.track)},${iso(time)},${rest.slice(0, 5).join()},${texts},${times},${marks}\r\n`;
       })
       .join('');
   }
@@ -68,9 +70,10 @@ function* geojson(tracks: Excerpt[]): Generator<string> {
     const last = { time, lat, lon, speed_mps, course_deg, alt_m: alt ?? undefined };
     const coordTimes = parts.flat().map(([each]) => iso(each));
     const { name, callsign } = former_names?.find(({ to }) => (time ?? 0) <= to) ?? named;
+    const crossings = named.crossings?.map(({ from, to }) => ({ from, to }));
     const feature: Feature = {
       type: 'Feature',
-      properties: { ...named, name, callsign, ...last, shown: undefined, before_period: beforePeriod, coordTimes },
+      properties: { ...named, name, callsign, ...last, crossings, before_period: beforePeriod, coordTimes },
       geometry: geometryOf(parts),
     };
     yield `${index === 0 ? '' : ',\n'}${JSON.stringify(feature)}`;

@@ -8,6 +8,7 @@ import { Recording } from './recording';
 /** The step is chosen to give about this many positions. Loading stops at three times as many. */
 const WANTED_POSITIONS = 300_000;
 const FINEST_STEP_MS = 2000;
+const COARSEST_STEP_MS = 86_400_000;
 /** A ship on the screen may be between two reports that are off it: at 30 knots, three minutes apart. */
 const MARGIN_M = 3000;
 
@@ -23,6 +24,8 @@ export interface Summary extends Period {
   keptFromMs: number;
   /** The parts of the period of which some history was lost. */
   gaps: Span[];
+  /** And those in which the picture stood still. */
+  frozen: Span[];
   /** What was asked for but did not fit. */
   rest?: Period;
 }
@@ -35,14 +38,32 @@ function joined<T extends Span & { emergency?: string }>(earlier: T[] = [], late
     : [...earlier, ...later];
 }
 
+type Ask = (query: string) => Promise<History>;
+
+/** Adds a page's part of a track to what the pages before had. */
+function continued(earlier: RecordedTrack | undefined, track: RecordedTrack): RecordedTrack {
+  const { points = [], identities = [], former_names, crossings } = earlier ?? {};
+  const lastMs = points.at(-1)?.[0] ?? -Infinity;
+  return {
+    ...track,
+    before: (earlier ?? track).before,
+    points: points.concat(track.points.filter(([time]) => time > lastMs)),
+    identities: track.identities && identities.concat(track.identities),
+    former_names: former_names?.concat(track.former_names ?? []) ?? track.former_names,
+    crossings:
+      crossings?.concat(track.crossings?.filter(({ from }) => from > (crossings.at(-1)?.to ?? 0)) ?? []) ??
+      track.crossings,
+    emergencies: joined(earlier?.emergencies, track.emergencies),
+    shown: joined(earlier?.shown, track.shown),
+    unconfirmed_during: earlier?.unconfirmed_during
+      ? joined(earlier.unconfirmed_during, track.unconfirmed_during)
+      : track.unconfirmed_during,
+  };
+}
+
 /** Fetches the kept part of a period, as finely as the number of tracks expected allows. */
-export async function fetchRecording(
-  ask: (query: string) => Promise<History>,
-  area: Bbox,
-  period: Period,
-  expectedTracks: number,
-) {
-  const box = bboxParameter(padded(area, MARGIN_M));
+async function fetchTracks(ask: Ask, area: Bbox, period: Period, expectedTracks: number) {
+  const box = bboxParameter(area);
   const kept = await ask(`${box}&from=0&to=0`);
   const { newest, gaps: [unkept, ...gaps] = [] } = kept;
   const oldest = unkept ? unkept.to + 1 : kept.oldest;
@@ -55,44 +76,47 @@ export async function fetchRecording(
   const stepMs = Math.max(FINEST_STEP_MS, seconds * 1000);
 
   const byId = new Map<string, RecordedTrack>();
+  const frozen = new Map<number, Span>();
   let next: number | undefined = fromMs;
   for (let positions = 0; next !== undefined && positions < 3 * WANTED_POSITIONS;) {
     const part = await ask(`${box}&from=${next}&to=${toMs}&step_ms=${stepMs}`);
     for (const track of part.tracks) {
-      const {
-        points = [],
-        identities = [],
-        former_names,
-        emergencies,
-        shown,
-        before,
-      } = byId.get(track.track) ?? { before: track.before, shown: [] };
-      const lastMs = points.at(-1)?.[0] ?? -Infinity;
-      byId.set(track.track, {
-        ...track,
-        before,
-        points: points.concat(track.points.filter(([time]) => time > lastMs)),
-        identities: track.identities && identities.concat(track.identities),
-        former_names: former_names?.concat(track.former_names ?? []) ?? track.former_names,
-        emergencies: joined(emergencies, track.emergencies),
-        shown: joined(shown, track.shown),
-      });
+      byId.set(track.track, continued(byId.get(track.track), track));
       positions += track.points.length;
     }
+    for (const span of part.frozen ?? []) frozen.set(span.from, span);
     next = part.next;
   }
 
-  const tracks = [...byId.values()].filter(({ points, before }) => points.length > 0 || before);
+  const tracks = [...byId.values()];
   const endMs = next ?? toMs;
-  const excerpt = excerptOf(tracks, area, fromMs);
   const summary: Summary = {
-    tracks: excerpt.length,
-    fromMs: excerpt.reduce((first, { shown }) => Math.min(first, shown[0]?.from ?? first), endMs),
+    tracks: tracks.length,
+    fromMs: tracks.reduce(
+      (first, { shown, crossings }) =>
+        Math.min(first, shown[0]?.from ?? first, Math.max(fromMs, crossings?.[0]?.from ?? first)),
+      endMs,
+    ),
     toMs: endMs,
     stepMs,
     keptFromMs: oldest,
     gaps: gaps.filter(({ from, to }) => from <= endMs && fromMs <= to),
+    frozen: [...frozen.values()],
     rest: next === undefined ? undefined : { fromMs: next, toMs },
   };
-  return { recording: new Recording(tracks, stepMs, endMs), excerpt, summary };
+  return { tracks, summary };
+}
+
+/** For playback, with what lies around the area. */
+export async function fetchRecording(ask: Ask, area: Bbox, period: Period, expectedTracks: number) {
+  const { tracks, summary } = await fetchTracks(ask, padded(area, MARGIN_M), period, expectedTracks);
+  return { recording: new Recording(tracks, summary.stepMs, summary.toMs, summary.frozen), summary };
+}
+
+/** For an export. It depends on the area and the period alone, and not on what the page has loaded. */
+export async function fetchExcerpt(ask: Ask, area: Bbox, period: Period) {
+  const all = await ask(`${bboxParameter(area)}&from=${period.fromMs}&to=${period.toMs}&step_ms=${COARSEST_STEP_MS}`);
+  const { tracks, summary } = await fetchTracks(ask, area, period, all.tracks.length);
+  const excerpt = tracks.map(excerptOf).filter(({ points }) => points.length > 0);
+  return { excerpt: excerpt.sort((one, other) => (one.track < other.track ? -1 : 1)), summary };
 }

@@ -7,11 +7,11 @@ import { trackOf } from '../server/updates';
 /** Over a longer gap nobody knows how the object moved, so it waits where it was last seen. */
 const LONGEST_GAP_MS = 200_000;
 
-const spanAt = <T extends Span>(spans: T[] | undefined, timeMs: number) =>
+export const spanAt = <T extends Span>(spans: T[] | undefined, timeMs: number) =>
   spans?.find(({ from, to }) => from <= timeMs && timeMs <= to);
 
 /** The identity that a track had at one of its positions, with the names only if they go with it. */
-export function namesAt(track: RecordedTrack, timeMs: number) {
+export function namesAt(track: Omit<RecordedTrack, 'shown'>, timeMs: number) {
   const { identities, identity, former_names } = track;
   const { name, callsign } = former_names?.find(({ to }) => timeMs <= to) ?? track;
   const then = identities ? spanAt(identities, timeMs)?.identity : identity;
@@ -24,10 +24,12 @@ export class Recording {
     readonly tracks: RecordedTrack[],
     private readonly stepMs: number,
     private readonly endMs: number,
+    private readonly frozen: Span[] = [],
   ) {}
 
   /** The tracks that the screens showed then, each on its way from one of its positions to the next. */
   moversAt(timeMs: number): Mover[] {
+    const frozen = spanAt(this.frozen, timeMs);
     return this.tracks.flatMap((recorded) => {
       const { points, before, after, track: id, kind } = recorded;
       const shown = spanAt(recorded.shown, timeMs);
@@ -39,6 +41,9 @@ export class Recording {
       const state = { time, lat, lon, speed_mps, course_deg, alt_m: alt ?? undefined, emergency };
       const track = trackOf({ track: id, kind, ...namesAt(recorded, time), ...state, version: 0, status: 'live' });
       if (!track) return [];
+      // Other water may have been updated meanwhile, and reports that waited may have filled in a part.
+      if (frozen && time < frozen.from) track.state = 'stale';
+      else if (spanAt(recorded.unconfirmed_during, timeMs)) track.state = 'unconfirmed';
       const mover = new Mover(track);
       const [nextTime = Infinity, nextLat = lat, nextLon = lon] = points[index + 1] ?? after ?? [];
       const staysShown = nextTime <= shown.to || shown.to >= this.endMs;

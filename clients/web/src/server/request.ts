@@ -53,14 +53,28 @@ function causeOf(error: unknown): unknown {
   return errors.find((each) => each instanceof Refusal) ?? errors[0];
 }
 
+/** Whether some node answered. */
+export const isAnswer = (error: unknown) => causeOf(error) instanceof Refusal;
+
 export function isBadToken(error: unknown): boolean {
   const cause = causeOf(error);
   return cause instanceof Refusal && (cause.status === 401 || cause.status === 403);
 }
 
+/** A node's reasons for these are written for programs and their operators. */
+const OWN_WORDS: Record<number, string> = {
+  404: 'The cluster does not know it, or no longer keeps it.',
+  429: 'The cluster is too busy for this just now.',
+  500: 'The cluster failed at this. Tell its administrator.',
+  503: 'The cluster cannot answer just now: some of its nodes are down, cut off or starting.',
+};
+
+const asSentence = (text: string) => text.charAt(0).toUpperCase() + text.slice(1) + (/[.!?]$/.test(text) ? '' : '.');
+
 /** A failure in words for an officer. */
 export function explain(error: unknown): string {
   const cause = causeOf(error);
+  if (cause instanceof Refusal) return OWN_WORDS[cause.status > 500 ? 503 : cause.status] ?? asSentence(cause.message);
   const unreachable = cause instanceof TypeError || cause instanceof DOMException;
   return cause instanceof Error && !unreachable ? cause.message : 'No node can be reached.';
 }

@@ -102,6 +102,9 @@ export interface Span {
 export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kind' | 'identity' | 'name' | 'callsign'> {
   /** When it was on the screens, and in the box. */
   shown: Span[];
+  unconfirmed_during?: Span[];
+  /** When it passed through the box between two positions, and left none there. */
+  crossings?: (Span & { points: TrailPoint[] })[];
   points: TrailPoint[];
   /** The nearest positions outside the period. */
   before?: TrailPoint;
@@ -117,6 +120,8 @@ export interface History {
   newest: number;
   /** What a restore lacked. The first is all that came before the backup. */
   gaps?: Span[];
+  /** When some of the box was not being updated. */
+  frozen?: Span[];
   /** Where to go on from, if the reply was cut short. */
   next?: number;
   tracks: RecordedTrack[];

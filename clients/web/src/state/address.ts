@@ -1,7 +1,7 @@
 import { batch, computed } from '@preact/signals';
 import { takeTokenFromAddress } from './session';
 import { formatSettings, parseSettings } from './settings';
-import { camera, destination, playheadMs, playRate, settings } from './store';
+import { camera, destination, following, playheadMs, playRate, settings } from './store';
 
 /** Browsers refuse to change the address more than a few times a second. */
 const WRITE_AFTER_MS = 400;
@@ -32,6 +32,7 @@ export function bindAddress(): void {
     batch(() => {
       const pasted = (settings.value = parseSettings(location.hash));
       destination.value = pasted.at;
+      following.value = false;
       playheadMs.value = pasted.momentMs ?? 0;
       playRate.value = 0;
     });

@@ -3,7 +3,7 @@ import { effect, signal } from '@preact/signals';
 import type { Track } from '../picture/track';
 import { explain, isRefused, Refusal } from '../server/request';
 import { ask, notice } from './ask';
-import { correctionCount } from './remote';
+import { caller, correctionCount } from './remote';
 import { token } from './session';
 import { page, selectedId } from './store';
 
@@ -11,6 +11,8 @@ const KEY = 'harbor-watch-undo';
 export const UNDO_FOR_MS = 10 * 60_000;
 
 export interface Undoable {
+  /** The id of the token that made it. Another supervisor in this tab does not see it. */
+  by?: string;
   track: string;
   text: string;
   untilMs: number;
@@ -39,13 +41,14 @@ export function complain(error: unknown): void {
 
 export async function correct(correction: object): Promise<'done' | 'refused' | 'unanswered'> {
   outcome.value = merging.value = undefined;
+  const sentWith = token.peek();
   try {
     await ask('/v1/corrections', correction);
     return 'done';
   } catch (error) {
-    const doubt = `${error instanceof Refusal ? `The node said "${error.message}"` : 'No node answered'}, so it may or may not have been done.`;
+    const doubt = `${error instanceof Refusal ? 'The cluster could not confirm it' : 'No node answered'}, so it may or may not have been done.`;
     const text = isRefused(error) ? explain(error) : doubt;
-    outcome.value = { text, bad: true };
+    if (token.peek() === sentWith) outcome.value = { text, bad: true };
     return isRefused(error) ? 'refused' : 'unanswered';
   } finally {
     correctionCount.value++;
@@ -60,7 +63,7 @@ function mark(track: string, state: Undoable['state']): void {
 export async function remove(track: string, into: string | undefined, text: string, nowMs: number): Promise<void> {
   const others = undoable.peek().filter(({ untilMs }) => untilMs > nowMs);
   const earlier = others.find((each) => each.track === track);
-  const row: Undoable = { track, text, untilMs: nowMs + UNDO_FOR_MS, state: 'sent' };
+  const row: Undoable = { by: caller.peek().reply?.id, track, text, untilMs: nowMs + UNDO_FOR_MS, state: 'sent' };
   undoable.value = [...others.filter((each) => each !== earlier), row];
   const result = await correct({ action: into ? 'merge' : 'end', track, into });
   mark(track, result === 'unanswered' ? result : undefined);

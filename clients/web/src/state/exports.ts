@@ -1,22 +1,24 @@
 /** Saves files from playback, and says what is in them. */
-import { bboxOf } from '../geo/mercator';
-import { countOf, dateText } from '../geo/units';
+import { bboxOf, type Bbox } from '../geo/mercator';
+import { countOf, dateText, durationText } from '../geo/units';
 import { bboxParameter } from '../picture/coverage';
 import type { ExportFormat } from '../playback/export';
 import type { Period, Summary } from '../playback/history';
 import { explain } from '../server/request';
-import { askAny, notice } from './ask';
+import { askAny } from './ask';
 import { engine } from './engine';
-import { period } from './playback';
+import { period, viewNotice } from './playback';
 import { camera, selectedId } from './store';
 
-export const exported = notice();
-period.subscribe(() => (exported.value = undefined));
+export const exported = viewNotice();
 
-function queryOf({ fromMs, toMs }: Period): string {
+function screen(): Bbox {
   const view = camera.peek();
-  return `${view ? bboxParameter(bboxOf(view)) : ''}&from=${fromMs}&to=${toMs}`;
+  if (!view) throw new Error('The map has not started.');
+  return bboxOf(view);
 }
+
+const queryOf = (area: Bbox, { fromMs, toMs }: Period) => `${bboxParameter(area)}&from=${fromMs}&to=${toMs}`;
 
 async function report(saving: Promise<string>): Promise<void> {
   exported.value = { text: 'Exporting…' };
@@ -26,20 +28,26 @@ async function report(saving: Promise<string>): Promise<void> {
   );
 }
 
-export const download = (format: ExportFormat, summary: Summary) => report(saveTracks(format, summary));
+export const download = (format: ExportFormat, summary: Summary) =>
+  report(saveTracks(format, period.peek() ?? summary));
 
 /** All that is kept of the selected track, or else those of the period in the area on the screen. */
 export const downloadObservations = (summary: Summary) => report(saveObservations(period.peek() ?? summary));
 
-async function saveTracks(format: ExportFormat, summary: Summary): Promise<string> {
-  if (summary.tracks === 0) throw new Error('No track was here in this period.');
-  await save(await engine.exportRecording(format), format, summary.fromMs, queryOf(summary));
-  return `Saved ${countOf(summary.tracks, 'track')}.`;
+async function saveTracks(format: ExportFormat, wanted: Period): Promise<string> {
+  const area = screen();
+  const outcome = await engine.exportArea(area, wanted, format);
+  if ('problem' in outcome) throw new Error(outcome.problem);
+  const { file, tracks, fromMs, toMs, stepMs, rest } = outcome;
+  if (tracks === 0) throw new Error('No track was here in this period.');
+  await save(file, format, fromMs, queryOf(area, outcome));
+  const cut = rest ? ` The file is full at ${dateText(toMs)}: export the rest from then.` : '';
+  return `Saved ${countOf(tracks, 'track')}, with one position in ${durationText(stepMs)} at most.${cut}`;
 }
 
 async function saveObservations(wanted: Period): Promise<string> {
   const track = selectedId.peek();
-  const query = track ? `track=${track}` : queryOf(wanted);
+  const query = track ? `track=${track}` : queryOf(screen(), wanted);
   const outcome = await engine.exportObservations(query);
   if ('problem' in outcome) throw new Error(outcome.problem);
   const { file, lines, fromMs, toMs, keptFromMs } = outcome;

@@ -4,9 +4,11 @@ import type { Bbox } from '../geo/mercator';
 import { areaFor } from '../picture/coverage';
 import { titleOf, type Track } from '../picture/track';
 import type { Period } from '../playback/history';
+import { spanAt } from '../playback/recording';
 import { notice } from './ask';
 import { engine } from './engine';
 import { token } from './session';
+import { formatSettings, parseSettings } from './settings';
 import { camera, change, goTo, playheadMs, playRate, select, settings, status } from './store';
 
 const TICK_MS = 200;
@@ -62,9 +64,26 @@ export function keepLoaded(): () => void {
   };
 }
 
+/** As text, so that it changes only when the officer looks at something else. */
+const view = computed(() => {
+  const { page, at, selectedId, period } = settings.value;
+  return formatSettings({ ...parseSettings(''), page, at, selectedId, period });
+});
+
+/** A notice that goes with the view that it is about. */
+export function viewNotice(): ReturnType<typeof notice> {
+  const shown = notice();
+  view.subscribe(() => (shown.value = undefined));
+  return shown;
+}
+
 /** Why the object that was searched for is not shown. */
-export const unfound = notice();
-period.subscribe(() => (unfound.value = undefined));
+export const unfound = viewNotice();
+
+/** The time in which the picture stood still, while the playhead is in it. */
+export const frozenNow = computed(() =>
+  loaded.value !== 'loading' && 'frozen' in loaded.value ? spanAt(loaded.value.frozen, playheadMs.value) : undefined,
+);
 
 /** Selects an object without leaving the period, and goes to its place in it. */
 export async function showRecorded(track: Track): Promise<void> {

@@ -9,7 +9,7 @@ export const searchText = signal('');
 export const correctionCount = signal(0);
 
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
-export const caller = poll<{ role: string }>(() => '/v1/whoami');
+export const caller = poll<{ id: string; role: string }>(() => '/v1/whoami');
 export const cluster = poll<Cluster>(() => '/v1/cluster', 2000);
 export const emergencies = poll<Emergencies>(() => '/v1/emergencies', 2000);
 export const cells = poll<{ cells: Cell[] }>(() => page.value === 'health' && '/v1/cells', 3000);
@@ -20,6 +20,11 @@ export const record = poll<TrackRecord>(
   // A track that leaves the view may have ended.
   computed(() => `${correctionCount.value} ${scene.value?.selected === undefined}`),
 );
+/** The tracks with the identity of a selected one that has left the screens. */
+export const namesakes = poll<{ tracks: TrackUpdate[] }>(() => {
+  const { identity, status, unconfirmed } = record.value.reply ?? {};
+  return identity !== undefined && status !== 'live' && !unconfirmed && `/v1/search?q=${encodeURIComponent(identity)}`;
+}, 4000);
 export const matches = poll<{ tracks: TrackUpdate[] }>(() => {
   const text = searchText.value.trim().replace(/^#/, '');
   return text !== '' && `/v1/search?${new URLSearchParams({ q: text, limit: '12' }).toString()}`;

@@ -29,7 +29,8 @@ const isDate = (timeMs = NaN) => 0 <= timeMs && timeMs <= LAST_DATE_MS;
 
 /** Why a period cannot be played; empty if it can. */
 export function faultOf({ fromMs, toMs }: Period): string {
-  if (!isDate(fromMs) || !isDate(toMs)) return 'A year has four digits, and is 1970 or later.';
+  if (!isDate(fromMs) || !isDate(toMs))
+    return 'Write a time as 2027-01-31 23:59:00. A year has four digits, and is 1970 or later.';
   return fromMs < toMs ? '' : 'A period must end after it begins.';
 }
 

@@ -16,7 +16,7 @@ import { Playback } from './playback';
 import { SignIn } from './sign-in';
 import { TopBar } from './top-bar';
 import { TrackList } from './track-list';
-import { Warning } from './warning';
+import { PastWarning, Warning } from './warning';
 
 const listOpen = computed(() => settings.value.list);
 
@@ -89,8 +89,10 @@ function MapView() {
       <div class="crosshair" />
       {page.value !== 'playback' ? (
         <Warning />
+      ) : loaded.value === 'loading' || 'problem' in loaded.value ? (
+        <p class="unloaded">Not loaded</p>
       ) : (
-        (loaded.value === 'loading' || 'problem' in loaded.value) && <p class="unloaded">Not loaded</p>
+        <PastWarning />
       )}
       {ruler.value && (
         <p class="hint">Range and bearing: click two points, or move the map and press Enter at each. Esc ends it.</p>

@@ -17,6 +17,7 @@ import {
   undo,
   undoable,
   UNDO_FOR_MS,
+  type Undoable,
 } from '../state/corrections';
 import { caller } from '../state/remote';
 import { status } from '../state/store';
@@ -159,39 +160,45 @@ function Identify({ track, close }: Question) {
   );
 }
 
-/** It outlasts the selection, since the track that was corrected is gone. */
+function Corrected({ done }: { done: Undoable }) {
+  const row = useRef<HTMLLIElement>(null);
+  useLayoutEffect(() => {
+    row.current?.scrollIntoView({ block: 'nearest' });
+  }, [done.state]);
+  return (
+    <li ref={row}>
+      <bdi>{done.state === 'undone' ? <s>{done.text}</s> : done.text}</bdi>
+      <button data-settles disabled={done.state === 'sent' || done.state === 'undone'} onClick={() => void undo(done)}>
+        Undo
+      </button>
+      <button data-settles aria-label="Dismiss" onClick={() => dismiss(done)}>
+        ✕
+      </button>
+      {done.state === 'sent' && <span>Waiting for the cluster…</span>}
+      {done.state === 'unanswered' && <span class="problem">Not confirmed: no answer came.</span>}
+    </li>
+  );
+}
+
+/** It outlasts the selection, since the track that was corrected is gone. The last outcome stays in sight below the rows. */
 export function CorrectionBar() {
   if (!mayCorrect.value) return null;
-  const { nowMs } = status.value;
+  const own = undoable.value.filter(({ by, untilMs }) => by === caller.value.reply?.id && untilMs > status.value.nowMs);
   return (
-    <SteadyList class="corrected" label="Your corrections">
-      {undoable.value
-        .filter(({ untilMs }) => untilMs > nowMs)
-        .map((done) => (
-          <li key={done.track}>
-            <bdi>{done.state === 'undone' ? <s>{done.text}</s> : done.text}</bdi>
-            <button
-              data-settles
-              disabled={done.state === 'sent' || done.state === 'undone'}
-              onClick={() => void undo(done)}
-            >
-              Undo
-            </button>
-            <button data-settles aria-label="Dismiss" onClick={() => dismiss(done)}>
-              ✕
-            </button>
-            {done.state === 'sent' && <span>Waiting for the cluster…</span>}
-            {done.state === 'unanswered' && <span class="problem">Not confirmed: no answer came.</span>}
-          </li>
+    <div class="corrected">
+      <SteadyList label="Your corrections">
+        {own.map((done) => (
+          <Corrected key={done.track} done={done} />
         ))}
+      </SteadyList>
       {outcome.value && (
-        <li role="status" class={outcome.value.bad ? 'problem' : ''}>
+        <p role="status" class={outcome.value.bad ? 'problem' : ''}>
           {outcome.value.text}
           <button aria-label="Dismiss" onClick={() => (outcome.value = undefined)}>
             ✕
           </button>
-        </li>
+        </p>
       )}
-    </SteadyList>
+    </div>
   );
 }

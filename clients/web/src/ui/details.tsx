@@ -3,7 +3,7 @@ import { WARN_AFTER_MS } from '../picture/freshness';
 import { courseDeg, isAirborne, speedMps, titleOf, type State, type Track } from '../picture/track';
 import type { TrackRecord } from '../server/shapes';
 import { trackOf } from '../server/updates';
-import { record } from '../state/remote';
+import { namesakes, record } from '../state/remote';
 import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
 import { Corrections } from './corrections';
 import { shipTypeText } from './ship-types';
@@ -16,6 +16,11 @@ const MEANINGS: Record<State, string> = {
   stale: 'Stale: not being updated',
   unconfirmed: 'Unconfirmed: probably real, but it may be lost or shown twice',
   plot: 'Plot: not a confirmed object',
+};
+
+const PAST_MEANINGS: Partial<Record<State, string>> = {
+  stale: 'Recorded: it was not being updated',
+  unconfirmed: 'Recorded: it was unconfirmed',
 };
 
 const known = (value: number, text: (value: number) => string) => (Number.isNaN(value) ? 'unknown' : text(value));
@@ -77,7 +82,11 @@ export function Details() {
   const { state, text, gone } =
     track && live
       ? stateOf(track, nowMs)
-      : { state: track?.state, text: track ? 'Recorded' : (problem ?? 'Not in this picture'), gone: true };
+      : {
+          state: track?.state,
+          text: track ? (PAST_MEANINGS[track.state] ?? 'Recorded') : (problem ?? 'Not in this picture'),
+          gone: true,
+        };
   return (
     <section class="details" aria-label="Selected track">
       <header>
@@ -92,6 +101,7 @@ export function Details() {
       <p class="state" data-state={state}>
         {text}
       </p>
+      {live && gone && stored && <Successors of={stored} />}
       {track?.identityConflict && <p class="problem">Another track claims this identity.</p>}
       {track && (
         <>
@@ -109,6 +119,28 @@ export function Details() {
       )}
       {stored && stored.sensors.length > 0 && <Contributors record={stored} nowMs={nowMs} />}
     </section>
+  );
+}
+
+/** Where the identity of a track that has left the screens is now. Several craft can share one. */
+function Successors({ of: { identity, track: id } }: { of: TrackRecord }) {
+  const shown = namesakes.value.reply?.tracks.filter(
+    (each) => each.identity === identity && each.track !== id && (each.status === 'live' || each.unconfirmed),
+  );
+  const show = (track: Track) => {
+    select(track.id);
+    goTo(track);
+  };
+  return (
+    <>
+      {shown
+        ?.flatMap((update) => trackOf(update) ?? [])
+        .map((track) => (
+          <p class="successor" key={track.id}>
+            Its identity is now on track #{track.id.slice(-7)}. <button onClick={() => show(track)}>Show that</button>
+          </p>
+        ))}
+    </>
   );
 }
 

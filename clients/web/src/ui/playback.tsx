@@ -1,6 +1,6 @@
 import { signal, useSignal, useSignalEffect } from '@preact/signals';
 import { useEffect } from 'preact/hooks';
-import { clockText, countOf, dateText, durationText } from '../geo/units';
+import { clockText, countOf, dateText, durationText, parseDate } from '../geo/units';
 import type { Period, Summary } from '../playback/history';
 import { download, downloadObservations, exported } from '../state/exports';
 import { choose, chooseRecent, keepLoaded, loaded, period, play, unfound } from '../state/playback';
@@ -10,7 +10,7 @@ import { playheadMs, playRate, selectedId } from '../state/store';
 const RATES = [1, 5, 20, 60, 300];
 const rate = signal(5);
 
-const fieldText = (timeMs: number) => new Date(timeMs).toISOString().slice(0, 19);
+const fieldText = (timeMs: number) => dateText(timeMs).replace(' UTC', '');
 
 function PeriodForm({ fromMs, toMs }: Period) {
   const from = useSignal(fieldText(fromMs));
@@ -18,7 +18,7 @@ function PeriodForm({ fromMs, toMs }: Period) {
   const fault = useSignal('');
   const submit = (event: Event) => {
     event.preventDefault();
-    const typed = { fromMs: Date.parse(`${from.value}Z`), toMs: Date.parse(`${to.value}Z`) };
+    const typed = { fromMs: parseDate(from.value), toMs: parseDate(to.value) };
     fault.value = faultOf(typed);
     if (!fault.value) choose(typed);
   };
@@ -26,8 +26,9 @@ function PeriodForm({ fromMs, toMs }: Period) {
     <label>
       {label}{' '}
       <input
-        type="datetime-local"
-        step="1"
+        class="date"
+        placeholder="YYYY-MM-DD hh:mm:ss"
+        spellcheck={false}
         required
         value={text.value}
         onInput={(event) => (text.value = event.currentTarget.value)}
@@ -87,11 +88,11 @@ function Transport({ fromMs, toMs }: Summary) {
 }
 
 function Contents(summary: Summary) {
-  const { tracks, stepMs, keptFromMs, gaps, rest } = summary;
+  const { tracks, stepMs, keptFromMs, gaps, frozen, rest } = summary;
   return (
     <div>
       <p role="status">
-        {countOf(tracks, 'track')}, one position in {durationText(stepMs)} at most.{' '}
+        {countOf(tracks, 'track')}, in view or near it. One position in {durationText(stepMs)} at most.{' '}
         <span class="quiet">History is kept from {dateText(keptFromMs)}.</span>
       </p>
       {gaps.map(({ from, to }) => (
@@ -99,6 +100,16 @@ function Contents(summary: Summary) {
           Some history was lost from {dateText(from)} to {dateText(to)}.
         </p>
       ))}
+      {frozen[0] && (
+        <button
+          class="problem"
+          onClick={() =>
+            (playheadMs.value = (frozen.find(({ from }) => from > playheadMs.peek()) ?? frozen[0])?.from ?? 0)
+          }
+        >
+          The picture was frozen {frozen.length === 1 ? 'once' : `${frozen.length} times`}: go there
+        </button>
+      )}
       {rest && (
         <button class="problem" onClick={() => choose(rest)}>
           Cut short at {clockText(rest.fromMs)}: load the rest
@@ -131,8 +142,10 @@ export function Playback() {
           <Contents {...outcome} />
         </>
       )}
-      {unfound.value && <p class="problem">{unfound.value.text}</p>}
-      {exported.value && <output class={exported.value.bad ? 'problem' : ''}>{exported.value.text}</output>}
+      <aside class="notes">
+        {unfound.value && <p class="problem">{unfound.value.text}</p>}
+        {exported.value && <output class={exported.value.bad ? 'problem' : ''}>{exported.value.text}</output>}
+      </aside>
     </section>
   );
 }

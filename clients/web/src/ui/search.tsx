@@ -1,9 +1,10 @@
 import { useSignal, useSignalEffect } from '@preact/signals';
+import { durationText } from '../geo/units';
 import { titleOf, type Track } from '../picture/track';
 import { trackOf } from '../server/updates';
 import { showRecorded } from '../state/playback';
 import { matches, searchText } from '../state/remote';
-import { change, goTo, page, select } from '../state/store';
+import { change, goTo, page, select, status } from '../state/store';
 import { focusMap } from './keys';
 import { TrackIcon } from './symbol';
 
@@ -15,6 +16,13 @@ function choose(track: Track): void {
     goTo(track);
   }
   focusMap();
+}
+
+/** In words, for any that is not on the screens as a live track. */
+function stateText({ state, timeMs }: Track): string {
+  if (state === 'unconfirmed') return state;
+  const heard = `last heard ${durationText(status.peek().nowMs - timeMs)} ago`;
+  return state === 'stale' ? `ended, ${heard}` : state === 'plot' ? `not shown, ${heard}` : '';
 }
 
 export function Search() {
@@ -66,6 +74,7 @@ export function Search() {
               onClick={() => choose(track)}
             >
               <TrackIcon track={track} /> <bdi>{titleOf(track)}</bdi> <bdi class="quiet">{track.identity}</bdi>
+              {stateText(track) && <em class="gone">{stateText(track)}</em>}
             </li>
           ))}
           {tracks.length === 0 && <li class="quiet">{problem ?? 'No track matches.'}</li>}

@@ -4,7 +4,7 @@ import { useRef } from 'preact/hooks';
 const DEAF_MS = 700;
 
 /** A click can take a row away and slide the next under the pointer. The second half of a double click is ignored. */
-export function SteadyList(props: { class: string; label: string; children: ComponentChildren }) {
+export function SteadyList(props: { class?: string; label: string; children: ComponentChildren }) {
   const deafUntilMs = useRef(0);
   const ignoreSecondClick = (event: MouseEvent) => {
     if (event.detail > 1 || event.timeStamp < deafUntilMs.current) event.stopPropagation();

@@ -1,3 +1,4 @@
+import { useSignal } from '@preact/signals';
 import { clockText } from '../geo/units';
 import icon from '../icon.svg';
 import { fragment } from '../state/address';
@@ -8,6 +9,8 @@ import { change, helpOpen, page, paletteName, ruler, settings, status } from '..
 import { togglePalette, toggleRuler } from './keys';
 import { Search } from './search';
 import { trustOf } from './trust';
+
+const CONFIRM_MS = 2000;
 
 export function TopBar() {
   return (
@@ -45,14 +48,20 @@ export function TopBar() {
 /** The address bar keeps the node that served the page, which may since have died. This names the node in use. */
 function ShareLink() {
   const href = `${status.value.node}/${fragment.value}`;
+  const copied = useSignal(false);
+  const confirm = () => {
+    copied.value = true;
+    setTimeout(() => (copied.value = false), CONFIRM_MS);
+  };
+  const offer = () => void prompt('Copy this link', href);
   const copy = (event: Event) => {
     event.preventDefault();
-    if (isSecureContext) void navigator.clipboard.writeText(href);
-    else prompt('Copy this link', href);
+    if (isSecureContext) navigator.clipboard.writeText(href).then(confirm, offer);
+    else offer();
   };
   return (
-    <a class="share" href={href} onClick={copy}>
-      Copy link
+    <a class="share" href={href} onClick={copy} aria-live="polite">
+      {copied.value ? 'Copied ✓' : 'Copy link'}
     </a>
   );
 }

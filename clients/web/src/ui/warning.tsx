@@ -1,5 +1,7 @@
 import { computed } from '@preact/signals';
+import { clockText, durationText } from '../geo/units';
 import { alarms, isOver, unheard } from '../state/alarms';
+import { frozenNow } from '../state/playback';
 import { token } from '../state/session';
 import { page, status } from '../state/store';
 import { trustOf } from './trust';
@@ -16,6 +18,20 @@ export const title = computed(() => {
   ];
   return [...(token.value === '' ? [] : marks.filter(Boolean)), 'Harbor Watch'].join(' · ');
 });
+
+/** In playback, while the playhead is where officers had such a warning. */
+export function PastWarning() {
+  if (!frozenNow.value) return null;
+  const { from, to } = frozenNow.value;
+  return (
+    <div class="warning past" data-level="frozen">
+      <p role="status">
+        <strong>The picture was frozen for {durationText(to - from)}</strong>
+        From {clockText(from)} to {clockText(to)}. Struck-out tracks were not being updated.
+      </p>
+    </div>
+  );
+}
 
 /** Frames the whole chart. */
 export function Warning() {

@@ -353,7 +353,7 @@ test('playback goes back to an earlier period, tries a failed load again, and ou
   const field = (agoMs: number) => new Date(Date.now() - agoMs).toISOString().slice(0, 19);
   const [from, to] = [field(20_000), field(12_000)];
   await page.getByLabel('From').fill(from.replace(/:00$/, ''));
-  await page.locator('[type=datetime-local]').last().fill(to.replace(/:00$/, ''));
+  await page.locator('.playback .date').last().fill(to.replace(/:00$/, ''));
   await page.route('**/v1/history?*', (route) => route.abort());
   await click('Load');
   await soon(textOf('.playback [role=alert]')).toContain('Trying again');

@@ -15,7 +15,7 @@ async function expectNewAlarm(page: Page): Promise<void> {
 test('a period or an address out of range stops nothing', async () => {
   const page = await desk.open('page=playback&at=39,23,12');
   await soon(textOf(page, '.playback [role]')).toContain('0 tracks');
-  const [from, to] = [page.getByLabel('From'), page.locator('[type=datetime-local]').last()];
+  const [from, to] = [page.getByLabel('From'), page.locator('.playback .date').last()];
   await to.fill('20277-01-07T12:00');
   await click(page, 'Load');
   await soon(textOf(page, '.playback form')).toContain('year has four digits');

@@ -2,7 +2,7 @@
 import type { Page } from 'playwright-core';
 import { beforeAll, expect, test } from 'vitest';
 import type { TrackRecord } from '../../src/server/shapes';
-import { click, Desk, soon, textOf, visit } from '../rig/desk';
+import { click, Desk, isInSight, LAPTOP, overflowOf, signIn, soon, textOf, visit } from '../rig/desk';
 
 const desk = new Desk(1);
 
@@ -76,6 +76,53 @@ test('an End whose reply is lost can be undone, and is not taken for a report', 
   await click(page, 'Undo');
   await soon(textOf(page, '.corrected')).toContain('Undone');
   await soon(textOf(page, '.legend .count')).toBe('1 track');
+});
+
+test("each new Undo and refusal is in sight, and the next supervisor has none of the last one's", async () => {
+  const ships = [10, 11, 12, 13, 14, 15].map((number) => ship(number, 44 + number / 500));
+  await desk.keepReporting(...ships);
+  const page = await desk.open('at=44,23,13', await desk.profile(LAPTOP));
+  for (const [index, each] of ships.entries()) {
+    const isRefused = index === ships.length - 1;
+    if (isRefused)
+      await page.route('**/v1/corrections', (route) => route.fulfill({ status: 409, json: { error: 'not now' } }));
+    await end(page, await desk.trackOf(each.identity), each);
+    const news = isRefused
+      ? page.getByText('Not now.')
+      : page.locator('.corrected li', { hasText: each.identity.slice(5) });
+    await soon(isInSight(news)).toBe(true);
+  }
+
+  for (const [token, rows] of [
+    [await desk.cluster.issue('relief', 'supervisor'), 0],
+    [desk.cluster.token, 5],
+  ] as const) {
+    await click(page, 'Sign out');
+    await signIn(page, token);
+    await page.locator('.corrected').waitFor({ state: 'attached' });
+    expect(await page.locator('.corrected :is(li, p)').count()).toBe(rows);
+  }
+});
+
+test("a corrected track's panel fits, and an ended one points to the ship's new track, as search does in words", async () => {
+  const one = { ...ship(16, 45), sensor: `receiver-${'x'.repeat(50)}` };
+  await desk.keepReporting(one);
+  const id = await desk.trackOf(one.identity);
+  const page = await desk.open(viewOf(one), await desk.profile(LAPTOP));
+  await end(page, id, one);
+  await soon(textOf(page, '.details table')).toContain('correction:');
+  expect(await overflowOf(page, '.details')).toBe(0);
+
+  await click(page, 'Undo');
+  await page.getByRole('button', { name: 'Show that' }).waitFor();
+  await page.getByLabel('Search').fill('240000716');
+  await soon(() => page.getByRole('option', { name: '240000716' }).allInnerTexts()).toEqual([
+    expect.not.stringContaining('ended'),
+    expect.stringContaining('ended, last heard'),
+  ]);
+  await page.getByLabel('Search').blur();
+  await click(page, 'Show that');
+  await soon(textOf(page, '[data-fact=Track]')).toBe(await desk.trackOf(one.identity));
 });
 
 test('Cancel in Identify calls off a slow save', async () => {

@@ -155,7 +155,7 @@ test('a search that failed leaves nothing over the distress bar', async () => {
   const page = await desk.open(VIEW);
   await page.route('**/v1/search?*', (route) => route.fulfill({ status: 503, json: { error: 'cut off' } }));
   await page.getByLabel('Search').fill('argo');
-  await soon(textOf(page, '#matches')).toBe('cut off');
+  await soon(textOf(page, '#matches')).toContain('cannot answer just now');
   await page.getByLabel('Search').blur();
   await soon(textOf(page, '#matches')).toBe('');
 });

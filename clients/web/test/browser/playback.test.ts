@@ -5,9 +5,11 @@ import { setTimeout as delay } from 'node:timers/promises';
 import type { FeatureCollection } from 'geojson';
 import type { Page } from 'playwright-core';
 import { beforeAll, expect, test } from 'vitest';
+import { worldPx } from '../../src/geo/mercator';
+import { dateText } from '../../src/geo/units';
 import { OUTLINES } from '../../src/picture/symbols';
 import type { Emergencies, History, RecordedTrack } from '../../src/server/shapes';
-import { Desk, exported, soon, textOf, visit } from '../rig/desk';
+import { click, Desk, exported, soon, textOf, visit } from '../rig/desk';
 
 const desk = new Desk(1);
 
@@ -98,16 +100,40 @@ test('a ship that is silent in distress stays for as long as Live showed it', as
 test('a ship is there until it was ended, and its export says that its position is from before the period', async () => {
   const page = await desk.open(at(MOORED, times.distress));
   await soon(textOf(page, '.legend .count')).toBe('1 track');
-  expect(await exported(page, 'Export CSV')).toMatch(/before_period\r\n.*240000802.*,true\r\n$/);
+  expect(await exported(page, 'Export CSV')).toMatch(/before_period,crossing\r\n.*240000802.*,true,false\r\n$/);
   await visit(page, at(MOORED, times.over));
   await soon(textOf(page, '.playback [role]')).toMatch(/^1 track/);
   await soon(textOf(page, '.legend .count')).toBe('0 tracks');
 });
 
-test('zoomed in, an object is shown between two reports that are both off the screen', async () => {
+test('zoomed in, an object is shown and exported between two reports that are both off the screen', async () => {
   const [[fromMs, , fromLon] = [0, 0, 0], [toMs, , toLon] = [0, 0, 0]] = (await planePoints()).slice(-2);
   const page = await desk.open(at({ lat: 0, lon: (fromLon + toLon) / 2 }, Math.round((fromMs + toMs) / 2), 19));
   await soon(textOf(page, '.legend .count')).toBe('1 track');
+  expect(await page.getByRole('slider').getAttribute('min')).toBe(String(times.start));
+  const rows = (await exported(page, 'Export CSV')).trim().split('\r\n').slice(1);
+  expect(rows).toEqual(
+    [fromMs, toMs].map((time): unknown => expect.stringMatching(`${new Date(time).toISOString()}.*4b1803.*,true$`)),
+  );
+});
+
+test('an export holds what is on the screen, whatever was loaded before, and its note goes with the view', async () => {
+  const page = await desk.open(at(CALLER, times.calm));
+  await soon(textOf(page, '.legend .count')).toBe('1 track');
+  const first = await exported(page, 'Export CSV');
+  await soon(textOf(page, '.playback output')).toContain('Saved 1 track');
+
+  const { width = 0 } = (await page.locator('.map').boundingBox()) ?? {};
+  const screenDeg = (360 * width) / worldPx(12);
+  await visit(page, at({ ...CALLER, lon: CALLER.lon + 0.55 * screenDeg }, times.calm));
+  await soon(textOf(page, '.playback output')).toBe('');
+  await soon(textOf(page, '.playback [role]')).toMatch(/^1 track/);
+  await click(page, 'Export CSV');
+  await soon(textOf(page, '.playback output')).toContain('No track was here');
+  await page.locator('.maplibregl-canvas').press('ArrowLeft');
+  await soon(textOf(page, '.playback output')).toBe('');
+  expect(await exported(page, 'Export CSV')).toBe(first);
+  expect(await page.getByLabel('From').inputValue()).toBe(dateText(times.start).replace(' UTC', ''));
 });
 
 test('search goes to where an object was at that moment, also outside the loaded area', async () => {

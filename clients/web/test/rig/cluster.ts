@@ -12,7 +12,10 @@ export const NODES = [1, 2, 3];
 
 /** Below the ports that the system gives to outgoing connections, and apart from those of test files that run beside. */
 async function freeBasePort(): Promise<number> {
-  const basePort = 23_000 + 50 * (Number(process.env.VITEST_POOL_ID ?? 0) % 6) + 10 * Math.floor(Math.random() * 5);
+  const basePort =
+    Number(process.env.BASE_PORT ?? 23_000) +
+    50 * (Number(process.env.VITEST_POOL_ID ?? 0) % 6) +
+    10 * Math.floor(Math.random() * 5);
   const probe = createServer().listen(basePort + 1, '127.0.0.1');
   try {
     await once(probe, 'listening');
@@ -74,6 +77,19 @@ export class Cluster {
 
   signal(node: number, signal: 'SIGKILL' | 'SIGSTOP' | 'SIGCONT'): void {
     process.kill(Number(readFileSync(join(this.data, `node-${node}.pid`), 'utf8')), signal);
+  }
+
+  /** Starts a node again that was killed. */
+  restart(node: number): void {
+    this.run('node', join(this.data, `node-${node}.yaml`));
+  }
+
+  /** Issues a token, and returns its secret. */
+  async issue(name: string, role: string): Promise<string> {
+    const headers = { Authorization: `Bearer ${this.token}` };
+    const body = JSON.stringify({ name, role });
+    const response = await fetch(`${this.url(1)}/v1/tokens`, { method: 'POST', headers, body });
+    return ((await response.json()) as { token: string }).token;
   }
 
   /** Posts to the first node that takes it, and returns whether one did. */

@@ -1,6 +1,6 @@
 /** A cluster and a browser for one file of tests. Each test opens pages of its own, and has a sea of its own. */
 import { readFileSync } from 'node:fs';
-import type { Browser, BrowserContext, Page } from 'playwright-core';
+import type { Browser, BrowserContext, Locator, Page } from 'playwright-core';
 import { afterAll, afterEach, beforeAll, expect, vi } from 'vitest';
 import { launchBrowser } from './browser';
 import { Cluster } from './cluster';
@@ -26,6 +26,20 @@ export async function exported(page: Page, button: string): Promise<string> {
   const [download] = await Promise.all([page.waitForEvent('download'), click(page, button)]);
   return readFileSync(await download.path(), 'utf8');
 }
+
+export const LAPTOP = { viewport: { width: 1280, height: 800 } };
+
+/** Whether all of an element can be seen without scrolling anything. */
+export const isInSight = (element: Locator) => () =>
+  element.evaluate(
+    (each) =>
+      new Promise((resolve) =>
+        new IntersectionObserver(([entry]) => resolve((entry?.intersectionRatio ?? 0) > 0.95)).observe(each),
+      ),
+  );
+
+export const overflowOf = (page: Page, selector: string) =>
+  page.locator(selector).evaluate((panel) => panel.scrollWidth - panel.clientWidth);
 
 export class Desk {
   readonly cluster: Cluster;

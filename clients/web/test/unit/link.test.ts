@@ -99,5 +99,5 @@ test('a refused token is told apart from an outage', async () => {
   const { failures } = watching({ a: 'dead', b: 'dead', c: 'refusing' });
   await vi.advanceTimersByTimeAsync(100);
   expect(failures.map(isBadToken)).toEqual([false, true]);
-  expect(failures.map(explain)).toEqual(['No node can be reached.', 'unknown token']);
+  expect(failures.map(explain)).toEqual(['No node can be reached.', 'Unknown token.']);
 });

@@ -2,7 +2,7 @@ import { expect, test } from 'vitest';
 import { lonOf } from '../../src/geo/mercator';
 import type { Excerpt } from '../../src/playback/excerpt';
 import { exportTracks } from '../../src/playback/export';
-import { fetchRecording } from '../../src/playback/history';
+import { fetchExcerpt, fetchRecording } from '../../src/playback/history';
 import { Recording } from '../../src/playback/recording';
 import type { History, RecordedTrack, TrailPoint } from '../../src/server/shapes';
 
@@ -72,7 +72,47 @@ test('what does not fit is offered, and what is not kept is explained', async ()
   await expect(fetchFrom(1, 9)).rejects.toThrow('History runs from');
 });
 
-const plain = { shown: [], beforePeriod: false };
+test('tracks are drawn as the screens had them: unconfirmed, or struck out while their picture was frozen', () => {
+  const tracks: RecordedTrack[] = [
+    { track: 'a', shown: [span(10, 99)], unconfirmed_during: [span(70, 99)], points: [at(10, 23), at(80, 23)] },
+    { track: 'b', shown: [span(10, 99)], points: [at(10, 24), at(40, 24)] },
+  ];
+  const recording = new Recording(tracks, 2000, 100_000, [span(30, 69)]);
+  const statesAt = (seconds: number) => recording.moversAt(seconds * 1000).map(({ track }) => track.state);
+  expect([20, 50, 75].map(statesAt)).toEqual([
+    ['live', 'live'],
+    ['stale', 'live'],
+    ['unconfirmed', 'live'],
+  ]);
+});
+
+test('an export asks for just its area, and has both ends of a way through it, once and under its name', async () => {
+  const crossings = [{ ...span(290, 310), points: [at(250, 22.9), at(350, 23.1)] }];
+  const tracks = [{ track: 'a', identity: 'mmsi:1', name: 'ARGO', identities: [], shown: [], points: [], crossings }];
+  const boxes = new Set<string | null>();
+  const ask = (query: string): Promise<History> => {
+    const fields = new URLSearchParams(query);
+    boxes.add(fields.get('bbox'));
+    return Promise.resolve({
+      oldest: 0,
+      newest: 900_000,
+      next: fields.get('from') === '1000' ? 300_000 : undefined,
+      tracks,
+    });
+  };
+  const { excerpt } = await fetchExcerpt(ask, [22.99, -39.01, 23.01, -38.99], { fromMs: 1000, toMs: 600_000 });
+  expect([...boxes]).toEqual(['22.990000,-39.010000,23.010000,-38.990000']);
+  expect((await exportTracks(excerpt, 'csv').text()).split('\r\n').slice(1)).toEqual([
+    '"a",1970-01-01T00:04:10.000Z,-39,22.9,0,90,,,"mmsi:1","ARGO",,,,,false,true',
+    '"a",1970-01-01T00:05:50.000Z,-39,23.1,0,90,,,"mmsi:1","ARGO",,,,,false,true',
+    '',
+  ]);
+  expect(JSON.parse(await exportTracks(excerpt, 'geojson').text())).toMatchObject({
+    features: [{ properties: { crossings: [span(290, 310)] }, geometry: { type: 'LineString' } }],
+  });
+});
+
+const plain = { beforePeriod: false };
 
 test.each(['=1+1', '+A', '-A', '@A', '\tA', ' =A'])('the name %j stays text in a spreadsheet', async (name) => {
   expect(await exportTracks([{ ...plain, track: 'a', name, points: [at(1, 2)] }], 'csv').text()).toContain(
@@ -87,10 +127,10 @@ const AWKWARD: Excerpt[] = [
 
 test('CSV has a row for each position, with names quoted and numbers bare', async () => {
   expect((await exportTracks(AWKWARD, 'csv').text()).split('\r\n')).toEqual([
-    'track,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency,emergency_from,emergency_to,before_period',
-    '"a",1970-01-01T00:00:01.000Z,-39,2,0,90,,"vessel",,"Α ""B"",\nC",,,,,false',
-    '"a",1970-01-01T00:00:03.000Z,-39,4,0,90,,"vessel",,"Α ""B"",\nC",,,,,false',
-    '"b",1970-01-01T00:00:05.000Z,-39,6,0,90,,,,,,,,,false',
+    'track,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency,emergency_from,emergency_to,before_period,crossing',
+    '"a",1970-01-01T00:00:01.000Z,-39,2,0,90,,"vessel",,"Α ""B"",\nC",,,,,false,false',
+    '"a",1970-01-01T00:00:03.000Z,-39,4,0,90,,"vessel",,"Α ""B"",\nC",,,,,false,false',
+    '"b",1970-01-01T00:00:05.000Z,-39,6,0,90,,,,,,,,,false,false',
     '',
   ]);
 });

@@ -52,7 +52,8 @@ final class AreaScan {
         paths = Paths.toBeSpaced(question.from(), question.to(), question.stepMs());
         surroundings = widened(question.box());
         stalls = history.stallsNear(
-                Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS, Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
+                Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS,
+                Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
     }
 
     /** Returns the last time that it has covered. */
@@ -115,7 +116,12 @@ final class AreaScan {
             for (long block : blocksFor(minute)) {
                 blocksRead += minute >= Minute.of(question.from()) ? 1 : 0;
                 history.archive
-                        .block(minute, block, id -> minute > last ? isAwaited(id, minute) : minute >= lastBefore || !placed.contains(id))
+                        .block(
+                                minute,
+                                block,
+                                id -> minute > last
+                                        ? isAwaited(id, minute)
+                                        : minute >= lastBefore || !placed.contains(id))
                         .forEach(chunk -> collect(chunk, minute, Archive.isRestored(block)));
             }
         }
@@ -124,7 +130,10 @@ final class AreaScan {
                 if (mustStopBefore(minute.number)) {
                     return minute.number * Minute.LENGTH_MS - 1;
                 }
-                history.forEachChunk(minute, slot -> minute.number <= last || isAwaited(minute.rows().id(slot), minute.number), chunk -> collect(chunk, minute.number, false));
+                history.forEachChunk(
+                        minute,
+                        slot -> minute.number <= last || isAwaited(minute.rows().id(slot), minute.number),
+                        chunk -> collect(chunk, minute.number, false));
             }
         }
         return question.to();
@@ -133,7 +142,9 @@ final class AreaScan {
     /** Whether the track's first point after the span is yet to be found, and may end a crossing in this minute. */
     private boolean isAwaited(long id, long minute) {
         Presence presence = presences.get(id);
-        return presence != null && presence.latestTime() <= question.to() && Minute.of(presence.latestTime() + Crossing.LONGEST_MS) >= minute;
+        return presence != null
+                && presence.latestTime() <= question.to()
+                && Minute.of(presence.latestTime() + Crossing.LONGEST_MS) >= minute;
     }
 
     /** The tracks that a minute before the span places in or near the box. Their earlier minutes could only add to an emergency. */

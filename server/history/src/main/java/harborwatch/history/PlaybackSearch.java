@@ -42,7 +42,8 @@ final class PlaybackSearch {
     private static long[] longSilent(Playback playback) {
         long usualFirst = Minute.of(playback.coveredFrom()) - Presence.SILENT_MINUTES;
         return playback.tracks().stream()
-                .filter(track -> !track.points().isEmpty() && Minute.of(track.points().getFirst().time()) < usualFirst)
+                .filter(track -> !track.points().isEmpty()
+                        && Minute.of(track.points().getFirst().time()) < usualFirst)
                 .mapToLong(Chunk::id)
                 .toArray();
     }
@@ -62,8 +63,17 @@ final class PlaybackSearch {
             gaps.forEach(presence::endIfLostIn);
         }
         long newest = answers.stream().mapToLong(Answer::logTime).max().orElseThrow();
-        var playback =
-                new Playback(gapsOf(answers), newest, from, to, frozen(answers, new Period(from, to)), new ArrayList<>(), new HashMap<>(), new HashMap<>(), new HashMap<>(), new HashMap<>());
+        var playback = new Playback(
+                gapsOf(answers),
+                newest,
+                from,
+                to,
+                frozen(answers, new Period(from, to)),
+                new ArrayList<>(),
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>());
         var spaced = new Paths(from, to, stepMs);
         paths.joined().forEach(path -> spaced.add(path.spaced(to)));
         for (Chunk track : spaced.joined()) {

@@ -87,7 +87,9 @@ final class Presence {
 
     /** Of the last point that it was given, or of a later phase, as when a shard has adopted the track. */
     long latestTime() {
-        return Math.max(latest == null ? 0 : latest.time(), phases.isEmpty() ? 0 : phases.getLast().since());
+        return Math.max(
+                latest == null ? 0 : latest.time(),
+                phases.isEmpty() ? 0 : phases.getLast().since());
     }
 
     /** Screens had the reports between two points that are so close in time, and saw the track leave on its way. */
@@ -177,7 +179,9 @@ final class Presence {
         var crossings = new ArrayList<Crossing>();
         Stay before = null;
         for (Stay next : stays) {
-            if (before != null && !before.isInside() && phaseAt(before.last).filter(Phase::isOnScreen).isPresent()) {
+            if (before != null
+                    && !before.isInside()
+                    && phaseAt(before.last).filter(Phase::isOnScreen).isPresent()) {
                 Point start = before.outerEnds.getLast();
                 Stream.concat(
                                 next.outerEnds.stream(),

@@ -101,7 +101,10 @@ final class ShardBackup {
         if (number <= view.lastArchivedMinute()) {
             for (long block : history.archive.blocksIn(number, Bbox.WORLD)) {
                 for (Chunk chunk : history.archive.block(number, block, wanted)) {
-                    chunks.add(Archive.isRestored(block) ? endOfRestored.map(chunk::endedBy).orElse(chunk) : chunk.heldUpBy(stalls, number));
+                    chunks.add(
+                            Archive.isRestored(block)
+                                    ? endOfRestored.map(chunk::endedBy).orElse(chunk)
+                                    : chunk.heldUpBy(stalls, number));
                 }
             }
         }

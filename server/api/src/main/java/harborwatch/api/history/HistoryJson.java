@@ -148,7 +148,9 @@ final class HistoryJson {
     private static void writeCrossings(JsonBytes out, List<Crossing> crossings) {
         for (int i = 0; i < crossings.size(); i++) {
             Crossing crossing = crossings.get(i);
-            (i == 0 ? out.put(literal(",\"crossings\":[")) : out.put(',')).put(FROM).putNumber(crossing.inside().from());
+            (i == 0 ? out.put(literal(",\"crossings\":[")) : out.put(','))
+                    .put(FROM)
+                    .putNumber(crossing.inside().from());
             out.put(TO).putNumber(crossing.inside().to());
             writePoints(out.put(POINTS), List.of(crossing.start(), crossing.end()));
             out.put('}');

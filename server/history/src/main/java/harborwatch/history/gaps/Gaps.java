@@ -54,7 +54,11 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
     }
 
     public Gaps and(Gaps more) {
-        return new Gaps(both(observations, more.observations), both(trails, more.trails), both(outages, more.outages), both(stalls, more.stalls));
+        return new Gaps(
+                both(observations, more.observations),
+                both(trails, more.trails),
+                both(outages, more.outages),
+                both(stalls, more.stalls));
     }
 
     /** What a read of observations lacks, if they are kept from a time on. */

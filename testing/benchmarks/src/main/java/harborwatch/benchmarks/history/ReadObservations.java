@@ -173,7 +173,8 @@ public final class ReadObservations implements Callable<Integer> {
                     ByteBuffer[] whole =
                             Arrays.stream(lanes).map(ByteWriter::view).toArray(ByteBuffer[]::new);
                     new SegmentCopy(startedAt, Span.EMPTY, whole).write(out);
-                    String path = "/v1/restore/observations-%d-%d-1?backup_time=%d".formatted(startedAt, number, logTime);
+                    String path =
+                            "/v1/restore/observations-%d-%d-1?backup_time=%d".formatted(startedAt, number, logTime);
                     Retries.patiently(() -> client.post(path, out.toBytes()));
                     Arrays.stream(lanes).forEach(ByteWriter::clear);
                 }

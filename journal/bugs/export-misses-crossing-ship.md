@@ -1,0 +1,11 @@
+# Exports and playback missed a ship that crossed the area between two reports
+
+- State: fixed
+- Kind: reads
+- Found by: an independent test of 0.9.0
+- Test: `PlaybackTest.aShipThatPassesThroughTheBoxBetweenTwoReportsIsFoundWhereverTheyAreStored`, and `playback.test.ts` in the browser
+
+Both the console and `/v1/history` judged a track by its points alone. The export said "No track was here", and playback had no period to play.
+See [the journal](../crossings-and-stalls.md).
+
+**What is left.** A way is found if it took at most 200 s. Its ends are looked for 3 km around the box, so one that is longer than that can be missed where it spans the turn of a minute or a change of shard.
