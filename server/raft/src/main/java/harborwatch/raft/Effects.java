@@ -25,6 +25,11 @@ public interface Effects {
     /** This replica takes no more proposals in the term that it led. */
     void onStoppedLeading();
 
+    /** Whether a message from that node in the appends' lane is part way in, and some of its bytes have just come. */
+    default boolean isReceivingFrom(int node) {
+        return false;
+    }
+
     /** A follower has stored entries this long after they were sent. */
     default void onAppended(int follower, long tookMs) {}
 }

@@ -23,6 +23,9 @@ final class Follower implements Role {
     /** How long the other members of a new log leave the first election to its founder. */
     private static final long HEAD_START_MS = 1500;
 
+    /** The bytes that arrive may be another log's. */
+    private static final long LONGEST_CONGESTED_SILENCE_MS = 2000;
+
     private final Raft raft;
     private final RaftLog log;
     private int leader;
@@ -36,6 +39,7 @@ final class Follower implements Role {
     private long canvassAtMs;
     private @Nullable Canvass canvass;
     private long matched = -1;
+    private long tookEntriesMs;
     private long leaderCommit = -1;
     private long commitIfStored = -1;
     private long confirmed = -1;
@@ -54,6 +58,15 @@ final class Follower implements Role {
     @Override
     public int leader() {
         return awaited == leader ? leader : 0;
+    }
+
+    @Override
+    public boolean isFed() {
+        return leader() != 0
+                && matched >= 0
+                && (leaderCommit <= matched
+                        || raft.nowMs - tookEntriesMs < raft.silenceMs()
+                        || raft.effects.isReceivingFrom(leader));
     }
 
     boolean isBehind() {
@@ -125,6 +138,7 @@ final class Follower implements Role {
                 break;
             }
             matched = Math.max(matched, entry.index());
+            tookEntriesMs = raft.nowMs;
         }
         answerAtMs = Math.min(answerAtMs, raft.nowMs + (entries.isEmpty() ? 0 : ANSWER_WITHIN_MS));
     }
@@ -208,8 +222,12 @@ final class Follower implements Role {
         heardMs = raft.nowMs;
     }
 
+    /** On a congested link a heartbeat can be lost more than once, while entries still trickle in. */
     private void noticeSilence() {
-        if (awaited != 0 && raft.nowMs >= heardMs + raft.silenceMs()) {
+        long silentMs = raft.nowMs - heardMs;
+        if (awaited != 0
+                && silentMs >= raft.silenceMs()
+                && (silentMs >= LONGEST_CONGESTED_SILENCE_MS || !raft.effects.isReceivingFrom(awaited))) {
             lose(awaited, true);
         }
     }
@@ -240,17 +258,22 @@ final class Follower implements Role {
         if (stored > confirmed || raft.nowMs >= answerAtMs) {
             confirmed = stored;
             answerAtMs = Raft.NEVER;
-            raft.send(
-                    leader,
-                    new Message.Ack(raft.term(), matched, stored, raft.node.room(), raft.gate.isOpen(), raft.isFit()));
+            raft.send(leader, ack(stored));
         }
         return Math.min(answerAtMs, watchLeader());
+    }
+
+    private Message.Ack ack(long stored) {
+        boolean receiving = raft.effects.isReceivingFrom(leader);
+        return new Message.Ack(
+                raft.term(), matched, stored, raft.node.room(), raft.gate.isOpen(), raft.isFit(), receiving);
     }
 
     private long watchLeader() {
         noticeSilence();
         if (awaited != 0) {
-            return heardMs + raft.silenceMs();
+            long silentAtMs = heardMs + raft.silenceMs();
+            return silentAtMs > raft.nowMs ? silentAtMs : raft.nowMs + ANSWER_WITHIN_MS;
         }
         if (raft.nowMs < canvassAtMs) {
             return canvassAtMs;

@@ -36,6 +36,7 @@ final class Leader implements Role {
     private final long firstIndex;
     private final long sinceMs;
     private final List<Replication> followers = new ArrayList<>();
+    private final Headroom headroom = new Headroom(followers);
     private final MemberChange change;
     private long excusedUntilMs;
     private long awaitedWrite = -1;
@@ -66,7 +67,9 @@ final class Leader implements Role {
             resign("too many entries await their commit");
         }
         if (!resigned) {
-            log.append(new Entry.Data(raft.term(), log.end().index() + 1, tag, payload));
+            var entry = new Entry.Data(raft.term(), log.end().index() + 1, tag, payload);
+            log.append(entry);
+            headroom.onAppended(entry, raft.nowMs);
         }
         return !resigned;
     }
@@ -153,6 +156,7 @@ final class Leader implements Role {
         long onMajority = Math.min(log.durableIndex(), storedByFollowers(log.majority() - 1));
         if (onMajority >= firstIndex) {
             log.commit(onMajority);
+            headroom.onCommitted(onMajority, raft.nowMs);
         }
     }
 
@@ -208,6 +212,15 @@ final class Leader implements Role {
         int answering = countVoters(Replication::answers);
         return raft.node.room().takesLoad()
                 && countVoters(Replication::hasRoom) >= Math.min(answering, log.majority() - 1);
+    }
+
+    long roomBytes() {
+        return headroom.bytes(log.majority(), raft.nowMs);
+    }
+
+    @Override
+    public boolean isFed() {
+        return 1 + countVoters(Replication::isPrompt) >= log.majority();
     }
 
     List<Integer> caughtUp() {

@@ -31,8 +31,10 @@ public sealed interface Message {
      * @param stored and that much of it is on disk
      * @param whole its vote gate is open
      * @param fit the log would run well if it were led from there
+     * @param receiving a message in the appends' lane from the leader's node is part way in, and its bytes are coming
      */
-    record Ack(long term, long matched, long stored, Room room, boolean whole, boolean fit) implements Message {}
+    record Ack(long term, long matched, long stored, Room room, boolean whole, boolean fit, boolean receiving)
+            implements Message {}
 
     /** The follower could not go on from {@code previousIndex}. The logs may agree at the hint. */
     record Reject(long term, long previousIndex, LogEnd hint) implements Message {}

@@ -30,6 +30,7 @@ public final class Raft {
 
     private static final int MOST_MESSAGES_HELD = 1000;
     private static final int FIT_BACKLOG = 50;
+    private static final int FED_BACKLOG = 10;
     private static final long STAND_ASIDE_MS = 2000;
     private static final long PAUSED_IF_LATE_BY_MS = 100;
 
@@ -259,6 +260,18 @@ public final class Raft {
     /** On a leader, whether this disk, and enough others for a majority, can take more than the log's upkeep. */
     public boolean hasRoom() {
         return !(role instanceof Leader leader) || leader.hasRoom();
+    }
+
+    /** On a leader, what a majority's links and disks would confirm in time, beyond what is under way. It may be negative. */
+    public long roomBytes() {
+        nowMs = node.nowMs();
+        return role instanceof Leader leader ? leader.roomBytes() : 0;
+    }
+
+    /** Whether the next commits are on their way to the machine here, so that no peer's copy of them would come sooner. */
+    public boolean isFed() {
+        nowMs = node.nowMs();
+        return role.isFed() && !writer.isSlow(nowMs) && shownCommit - appliedIndex < FED_BACKLOG;
     }
 
     public Status status() {

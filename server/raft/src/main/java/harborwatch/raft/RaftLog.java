@@ -115,6 +115,18 @@ final class RaftLog {
         return index < firstInMemory() || index > end.index() ? null : recent.get((int) (index - firstInMemory()));
     }
 
+    /** Of the entries from this one on. Very many, if it has left memory. */
+    long bytesFrom(long first) {
+        if (first < firstInMemory()) {
+            return Integer.MAX_VALUE;
+        }
+        long bytes = 0;
+        for (int i = (int) (first - firstInMemory()); i < recent.size(); i++) {
+            bytes += size(recent.get(i));
+        }
+        return bytes;
+    }
+
     /** Entries in memory, until they add up to {@code maxBytes}. */
     List<Entry> slice(long first, long last, long maxBytes) {
         int from = (int) (first - firstInMemory());

@@ -26,15 +26,19 @@ final class Replication {
     private static final long STALLED_AFTER_SILENCES = 5;
     private static final long CAUGHT_UP_ENTRIES = 8;
     private static final int MOST_BYTES_UNCONFIRMED = 8 << 20;
+    private static final int MOST_BYTES_AN_APPEND = 2 << 20;
+    /** Twice the time for which a follower may hold back its answer while its disk is busy. */
+    private static final long LINK_QUEUE_MS = 200;
 
     private record Sent(long lastIndex, long bytes, long atMs) {}
 
     final int node;
+    /** Of what has yet to arrive. It need not be stored, so a slow disk does not pass for a narrow link. */
+    final SendWindow window = new SendWindow(LINK_QUEUE_MS);
 
     private final Raft raft;
     private final RaftLog log;
     private final Deque<Sent> unconfirmed = new ArrayDeque<>();
-    private final SendWindow window = new SendWindow();
     private long unconfirmedBytes;
     private boolean voter;
     private boolean probing;
@@ -72,10 +76,15 @@ final class Replication {
                 "too much is confirmed by node",
                 node);
         heardMs = raft.nowMs;
-        advancedMs = ack.matched() == matched() ? advancedMs : raft.nowMs;
+        if (ack.receiving()) {
+            window.onBusy(raft.nowMs);
+        }
+        if (ack.matched() != matched() || (ack.receiving() && !window.isEmpty())) {
+            advancedMs = raft.nowMs;
+        }
         lastAck = ack;
         stored = ack.stored();
-        window.onArrived(ack.matched(), raft.nowMs);
+        window.onConfirmed(ack.matched(), raft.nowMs);
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().lastIndex <= stored) {
             Sent sent = unconfirmed.removeFirst();
             unconfirmedBytes -= sent.bytes;
@@ -182,7 +191,7 @@ final class Replication {
     private void stream(long sendable, long commitIfStored) {
         while (nextIndex <= sendable
                 && unconfirmedBytes < MOST_BYTES_UNCONFIRMED
-                && window.isOpen(raft.nowMs)
+                && window.freeBytes() > 0
                 && room() != Room.FULL) {
             List<Entry> entries = fromDisk;
             if (previous == null) {
@@ -192,12 +201,17 @@ final class Replication {
                 read(nextIndex, Math.min(sendable, log.firstInMemory() - 1));
                 return;
             } else if (entries.isEmpty()) {
-                entries = log.slice(nextIndex, sendable, window.bytesForAnAppend(raft.nowMs));
+                entries = log.slice(nextIndex, sendable, bytesForAnAppend());
             }
             raft.send(node, new Message.Append(raft.term(), previous, entries, log.commitIndex(), commitIfStored));
             toldCommit = Math.max(toldCommit, Math.max(log.commitIndex(), commitIfStored));
             onSent(entries);
         }
+    }
+
+    /** An entry that begins within this many bytes goes whole. With half a window, the next append follows without a gap. */
+    private int bytesForAnAppend() {
+        return (int) Math.min(window.bytes() / 2, MOST_BYTES_AN_APPEND);
     }
 
     private void onSent(List<Entry> entries) {
@@ -210,7 +224,7 @@ final class Replication {
         fromDisk = List.of();
         unconfirmed.add(new Sent(previous.index(), bytes, raft.nowMs));
         unconfirmedBytes += bytes;
-        window.onSent(previous.index(), bytes);
+        window.onSent(previous.index(), bytes, raft.nowMs);
         askAtMs = raft.nowMs + ASK_IF_UNANSWERED_MS;
         heartbeatAtMs = nextBeatMs();
     }
@@ -230,7 +244,7 @@ final class Replication {
 
     private void read(long first, long last) {
         if (reading == null && raft.nowMs >= readAtMs) {
-            reading = new Read(first, last, window.bytesForAnAppend(raft.nowMs));
+            reading = new Read(first, last, bytesForAnAppend());
             raft.effects.read(reading);
         }
     }
@@ -244,13 +258,26 @@ final class Replication {
         advancedMs = raft.nowMs;
     }
 
-    /** Entries are due, and none arrives. That may be so while small messages pass. A slow or full disk is no stall. */
+    /** Entries are due, and no byte of them arrives. That may be so while small messages pass. A slow or full disk is no stall. */
     boolean isStalled() {
         return stalledForMs() >= STALLED_AFTER_SILENCES * raft.silenceMs();
     }
 
     long stalledForMs() {
         return raft.nowMs - advancedMs;
+    }
+
+    boolean isStreaming() {
+        return !probing && silentForMs() < raft.silenceMs();
+    }
+
+    long unsentBytes() {
+        return log.bytesFrom(nextIndex);
+    }
+
+    /** What more its link would take in time. */
+    long roomBytes() {
+        return Math.min(window.isOverdue(raft.nowMs) ? 0 : Long.MAX_VALUE, window.freeBytes() - unsentBytes());
     }
 
     private long matched() {

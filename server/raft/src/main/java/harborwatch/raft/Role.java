@@ -11,6 +11,11 @@ sealed interface Role permits Follower, Candidate, Leader {
     /** 0 if none is known. */
     int leader();
 
+    /** Whether the log's next commits are on their way here, as quickly as the link allows. */
+    default boolean isFed() {
+        return false;
+    }
+
     default void onLinkClosed(int peer) {}
 
     /** The process has stood still, so the silence of others means nothing. */

@@ -4,57 +4,111 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Keeps the entries that are on their way to one follower to about what has reached it in the last second. On a quick
- * link that doubles with each answer. A slow one never holds a long queue, behind which the node's other logs would wait,
- * and which would all be sent again after an election or on a new connection.
+ * How many bytes may be on their way over a path, so that they queue there for no more than a set time. As in FAST TCP, each
+ * confirmation shows what the path carries in that time beyond its own best. A quick path's window grows fourfold with each
+ * answer. A narrow one is kept full, but never holds a long queue, behind which the node's other logs would wait.
  */
 final class SendWindow {
-    private static final int LEAST_BYTES = 64 << 10;
-    private static final int MOST_BYTES_AN_APPEND = 2 << 20;
-    private static final double MEMORY_MS = 1000;
+    /** Every log may have this much under way, which also evens out their shares of a link. */
+    private static final int LEAST_BYTES = 16 << 10;
 
-    private record Sent(long lastIndex, long bytes) {}
+    private static final int FIRST_BYTES = 128 << 10;
+    /** A shaper lets a first burst through at any speed. */
+    private static final int MOST_GROWTH = 4;
 
+    /** Any more is taken for a queue, whoever has made it. */
+    private static final long LONGEST_BEST_MS = 400;
+
+    private static final long UNKNOWN = Long.MAX_VALUE;
+    private static final long GUESSED_BEST_MS = 50;
+    private static final long BUSY_FOR_MS = 1_000;
+    private static final long FULL_FOR_MS = 5_000;
+
+    private record Sent(long lastIndex, long bytes, long atMs, long confirmedBefore) {}
+
+    private final long queueMs;
     private final Deque<Sent> underWay = new ArrayDeque<>();
     private long underWayBytes;
-    private double arrivedBytes;
-    private long arrivedAtMs;
+    private long confirmedBytes;
+    private long carriedBytes = FIRST_BYTES;
+    private long bestMs = UNKNOWN;
+    private long busyUntilMs = Long.MIN_VALUE;
+    private long fullUntilMs = Long.MIN_VALUE;
 
-    boolean isOpen(long nowMs) {
-        return freeBytes(nowMs) > 0;
+    SendWindow(long queueMs) {
+        this.queueMs = queueMs;
     }
 
-    /** An entry that begins within this many bytes goes whole. */
-    int bytesForAnAppend(long nowMs) {
-        return Math.clamp(freeBytes(nowMs), LEAST_BYTES, MOST_BYTES_AN_APPEND);
+    long bytes() {
+        return LEAST_BYTES + carriedBytes;
     }
 
-    void onSent(long lastIndex, long bytes) {
-        underWay.add(new Sent(lastIndex, bytes));
+    /** Negative if more than the window is under way, since an entry goes whole. */
+    long freeBytes() {
+        return bytes() - underWayBytes;
+    }
+
+    boolean isEmpty() {
+        return underWay.isEmpty();
+    }
+
+    /** Something has been under way for too long, so the path has narrowed since the last confirmation. */
+    boolean isOverdue(long nowMs) {
+        return !underWay.isEmpty() && nowMs - underWay.getFirst().atMs > 2 * budgetMs();
+    }
+
+    /** Whether the path has lately had more to carry than it could. */
+    boolean wasFull(long nowMs) {
+        return nowMs < fullUntilMs;
+    }
+
+    /** The path is carrying bytes, whoever's they are, so a delay now is a queue and not its length. */
+    void onBusy(long nowMs) {
+        busyUntilMs = nowMs + BUSY_FOR_MS;
+    }
+
+    void onSent(long lastIndex, long bytes, long nowMs) {
+        underWay.add(new Sent(lastIndex, bytes, nowMs, confirmedBytes));
         underWayBytes += bytes;
     }
 
-    /** They need not be stored yet, so a slow disk does not pass for a slow link. */
-    void onArrived(long upToIndex, long nowMs) {
+    void onConfirmed(long upToIndex, long nowMs) {
+        Sent newest = null;
         while (!underWay.isEmpty() && underWay.getFirst().lastIndex <= upToIndex) {
-            long bytes = underWay.removeFirst().bytes;
-            underWayBytes -= bytes;
-            arrivedBytes = arrivedLately(nowMs) + bytes;
-            arrivedAtMs = nowMs;
+            newest = underWay.removeFirst();
+            underWayBytes -= newest.bytes;
+            confirmedBytes += newest.bytes;
+        }
+        if (newest != null) {
+            learn(confirmedBytes - newest.confirmedBefore, Math.max(1, nowMs - newest.atMs), nowMs);
         }
     }
 
-    /** What was on its way may have been lost. */
+    private void learn(long bytes, long tookMs, long nowMs) {
+        boolean isBusy = nowMs < busyUntilMs;
+        if (tookMs < bestMs && !(isBusy && bestMs == UNKNOWN)) {
+            bestMs = Math.min(tookMs, LONGEST_BEST_MS);
+        } else if (!isBusy && tookMs > budgetMs() && carriedBytes <= 2 * LEAST_BYTES) {
+            // So little cannot be the cause: the path has become longer.
+            bestMs = Math.min(LONGEST_BEST_MS, bestMs + (tookMs - bestMs) / 8);
+        }
+        long inTime = Math.min(bytes * budgetMs() / tookMs, MOST_GROWTH * bytes);
+        if (tookMs > budgetMs()) {
+            carriedBytes = inTime;
+            fullUntilMs = nowMs + FULL_FOR_MS;
+        } else {
+            carriedBytes = Math.max(carriedBytes, inTime);
+        }
+    }
+
+    private long budgetMs() {
+        return queueMs + (bestMs == UNKNOWN ? GUESSED_BEST_MS : bestMs);
+    }
+
+    /** What was on its way may have been lost, and the path may be another by now. */
     void clear() {
         underWay.clear();
         underWayBytes = 0;
-    }
-
-    private long freeBytes(long nowMs) {
-        return LEAST_BYTES + (long) arrivedLately(nowMs) - underWayBytes;
-    }
-
-    private double arrivedLately(long nowMs) {
-        return arrivedBytes == 0 ? 0 : arrivedBytes * StrictMath.exp((arrivedAtMs - nowMs) / MEMORY_MS);
+        carriedBytes = Math.min(carriedBytes, FIRST_BYTES);
     }
 }

@@ -100,6 +100,10 @@ final class Writer {
         return underWay != null && nowMs - begunMs >= STALL_MS;
     }
 
+    boolean isSlow(long nowMs) {
+        return underWay != null && Math.max((double) (nowMs - begunMs), usualMs) >= STALL_MS / 3.0;
+    }
+
     /** Until when the write under way, or the next one, counts as soon over. */
     long quickUntilMs(long nowMs) {
         return usualMs >= QUICK_AS_A_RULE_MS ? nowMs : (underWay == null ? nowMs : begunMs) + QUICK_NOW_MS;

@@ -148,6 +148,12 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return run == null ? CompletableFuture.completedFuture(null) : run.retire();
     }
 
+    /** See {@link harborwatch.raft.Raft#isFed}. */
+    public boolean isFed() {
+        RunningLog run = keeper.current();
+        return run != null && run.isFed();
+    }
+
     void requestStop() {
         folder.store().stopWaitingForRoom();
         keeper.requestStop();
@@ -175,6 +181,12 @@ public final class Replica<M extends LogMachine> implements LogReader {
         public boolean hasRoom() {
             RunningLog run = keeper.current();
             return run == null || run.hasRoom();
+        }
+
+        @Override
+        public long roomBytes() {
+            RunningLog run = keeper.current();
+            return run == null ? 0 : run.roomBytes();
         }
 
         @Override

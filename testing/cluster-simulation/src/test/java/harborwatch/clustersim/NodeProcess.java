@@ -143,12 +143,12 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     void send(int to, Consumer<NodeProcess> message) {
-        send(Wires.Kind.PEER, to, message);
+        send(Wires.Kind.PEER, to, Wires.Size.SMALL, message);
     }
 
     /** Reaches whichever process runs on that node when the message arrives. */
-    void send(Wires.Kind kind, int to, Consumer<NodeProcess> message) {
-        cluster.wires.send(kind, node, to, () -> {
+    void send(Wires.Kind kind, int to, Wires.Size size, Consumer<NodeProcess> message) {
+        cluster.wires.send(kind, node, to, size, () -> {
             NodeProcess receiver = cluster.host(to).process();
             if (receiver != null) {
                 receiver.run(() -> message.accept(receiver));
@@ -158,7 +158,9 @@ final class NodeProcess implements Directory, LocalShards {
 
     private void send(int to, Message message) {
         ByteBuffer bytes = MessageCodec.encode(message);
-        send(to, receiver -> receiver.deliver(MessageCodec.decode(bytes)));
+        boolean skipsLinks = cluster.sensorsReachWorkers && message instanceof Message.Submit;
+        var size = new Wires.Size(message.lane(), skipsLinks ? 0 : bytes.remaining());
+        send(Wires.Kind.PEER, to, size, receiver -> receiver.deliver(MessageCodec.decode(bytes)));
     }
 
     void announce(int shard, long epoch) {
@@ -221,6 +223,11 @@ final class NodeProcess implements Directory, LocalShards {
     @Override
     public CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes) {
         return ask(shard, hosted -> hosted.committedFrom(fromIndex));
+    }
+
+    @Override
+    public boolean isFed(int shard) {
+        return replicas.find(shard).filter(replica -> replica.driver.isFed()).isPresent();
     }
 
     private <T> CompletableFuture<T> ask(int shard, Function<SimulatedShard, T> question) {

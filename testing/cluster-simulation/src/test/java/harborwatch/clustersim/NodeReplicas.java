@@ -109,6 +109,7 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
             process.send(
                     Wires.Kind.LOG,
                     peer,
+                    Wires.Size.SMALL,
                     other -> other.replicas
                             .all()
                             .forEach(replica -> replica.driver.tell(raft -> raft.onLinkClosed(host.node))));

@@ -10,6 +10,7 @@ import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.stream.gateway.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,11 +23,15 @@ final class SensorClients {
     private static final long SEND_EVERY_MS = 100;
     private static final long PROMISED_MS = 3_000;
     private static final long PATIENCE_MS = 5_000;
-    private static final double NEEDLESS_RESEND_SHARE = 0.3;
     private static final long CLOCK_ERROR_MS = 1_000;
 
     /** Where reports have fallen. */
     final List<Long> leaves = new ArrayList<>();
+
+    /** Whether the load can be more than the cluster takes. */
+    boolean mayOverload;
+
+    double needlessResendShare = 0.3;
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -49,6 +54,11 @@ final class SensorClients {
     /** Batches that are sent to these nodes from now on must be answered in time. */
     void expectAnswersFrom(Predicate<Host> hosts) {
         mustAnswer = hosts;
+    }
+
+    /** When each report was first sent. */
+    Map<ObservationId, Long> sentAtMs() {
+        return Collections.unmodifiableMap(firstSentAtMs);
     }
 
     void stop() {
@@ -187,7 +197,7 @@ final class SensorClients {
             if (!over) {
                 over = true;
                 open.remove(this);
-                if (sending && cluster.random.nextDouble() < NEEDLESS_RESEND_SHARE) {
+                if (sending && cluster.random.nextDouble() < needlessResendShare) {
                     cluster.scheduler.after(cluster.random.nextInt(1_500), () -> send(batch));
                 }
             }
@@ -207,8 +217,9 @@ final class SensorClients {
                 boolean isTrue = switch (refusal.verdict()) {
                     case LATE -> ageMs > Verdict.LATE_AFTER_MS - CLOCK_ERROR_MS;
                     case FUTURE -> batch.time[refusal.row()] - sentAtMs > Verdict.FUTURE_AFTER_MS - CLOCK_ERROR_MS;
-                    // The load is light, and every report is valid.
-                    case SAVED, INVALID, REUSED, FORBIDDEN, MUTED, OVERLOAD, FULL -> false;
+                    case OVERLOAD -> mayOverload;
+                    // Every report is valid.
+                    case SAVED, INVALID, REUSED, FORBIDDEN, MUTED, FULL -> false;
                 };
                 require(isTrue, Promise.TRUE_ANSWERS, "%s was %s at an age of %d ms", id, refusal.verdict(), ageMs);
                 require(

@@ -51,6 +51,8 @@ final class SimulatedCluster {
     /** Whether the controller's handovers are carried out. */
     boolean spreadsWorkers = true;
 
+    /** Whether reports take up no room on the links between nodes, as when clients send them straight to their workers. */
+    boolean sensorsReachWorkers;
     /** Hears each transfer as it reaches its receiver's node. */
     Consumer<Message.Delivery> onDelivery = _ -> {};
 
@@ -67,6 +69,17 @@ final class SimulatedCluster {
     }
 
     private SimulatedCluster(long seed, int nodes, int shards, int objects, boolean hasController) {
+        this(seed, nodes, shards, objects, hasController, SCENARIOS, 12);
+    }
+
+    private SimulatedCluster(
+            long seed,
+            int nodes,
+            int shards,
+            int objects,
+            boolean hasController,
+            List<String> scenarios,
+            int cellLevel) {
         this.hasController = hasController;
         this.nodes = nodes;
         this.shards = shards;
@@ -74,16 +87,21 @@ final class SimulatedCluster {
         wires = new Wires(scheduler, random.split());
         replicas = nodes < 5 ? 3 : 5;
         // The last shard starts with no cells, as a new node's does.
-        foundingCells = new CellMap(12, shards - 1);
+        foundingCells = new CellMap(cellLevel, shards - 1);
         topology = describe();
         hosts = IntStream.rangeClosed(1, nodes)
                 .mapToObj(node -> new Host(this, node))
                 .toList();
-        Scenario scenario = Scenarios.named(SCENARIOS.get(random.nextInt(SCENARIOS.size())), objects)
+        Scenario scenario = Scenarios.named(scenarios.get(random.nextInt(scenarios.size())), objects)
                 .withSeed(seed);
         scorer = new PictureScorer(scenario, scheduler.nowMs());
         record = new CommitRecord(shards, foundingCells, scorer, clocks);
         sensors = new SensorClients(this, scenario);
+    }
+
+    /** With a real coast's cells and traffic, so that its links carry what real ones do. */
+    static SimulatedCluster coast(long seed, int nodes, int objects) {
+        return new SimulatedCluster(seed, nodes, 2 * nodes + 1, objects, true, List.of("tessaly"), 11);
     }
 
     /** Mostly three nodes; sometimes four, where not every node has every shard, or five. */

@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Named channels between simulated nodes. */
 final class SimulatedPeers implements Peers {
@@ -26,7 +28,9 @@ final class SimulatedPeers implements Peers {
     @Override
     public void send(int node, String channel, ByteBuffer message) {
         process.send(
+                Wires.Kind.PEER,
                 node,
+                sizeOf(channel, message),
                 other -> Objects.requireNonNull(other.peers.listeners.get(channel))
                         .onMessage(self(), message));
     }
@@ -39,18 +43,36 @@ final class SimulatedPeers implements Peers {
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
         var reply = new CompletableFuture<ByteBuffer>();
-        process.after(timeoutMs, () -> reply.completeExceptionally(new TimeoutException()));
-        process.send(node, other -> {
+        failAfter(timeoutMs, node, Lane.of(channel), reply);
+        process.send(Wires.Kind.PEER, node, sizeOf(channel, request), other -> {
             Responder responder = Objects.requireNonNull(other.peers.responders.get(channel));
             var _ = responder
                     .onRequest(self(), request)
-                    .whenComplete((bytes, failure) -> other.send(self(), receiver -> {
-                        if (receiver.equals(process)) {
-                            var _ = failure == null ? reply.complete(bytes) : reply.completeExceptionally(failure);
-                        }
-                    }));
+                    .whenComplete((bytes, failure) ->
+                            other.send(Wires.Kind.PEER, self(), sizeOf(channel, bytes), receiver -> {
+                                if (receiver.equals(process)) {
+                                    var _ = failure == null
+                                            ? reply.complete(bytes)
+                                            : reply.completeExceptionally(failure);
+                                }
+                            }));
         });
         return reply;
+    }
+
+    /** As on a real link, an answer is not late while a message is arriving. */
+    private void failAfter(long ms, int node, Lane lane, CompletableFuture<ByteBuffer> reply) {
+        process.after(ms, () -> {
+            if (!reply.isDone() && process.cluster.wires.isAmidAMessage(node, self(), lane)) {
+                failAfter(300, node, lane, reply);
+            } else {
+                reply.completeExceptionally(new TimeoutException());
+            }
+        });
+    }
+
+    private static Wires.Size sizeOf(String channel, @Nullable ByteBuffer body) {
+        return new Wires.Size(Lane.of(channel), body == null ? 0 : body.remaining());
     }
 
     /** Answers at once, with no wire in between. */

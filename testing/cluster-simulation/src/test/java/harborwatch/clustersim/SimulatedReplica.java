@@ -5,6 +5,7 @@ import harborwatch.control.LocalReplicas;
 import harborwatch.raft.Entry;
 import harborwatch.raft.LocalNode;
 import harborwatch.raft.Status;
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
@@ -193,7 +194,23 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
         process.send(
                 Wires.Kind.LOG,
                 to,
+                bulkBytes == 0 ? Wires.Size.SMALL : new Wires.Size(Lane.STREAM, bulkBytes),
                 other -> other.replicas.find(group).ifPresent(peer -> delivery.accept(peer.driver)));
+    }
+
+    @Override
+    public boolean isReceivingFrom(int node) {
+        return process.cluster.wires.isAmidAMessage(node, process.node, Lane.STREAM);
+    }
+
+    @Override
+    public void onAppended(int follower, long tookMs) {
+        process.gossip.pace().onAppended(follower, (double) tookMs);
+    }
+
+    @Override
+    public long roomBytes() {
+        return driver.roomBytes();
     }
 
     @Override

@@ -26,6 +26,11 @@ final class SimulatedShard implements SimulatedReplica.Driven {
         }
 
         @Override
+        public long roomBytes() {
+            return replica.roomBytes();
+        }
+
+        @Override
         public void resign(long term) {
             replica.resign(term);
         }

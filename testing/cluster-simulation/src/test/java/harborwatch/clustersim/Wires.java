@@ -1,7 +1,10 @@
 package harborwatch.clustersim;
 
+import harborwatch.stream.cluster.Lane;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -13,12 +16,18 @@ final class Wires {
         PEER
     }
 
+    /** What a message takes up on a {@link Pipe}. */
+    record Size(Lane lane, long bytes) {
+        static final Size SMALL = new Size(Lane.HEARTBEAT, 0);
+    }
+
     private record Port(int node, Kind kind) {}
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final Set<List<Integer>> cuts = new HashSet<>();
     private final Set<Port> blocked = new HashSet<>();
+    private final Map<List<Integer>, Pipe> pipes = new HashMap<>();
     private double troubleShare;
 
     Wires(Scheduler scheduler, SplittableRandom random) {
@@ -26,7 +35,7 @@ final class Wires {
         this.random = random;
     }
 
-    void send(Kind kind, int from, int to, Runnable arrival) {
+    void send(Kind kind, int from, int to, Size size, Runnable arrival) {
         boolean remote = from != to;
         if (remote && (blocked.contains(new Port(from, kind)) || blocked.contains(new Port(to, kind)))) {
             return;
@@ -35,7 +44,22 @@ final class Wires {
             return;
         }
         boolean held = remote && random.nextDouble() < troubleShare;
+        Pipe pipe = pipes.get(List.of(from, to));
+        if (pipe != null && !held) {
+            pipe.send(size.lane, size.bytes, arrival);
+            return;
+        }
         scheduler.after(held ? random.nextInt(5_000) : remote ? random.nextInt(1, 4) : 0, arrival);
+    }
+
+    /** Gives one direction of a link a delay, and a bandwidth that can be set. Healing leaves both. */
+    Pipe lay(int from, int to, int delayMs) {
+        return pipes.computeIfAbsent(List.of(from, to), _ -> new Pipe(scheduler, delayMs));
+    }
+
+    boolean isAmidAMessage(int from, int to, Lane lane) {
+        Pipe pipe = pipes.get(List.of(from, to));
+        return pipe != null && pipe.isAmidAMessage(lane);
     }
 
     void cut(int from, int to) {

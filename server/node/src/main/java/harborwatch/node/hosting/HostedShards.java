@@ -63,6 +63,12 @@ public final class HostedShards implements Backups.Workers, LocalShards {
                         diskReads);
     }
 
+    @Override
+    public boolean isFed(int shard) {
+        Hosted hosted = shards.get(shard);
+        return hosted != null && hosted.replica.isFed();
+    }
+
     /** Has the workers here renew their reports and estimates, each when its thread is free. */
     public void refresh(Consumer<ShardReport> renewed) {
         shards.values().forEach(hosted -> {

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 /** Carries messages between this node's router and shards and those of the others. Local ones are not encoded. */
 public final class StreamNetwork implements Network {
     private static final String CHANNEL = Lane.STREAM.channel("shards");
+    private static final String FORWARDING = Lane.FORWARD.channel("shards");
 
     private final Peers peers;
     private final HostedShards shards;
@@ -25,6 +26,7 @@ public final class StreamNetwork implements Network {
         clock = gossip.clock();
         router = new Router(peers.self(), gossip.directory(), this, nanoTime, firstRequestId);
         peers.listen(CHANNEL, (_, bytes) -> deliver(MessageCodec.decode(bytes)));
+        peers.listen(FORWARDING, (_, bytes) -> deliver(MessageCodec.decode(bytes)));
     }
 
     public Router router() {
@@ -36,7 +38,7 @@ public final class StreamNetwork implements Network {
         if (node == peers.self()) {
             deliver(message);
         } else {
-            peers.send(node, CHANNEL, MessageCodec.encode(message));
+            peers.send(node, message.lane() == Lane.FORWARD ? FORWARDING : CHANNEL, MessageCodec.encode(message));
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -34,6 +35,8 @@ final class Connection implements Loop.Handler {
     // After a partition TCP's own retries can be minutes apart, whereas a new connection is up at once.
     private static final Duration CLOSE_AFTER = Duration.ofSeconds(4);
     private static final Duration HANDSHAKE_WITHIN = Duration.ofSeconds(10);
+    private static final Duration RECEIVING_FOR = Duration.ofMillis(300);
+    private static final Duration LONGEST_OVERDUE = Duration.ofSeconds(10);
 
     /** Called on the connection's loop. */
     interface Owner {
@@ -67,6 +70,7 @@ final class Connection implements Loop.Handler {
     private final byte[] length = new byte[Integer.BYTES];
     private byte @Nullable [] arriving;
     private int arrived;
+    private volatile boolean isAmidAFrame;
 
     Connection(SocketChannel socket, SslContext side, Loop loop, Owner owner) throws IOException {
         this.socket = socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -107,6 +111,11 @@ final class Connection implements Loop.Handler {
         return isOpen() && System.nanoTime() - heardAtNs < SUSPECT_AFTER.toNanos();
     }
 
+    /** Whether a frame is part way in, and some of its bytes have just come. That lasts only on a narrow link. */
+    boolean isReceiving() {
+        return isAmidAFrame && System.nanoTime() - heardAtNs < RECEIVING_FOR.toNanos();
+    }
+
     boolean isOpen() {
         return !closing.get();
     }
@@ -143,11 +152,28 @@ final class Connection implements Loop.Handler {
         long id = lastRequest.incrementAndGet();
         var reply = new CompletableFuture<ByteBuffer>();
         awaited.put(id, reply);
-        var _ = reply.orTimeout(timeoutMs, TimeUnit.MILLISECONDS).whenComplete((_, _) -> awaited.remove(id));
+        var _ = reply.whenComplete((_, _) -> awaited.remove(id));
+        failAfter(timeoutMs, reply, LONGEST_OVERDUE.toMillis());
         if (!send(new Frame(Frame.Kind.REQUEST, id, name, body))) {
             reply.completeExceptionally(new IOException("the link to node " + peer + " is down or full"));
         }
         return reply;
+    }
+
+    /** The answer may be the frame that is arriving, or behind it. Its asker would only have it sent again. */
+    private void failAfter(long ms, CompletableFuture<ByteBuffer> reply, long graceMs) {
+        var due = new CompletableFuture<Boolean>().completeOnTimeout(true, ms, TimeUnit.MILLISECONDS);
+        var _ = reply.whenComplete((_, _) -> due.complete(false));
+        var _ = due.thenAccept(isOverdue -> {
+            if (!isOverdue) {
+                return;
+            }
+            if (graceMs > 0 && isReceiving()) {
+                failAfter(RECEIVING_FOR.toMillis(), reply, graceMs - RECEIVING_FOR.toMillis());
+            } else {
+                reply.completeExceptionally(new TimeoutException());
+            }
+        });
     }
 
     /** Writes a buffer's worth, and leaves any more to the loop. A thread that is writing already takes on the rest. */
@@ -223,6 +249,7 @@ final class Connection implements Loop.Handler {
             }
         } while (again && isOpen());
         identify();
+        isAmidAFrame = arriving != null || tls.hasUnreadBytes();
         if (peer != 0) {
             heardAtNs = System.nanoTime();
         }

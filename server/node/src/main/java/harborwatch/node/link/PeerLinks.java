@@ -64,6 +64,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
     private final LongAdder dropped = new LongAdder();
+    private final Map<String, LongAdder> sentBytes = new ConcurrentHashMap<>();
     private volatile IntConsumer onLost = _ -> {};
     private volatile boolean unwelcome;
     private volatile boolean displaced;
@@ -225,6 +226,17 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                 .help("Messages to other nodes that met a link which was down or full.")
                 .callback(counter -> counter.call((double) dropped.sum()))
                 .register(metrics);
+        CounterWithCallback.builder()
+                .name("harborwatch_peer_sent_bytes_total")
+                .help("Bytes of messages and answers to other nodes, without TLS and TCP.")
+                .labelNames("channel")
+                .callback(counter -> sentBytes.forEach((channel, bytes) -> counter.call((double) bytes.sum(), channel)))
+                .register(metrics);
+    }
+
+    private Frame counted(String channel, Frame frame) {
+        sentBytes.computeIfAbsent(channel, _ -> new LongAdder()).add(frame.bodyBytes());
+        return frame;
     }
 
     @Override
@@ -244,7 +256,8 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     @Override
     public void send(int node, String channel, List<ByteBuffer> parts) {
         Connection connection = connection(node, Lane.of(channel));
-        if (connection == null || !connection.send(new Frame(Frame.VERSION, Frame.Kind.MESSAGE, 0, channel, parts))) {
+        var frame = new Frame(Frame.VERSION, Frame.Kind.MESSAGE, 0, channel, parts);
+        if (connection == null || !connection.send(counted(channel, frame))) {
             dropped.increment();
         }
     }
@@ -252,6 +265,14 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     @Override
     public Burst burst() {
         return ThreadsBurst.begin();
+    }
+
+    @Override
+    public boolean isReceiving(int node, Lane lane) {
+        // The peer sends on the connection that it dialled, unless that has failed.
+        Connection theirs = accepted.get(new Way(node, lane));
+        Connection connection = theirs != null && theirs.isLive() ? theirs : connection(node, lane);
+        return connection != null && connection.isReceiving();
     }
 
     @Override
@@ -409,7 +430,8 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
 
         private void reply(Connection connection, Frame request) {
             var _ = answer(connection.peer(), request.channel(), request.body())
-                    .thenApply(reply -> new Frame(Frame.Kind.REPLY, request.request(), "", reply))
+                    .thenApply(reply ->
+                            counted(request.channel(), new Frame(Frame.Kind.REPLY, request.request(), "", reply)))
                     .exceptionally(failure -> Frame.failure(request.request(), failure))
                     .thenAccept(connection::send);
         }

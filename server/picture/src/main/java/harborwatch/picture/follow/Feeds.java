@@ -15,7 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps a {@link Tail} of each shard. A replica on this node fills it for free. While that is missing, silent or
- * behind, and only while somebody wants the shard, it is filled from other nodes.
+ * behind, and only while somebody wants the shard, it is filled from other nodes. What a leader is sending is never asked
+ * of it too, since that would halve a link that is already too narrow.
  */
 public final class Feeds {
     /** An idle shard commits four times a second. An empty one slows down, until a barrier rouses it. */
@@ -25,6 +26,12 @@ public final class Feeds {
     private static final long LOCAL_SILENCE_MS = 400;
     private static final long LOCAL_LAG_MS = 1_000;
     private static final long OUTRUN_FOR_MS = 1_000;
+    /** What a replica lacks beyond this is not yet on its way, and a third node's link may bring it sooner. */
+    private static final long FED_LAG_MS = 2_000;
+    /** If that news is late too, all links are narrow, and asking only takes their bytes from the logs. */
+    private static final long GIVE_WAY_MS = 10_000;
+    /** No commit follows this, so the answer only shows that the peer is in reach. */
+    private static final long NO_NEWS_WANTED = Long.MAX_VALUE / 2;
     /** A follower learns of a commit from the append after it. */
     private static final long USUAL_LAG_COMMITS = 2;
 
@@ -50,6 +57,7 @@ public final class Feeds {
         long wantedAtMs = LONG_AGO;
         long askAtMs = LONG_AGO;
         long rouseAtMs = LONG_AGO;
+        long givesWayUntilMs = LONG_AGO;
         int fruitlessAsks;
         /** Nodes whose last answer about this shard did not come. */
         final Set<Integer> silent = ConcurrentHashMap.newKeySet();
@@ -195,11 +203,19 @@ public final class Feeds {
     private void askForNews(int shard, Feed feed) {
         var others = new ArrayList<>(sources(shard));
         others.remove(Integer.valueOf(loop.context().peers().self()));
-        if (others.isEmpty()) {
+        long now = loop.nowMs();
+        boolean isFed = now >= feed.outrunUntilMs && loop.context().local().isFed(shard);
+        boolean waits = isFed && (ageMs(feed.localLogTime) < FED_LAG_MS || now < feed.givesWayUntilMs);
+        if (isFed && !waits) {
+            others.remove(
+                    Integer.valueOf(loop.context().directory().leader(shard).node()));
+        }
+        if (others.isEmpty() || (waits && loop.awakeMs() - commitAtAwakeMs < LOCAL_SILENCE_MS)) {
+            feed.askAtMs = now + RETRY_MS;
             return;
         }
         feed.askAtMs = Long.MAX_VALUE;
-        var question = new Question(Question.Type.NEWS, shard, feed.tail.sequence());
+        var question = new Question(Question.Type.NEWS, shard, waits ? NO_NEWS_WANTED : feed.tail.sequence());
         loop.when(
                 ask(others.get(Math.floorMod(feed.fruitlessAsks, others.size())), question)
                         .thenApply(Page::decode),
@@ -207,6 +223,9 @@ public final class Feeds {
                     answerAtAwakeMs = loop.awakeMs();
                     page.commits(shard, page.follows()).forEach(this::add);
                     feed.askAtMs = LONG_AGO;
+                    if (isFed && !page.entries().isEmpty() && ageMs(feed.tail.logTime()) > LOCAL_LAG_MS) {
+                        feed.givesWayUntilMs = loop.nowMs() + GIVE_WAY_MS;
+                    }
                     feed.fruitlessAsks += page.entries().isEmpty() || isOld(feed.tail.logTime()) ? 1 : 0;
                 },
                 _ -> {
@@ -245,7 +264,11 @@ public final class Feeds {
     }
 
     private boolean isOld(long logTime) {
-        return loop.context().wallTimeMs().getAsLong() - logTime > LOCAL_LAG_MS;
+        return ageMs(logTime) > LOCAL_LAG_MS;
+    }
+
+    private long ageMs(long logTime) {
+        return loop.context().wallTimeMs().getAsLong() - logTime;
     }
 
     private Feed feed(int shard) {

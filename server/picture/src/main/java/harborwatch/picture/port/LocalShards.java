@@ -11,4 +11,9 @@ public interface LocalShards {
 
     /** {@link LogReader#read}, off the caller's thread. Fails with what that throws. */
     CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes);
+
+    /** Whether the shard's next commits are on their way to the replica here, as quickly as its link allows. */
+    default boolean isFed(int shard) {
+        return false;
+    }
 }

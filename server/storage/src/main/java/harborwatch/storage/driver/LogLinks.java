@@ -1,5 +1,6 @@
 package harborwatch.storage.driver;
 
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,6 +18,11 @@ public interface LogLinks extends Peers {
 
     /** Sends the parts as one message, without joining them first. */
     void send(int node, String channel, List<ByteBuffer> parts);
+
+    /** Whether a message from that node in this lane is part way in, and some of its bytes have just come. */
+    default boolean isReceiving(int node, Lane lane) {
+        return false;
+    }
 
     /** The listener hears of each node whose heartbeat lane has closed, as a killed process's does at once. */
     void onLost(IntConsumer listener);

@@ -56,7 +56,8 @@ public final class MessageCodec {
                         .number(m.stored())
                         .kind(m.room())
                         .flag(m.whole())
-                        .flag(m.fit());
+                        .flag(m.fit())
+                        .flag(m.receiving());
             case Message.Reject m ->
                 out.kind(Kind.REJECT).number(m.previousIndex()).end(m.hint());
             case Message.Resign m -> out.kind(Kind.RESIGN).number(m.successor());
@@ -86,7 +87,8 @@ public final class MessageCodec {
             case APPEND -> in.append(term);
             case HEARTBEAT -> new Message.Heartbeat(term, in.number(), in.flag());
             case TOO_FAR_BEHIND -> new Message.TooFarBehind(term, in.number(), in.number());
-            case ACK -> new Message.Ack(term, in.number(), in.number(), ROOMS[head.getByte()], in.flag(), in.flag());
+            case ACK ->
+                new Message.Ack(term, in.number(), in.number(), ROOMS[head.getByte()], in.flag(), in.flag(), in.flag());
             case REJECT -> new Message.Reject(term, in.number(), in.end());
             case RESIGN -> new Message.Resign(term, (int) in.number());
             case PRE_VOTE_REQUEST -> new Message.PreVoteRequest(term, in.end(), in.number());

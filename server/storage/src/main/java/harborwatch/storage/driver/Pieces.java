@@ -9,12 +9,12 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a machine's large entries into pieces of 2 MiB, so that no one message or write is huge, and joins them again.
+ * Splits a machine's large entries into pieces of 256 KiB, so that none holds a narrow link for long, and joins them again.
  * Their tags say which of how many each is, and an entry has the index of its last piece. A membership entry may lie
  * between them.
  */
 public final class Pieces {
-    private static final int BYTES = 2 << 20;
+    private static final int BYTES = 256 << 10;
 
     private final List<Entry.Data> begun = new ArrayList<>();
 

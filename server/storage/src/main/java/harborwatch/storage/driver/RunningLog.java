@@ -12,6 +12,7 @@ import harborwatch.raft.Write;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.machine.Delivery;
+import harborwatch.stream.cluster.Lane;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -188,6 +189,14 @@ public final class RunningLog implements Closeable {
         return ask(Raft::hasRoom);
     }
 
+    public long roomBytes() {
+        return ask(Raft::roomBytes);
+    }
+
+    public boolean isFed() {
+        return !stopped && ask(Raft::isFed);
+    }
+
     boolean leads(long term) {
         return !stopped && ask(core -> core.leads(term));
     }
@@ -330,6 +339,11 @@ public final class RunningLog implements Closeable {
         @Override
         public void onStoppedLeading() {
             parts.delivery.follower();
+        }
+
+        @Override
+        public boolean isReceivingFrom(int node) {
+            return driver.links.isReceiving(node, Lane.STREAM);
         }
 
         @Override

@@ -1,10 +1,16 @@
 package harborwatch.stream.cluster;
 
+import java.util.List;
+
 /** Each lane to a peer is its own connection, so that bulk traffic delays neither heartbeats nor observations. */
 public enum Lane {
     HEARTBEAT,
     STREAM,
-    BULK;
+    BULK,
+    /** Reports that are yet to be admitted. All else in the stream follows from what was, and must not wait behind them. */
+    FORWARD;
+
+    private static final List<Lane> ALL = List.of(values());
 
     /** A channel in this lane. Channels that are named any other way are in {@link #BULK}. */
     public String channel(String topic) {
@@ -12,6 +18,11 @@ public enum Lane {
     }
 
     public static Lane of(String channel) {
-        return channel.startsWith(STREAM.name()) ? STREAM : channel.startsWith(HEARTBEAT.name()) ? HEARTBEAT : BULK;
+        for (Lane lane : ALL) {
+            if (channel.startsWith(lane.name())) {
+                return lane;
+            }
+        }
+        return BULK;
     }
 }

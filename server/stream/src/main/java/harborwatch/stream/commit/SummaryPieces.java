@@ -27,6 +27,12 @@ public final class SummaryPieces {
             }
         }
 
+        /** Standbys then read the commits themselves, which costs them time and spares the links. */
+        public synchronized void drop() {
+            waiting.clear();
+            offset = 0;
+        }
+
         /** The next piece, or nothing. The more summaries wait, the larger it is. */
         public synchronized ByteBuffer next() {
             Summary summary = waiting.peek();

@@ -35,6 +35,11 @@ public interface ReplicatedLog {
         return true;
     }
 
+    /** What a majority's links and disks would confirm in time, beyond what is under way. With none, the leader should append little. */
+    default long roomBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Gives up leading in this term, to an up-to-date peer if there is one. The term is never led again. */
     void resign(long term);
 }

@@ -4,12 +4,20 @@ import harborwatch.model.CellMap;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 
 /** What routers and workers say to each other. A message is never changed once sent. */
 public sealed interface Message {
+    /** An inquiry must not overtake the reports that it asks after. */
+    default Lane lane() {
+        boolean forwards = this instanceof Inquiry
+                || (this instanceof Submit submit && submit.observations().size() > 0);
+        return forwards ? Lane.FORWARD : Lane.STREAM;
+    }
+
     /** For the replica of {@link #shard} on the receiving node. */
     sealed interface ToShard extends Message {
         int shard();
@@ -97,6 +105,12 @@ public sealed interface Message {
 
     /** {@code fromShard} has committed every transfer from {@code shard} up to {@code number}. */
     record Receipt(int shard, int fromShard, long number) implements ToShard {}
+
+    /** Asks after the transfers up to {@code number}, which have no receipt yet. It travels behind them. */
+    record Reminder(int shard, int fromShard, long number) implements ToShard {}
+
+    /** The answer, if {@code fromShard} lacks some of them. */
+    record Missing(int shard, int fromShard) implements ToShard {}
 
     /** Ghosts as of the sender's commit {@code sequence}. */
     record Ghosts(int shard, int fromShard, long sequence, byte[] ghosts) implements ToShard {}

@@ -61,6 +61,9 @@ public final class MessageCodec {
                 m.transfer().write(out.putByte('M').putVarint(m.fromShard()).putVarint(m.follows()));
             case Receipt m ->
                 out.putByte('R').putVarint(m.shard()).putVarint(m.fromShard()).putVarint(m.number());
+            case Message.Reminder m ->
+                out.putByte('r').putVarint(m.shard()).putVarint(m.fromShard()).putVarint(m.number());
+            case Message.Missing m -> out.putByte('m').putVarint(m.shard()).putVarint(m.fromShard());
             case Ghosts m -> {
                 out.putByte('G').putVarint(m.shard()).putVarint(m.fromShard());
                 out.putVarint(m.sequence()).putBlob(m.ghosts());
@@ -99,6 +102,8 @@ public final class MessageCodec {
             case 'D' -> new Dropped(in.getLong(), in.getByte() != 0);
             case 'M' -> new Delivery(in.getVarintAsInt(), in.getVarint(), Transfer.read(in));
             case 'R' -> new Receipt(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
+            case 'r' -> new Message.Reminder(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
+            case 'm' -> new Message.Missing(in.getVarintAsInt(), in.getVarintAsInt());
             case 'G' -> new Ghosts(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getBlob());
             case 'q' ->
                 new RecallQuery(

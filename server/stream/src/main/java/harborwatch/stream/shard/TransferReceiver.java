@@ -3,11 +3,14 @@ package harborwatch.stream.shard;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
+import harborwatch.stream.message.Message.Missing;
+import harborwatch.stream.message.Message.Reminder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -50,6 +53,15 @@ final class TransferReceiver {
                 early.pollFirstEntry();
             }
         }
+    }
+
+    /** Gives the answer, unless that is a receipt with the next commit. */
+    Optional<Missing> remind(Reminder reminder) {
+        if (reminder.number() > queued.get(reminder.fromShard())) {
+            return Optional.of(new Missing(reminder.fromShard(), reminder.shard()));
+        }
+        owedReceipts.add(reminder.fromShard());
+        return Optional.empty();
     }
 
     /** A sender that may have lost records will send again all that still counts. */

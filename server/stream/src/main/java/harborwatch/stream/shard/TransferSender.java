@@ -6,6 +6,7 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Receipt;
+import harborwatch.stream.message.Message.Reminder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The sending end of the outbox: numbers new transfers, and sends committed ones until their receipts come. */
 final class TransferSender {
-    private static final long RESEND_AFTER_MS = 400;
+    private static final long REMIND_AFTER_MS = 400;
     private static final long UNREACHABLE_AFTER_MS = 1_000;
     private static final int MAX_UNCONFIRMED_TRANSFERS = 64;
     private static final int NUMBERS_PER_RECORD = 4;
@@ -29,7 +30,7 @@ final class TransferSender {
         long sent;
         long receiverEpoch;
         long progressAtMs;
-        long resendAtMs;
+        long remindAtMs;
     }
 
     private record Waiter(List<Transfer> transfers, CompletableFuture<Void> done) {}
@@ -131,7 +132,14 @@ final class TransferSender {
         return !unreachable.get(receiver);
     }
 
-    /** Sends what is new. After a silence, or to a new worker, it starts again from the last receipt. */
+    void onMissing(int receiver) {
+        lineTo(receiver).sent = delivered.get(receiver);
+    }
+
+    /**
+     * Sends what is new. To a new worker it starts again from the last receipt. After a silence it only asks, since only the
+     * receiver can tell a lost transfer from one that is still crossing a narrow link.
+     */
     void send(long nowMs) {
         lines.forEach((receiver, line) -> {
             long confirmed = delivered.get(receiver);
@@ -143,10 +151,13 @@ final class TransferSender {
             if (leader.node() == Leader.UNKNOWN.node()) {
                 return;
             }
-            if (leader.epoch() != line.receiverEpoch || nowMs >= line.resendAtMs) {
+            if (leader.epoch() != line.receiverEpoch) {
                 line.sent = confirmed;
                 line.receiverEpoch = leader.epoch();
-                line.resendAtMs = nowMs + RESEND_AFTER_MS;
+                line.remindAtMs = nowMs + REMIND_AFTER_MS;
+            } else if (nowMs >= line.remindAtMs && line.sent > confirmed) {
+                context.network().send(leader.node(), new Reminder(receiver, shard, line.sent));
+                line.remindAtMs = nowMs + REMIND_AFTER_MS;
             }
             if (line.sent < outbox.lastNumber(receiver)) {
                 sendAfter(confirmed, receiver, line, leader.node());
@@ -193,6 +204,6 @@ final class TransferSender {
 
     private void noteProgress(Line line) {
         line.progressAtMs = context.monotonicMs();
-        line.resendAtMs = line.progressAtMs + RESEND_AFTER_MS;
+        line.remindAtMs = line.progressAtMs + REMIND_AFTER_MS;
     }
 }

@@ -66,6 +66,7 @@ final class Worker {
     private final TransferSender outgoing;
     private final LoadMeter meter;
     private final Excess excess;
+    private final LogRoom room;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private final Deque<Held> held = new ArrayDeque<>();
     private final Stepper stepper;
@@ -93,6 +94,7 @@ final class Worker {
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
         excess = new Excess(context.monotonicMs());
+        room = new LogRoom(log);
         stepper = new Stepper(
                 config.shard(),
                 state,
@@ -112,6 +114,9 @@ final class Worker {
             case Ghosts ghosts -> stepper.incoming().add(ghosts);
             case SharedIds shared -> stepper.composer().receive(shared);
             case Receipt receipt -> outgoing.onReceipt(receipt);
+            case Message.Reminder reminder ->
+                stepper.incoming().remind(reminder).ifPresent(context::send);
+            case Message.Missing missing -> outgoing.onMissing(missing.fromShard());
             case RecallQuery query -> recovery.receive(query);
             case Recall recall -> recovery.receive(recall);
             case ClaimQuery query -> recovery.receive(query);
@@ -292,8 +297,11 @@ final class Worker {
                 && state.outbox.transfers().isEmpty();
     }
 
-    /** Group commit: a slow log gets fewer records, unless there is a full one to be made. */
+    /** Group commit: a slow log gets fewer records, unless there is a full one to be made. A full log gets only refusals and distress. */
     private boolean hasRoomInFlight() {
+        if (room.rows() == 0) {
+            return pending.isEmpty() && context.monotonicMs() - lastRecordAtMs >= IDLE_TICK_MS;
+        }
         return pending.isEmpty()
                 || (pending.size() < Commit.MOST_IN_FLIGHT && stepper.composer().hasTracker() && queue.hasFullStep());
     }
@@ -315,6 +323,9 @@ final class Worker {
         Pending record =
                 recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
         record.restored = restored;
+        if (room.isTheLimit(lastRecordAtMs)) {
+            summaries.drop();
+        }
         record.summaryPiece = summaries.next();
         record.cutAtMs = lastRecordAtMs;
         record.overlaps = !pending.isEmpty();
@@ -333,6 +344,7 @@ final class Worker {
         recovery.onAppend(record);
         record.announced = outgoing.onAppend();
         pending.add(record);
+        room.onAppended(entry.remaining(), queue.takenRows(), lastRecordAtMs);
         log.append(epoch, entry);
 
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
@@ -341,7 +353,8 @@ final class Worker {
                 commitMs,
                 stepper.composer().tracksBorn() - bornBefore,
                 context.monotonicMs());
-        meter.noteStep(tookMs, !queue.plan().thinning().isEmpty(), context.monotonicMs());
+        boolean lacksTime = !queue.plan().thinning().isEmpty() && !room.isTheLimit(lastRecordAtMs);
+        meter.noteStep(tookMs, lacksTime, context.monotonicMs());
         tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.busyFraction());
     }
 
@@ -353,6 +366,7 @@ final class Worker {
         // One long lag is a pause of the process.
         boolean isHopeless = Math.min(lagMs, lastPublishingLagMs) > HOPELESS_PUBLISHING_LAG_MS;
         lastPublishingLagMs = lagMs;
+        queue.allow(room.beginStep());
         List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
         excess.onStep(queue.takenRows(), context.directory().readersLagMs(), context.monotonicMs());
         return slices;

@@ -36,6 +36,12 @@ public final class Driver implements Effects {
         /** {@code bulkBytes} is 0 for a small message, which waits behind no large one. */
         void send(int to, Consumer<Driver> delivery, int bulkBytes);
 
+        default boolean isReceivingFrom(int node) {
+            return false;
+        }
+
+        default void onAppended(int follower, long tookMs) {}
+
         default void beforeFlush(Raft raft) {}
 
         /** How long a write that begins now takes. */
@@ -152,6 +158,14 @@ public final class Driver implements Effects {
 
     public Status status() {
         return raft.status();
+    }
+
+    public long roomBytes() {
+        return raft.roomBytes();
+    }
+
+    public boolean isFed() {
+        return raft.isFed();
     }
 
     public long appliedIndex() {
@@ -340,6 +354,16 @@ public final class Driver implements Effects {
             invariants.onElected(term, disk.end());
             process.onMoment(Moment.ELECTED);
         }
+    }
+
+    @Override
+    public boolean isReceivingFrom(int peer) {
+        return process.isReceivingFrom(peer);
+    }
+
+    @Override
+    public void onAppended(int follower, long tookMs) {
+        process.onAppended(follower, tookMs);
     }
 
     @Override

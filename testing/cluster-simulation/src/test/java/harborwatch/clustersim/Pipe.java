@@ -1,0 +1,79 @@
+package harborwatch.clustersim;
+
+import harborwatch.stream.cluster.Lane;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+
+/** One direction of a link with a bandwidth and a delay. As on TCP, each lane keeps its order, and busy lanes share alike. */
+final class Pipe {
+    static final int WIDE = 1_000_000;
+    private static final int HEADER_BYTES = 80;
+
+    private static final class Parcel {
+        final Runnable arrival;
+        long bytesLeft;
+        boolean isBegun;
+
+        Parcel(long bytes, Runnable arrival) {
+            this.arrival = arrival;
+            bytesLeft = HEADER_BYTES + bytes;
+        }
+    }
+
+    /** How many bytes it has carried. */
+    long carried;
+
+    private final Scheduler scheduler;
+    private final Map<Lane, Queue<Parcel>> lanes = new EnumMap<>(Lane.class);
+    private final int delayMs;
+    private int bytesPerMs = WIDE;
+    private boolean isDue;
+
+    Pipe(Scheduler scheduler, int delayMs) {
+        this.scheduler = scheduler;
+        this.delayMs = delayMs;
+    }
+
+    void setBytesPerMs(int bytes) {
+        bytesPerMs = bytes;
+    }
+
+    void send(Lane lane, long bytes, Runnable arrival) {
+        lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()).add(new Parcel(bytes, arrival));
+        carrySoon();
+    }
+
+    boolean isAmidAMessage(Lane lane) {
+        Queue<Parcel> queue = lanes.get(lane);
+        return queue != null && queue.element().isBegun;
+    }
+
+    private void carrySoon() {
+        if (!isDue && !lanes.isEmpty()) {
+            isDue = true;
+            scheduler.after(1, this::carry);
+        }
+    }
+
+    private void carry() {
+        for (long left = bytesPerMs; left > 0 && !lanes.isEmpty(); ) {
+            long share = Math.ceilDiv(left, lanes.size());
+            for (Queue<Parcel> queue : lanes.values()) {
+                Parcel first = queue.element();
+                long bytes = Math.min(Math.min(share, left), first.bytesLeft);
+                first.bytesLeft -= bytes;
+                first.isBegun = true;
+                left -= bytes;
+                carried += bytes;
+                if (first.bytesLeft == 0) {
+                    scheduler.after(delayMs, queue.remove().arrival);
+                }
+            }
+            lanes.values().removeIf(Queue::isEmpty);
+        }
+        isDue = false;
+        carrySoon();
+    }
+}

@@ -1,0 +1,86 @@
+package harborwatch.clustersim;
+
+import harborwatch.clustersim.CommitRecord.ObservationId;
+import harborwatch.model.Lineage;
+import harborwatch.model.UpdateFrame;
+import harborwatch.picture.port.PictureException;
+import harborwatch.picture.port.Subscriber;
+import harborwatch.picture.updates.Cursor;
+import harborwatch.picture.updates.UpdateQuery;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A prompt reader that stays with one node, and notes when it sees each report applied. */
+final class Timeliness implements Subscriber {
+    /** Of the reports that were first sent in a stretch of time. {@code p99Ms} counts those that were saved. */
+    record Figures(long sent, long saved, long p99Ms) {
+        double savedShare() {
+            return (double) saved / sent;
+        }
+    }
+
+    private static final long NEVER_SEEN_MS = 1_000_000;
+
+    private final SimulatedCluster cluster;
+    private final Host host;
+    private final Map<ObservationId, Long> seenAtMs = new HashMap<>();
+    private Cursor cursor = new Cursor(true, new TreeMap<>());
+
+    Timeliness(SimulatedCluster cluster, Host host) {
+        this.cluster = cluster;
+        this.host = host;
+        subscribe();
+    }
+
+    Figures between(long fromMs, long toMs) {
+        List<Map.Entry<ObservationId, Long>> sent = cluster.sensors.sentAtMs().entrySet().stream()
+                .filter(report -> report.getValue() >= fromMs && report.getValue() < toMs)
+                .toList();
+        long[] tookMs = sent.stream()
+                .filter(report -> cluster.record.applied.contains(report.getKey()))
+                .mapToLong(report ->
+                        seenAtMs.getOrDefault(report.getKey(), report.getValue() + NEVER_SEEN_MS) - report.getValue())
+                .sorted()
+                .toArray();
+        return new Figures(sent.size(), tookMs.length, tookMs.length == 0 ? 0 : tookMs[tookMs.length * 99 / 100]);
+    }
+
+    private void subscribe() {
+        host.run(process -> process.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(), cursor), this));
+    }
+
+    @Override
+    public void send(List<byte[]> frames) {
+        for (byte[] frame : frames) {
+            switch (UpdateFrame.decode(ByteBuffer.wrap(frame, Integer.BYTES, frame.length - Integer.BYTES))) {
+                case UpdateFrame.Cursor line -> cursor = Cursor.parse(line.text());
+                case UpdateFrame.Updates updates -> note(updates.lineage());
+            }
+        }
+    }
+
+    private void note(Lineage lineage) {
+        for (int entry = 0; entry < lineage.size(); entry++) {
+            seenAtMs.put(new ObservationId(lineage.sensor(entry), lineage.seq(entry)), cluster.scheduler.nowMs());
+        }
+    }
+
+    @Override
+    public long unsentBytes() {
+        return 0;
+    }
+
+    @Override
+    public boolean isClosed() {
+        return false;
+    }
+
+    @Override
+    public void end(PictureException reason) {
+        cluster.scheduler.after(100, this::subscribe);
+    }
+}
