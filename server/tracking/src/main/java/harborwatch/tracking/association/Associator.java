@@ -1,5 +1,6 @@
 package harborwatch.tracking.association;
 
+import harborwatch.tracking.sensor.Aligner;
 import harborwatch.model.Correction.Target;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
@@ -71,6 +72,7 @@ public final class Associator {
     private final Updater updater;
     private final Births births;
     private final Calibration calibration;
+    private final Aligner aligner;
     private final Gate gate;
     private final CoarsePlots coarsePlots;
     private final FixAssociator fixes;
@@ -99,6 +101,7 @@ public final class Associator {
         this.edges = edges;
         this.updater = updater;
         this.births = births;
+        aligner = new Aligner(tracks, changes);
         gate = new Gate(tracks);
         columns = new Columns(tracks.filters);
         wins = new Wins(tracks);
@@ -118,6 +121,9 @@ public final class Associator {
         for (int from = 0; from < scan.size(); from += REPORTS_AT_ONCE) {
             takeFixes(scan, from, Math.min(from + REPORTS_AT_ONCE, scan.size()), all);
         }
+        if (scan.getFirst().sensor.bearings.isTurned()) {
+            all.removeIf(edges::sendsToItsCell);
+        }
         List<Report> repeated = takeOutCopies(all);
         assignment.clear();
         columns.open(all.size());
@@ -131,6 +137,9 @@ public final class Associator {
         for (Report plot : all) {
             copies.settle(plot);
             relays.remember(plot);
+        }
+        if (!all.isEmpty()) {
+            aligner.learn(all);
         }
         if (!repeated.isEmpty()) {
             repeated.forEach(this::listCopy);

@@ -121,6 +121,16 @@ public final class Edges {
         forwarded++;
     }
 
+    /** Turning its radar can move a plot deep into a neighbour's cell, whence we have no ghosts. Returns false if it stays. */
+    public boolean sendsToItsCell(Report plot) {
+        int owner = territory.ownerAt(plot.position.latE7, plot.position.lonE7);
+        boolean sends = !wasForwarded(plot) && canReach(owner) && forwarded < MOST_FORWARDED_PER_STEP;
+        if (sends) {
+            forward(plot, owner);
+        }
+        return sends;
+    }
+
     /**
      * Sends a rough report on to the neighbours within its reach, the nearest first, as far as its hops last. Each holder
      * finds the same order. Returns false if it stays here.

@@ -85,6 +85,8 @@ public final class Calibration {
                 || plot.isLate()
                 // After a downtime, ships have crossed edges whose tracks and ghosts have yet to follow.
                 || clock.downtimeSince(clock.awakeMs() - ESTABLISHED_MS) > 0
+                // The tracks that its plots made before they were turned would pull them back.
+                || plot.sensor.bearings.turnedAwakeMs > clock.awakeMs() - ESTABLISHED_MS
                 || plot.sensor.watchedMs < ESTABLISHED_MS
                 || Earth.isPolar(plot.position.latE7)
                 || !model.jump().wants(fitsWell, plot.isUnderRadar, known, clock.awakeMs())) {
@@ -105,6 +107,7 @@ public final class Calibration {
                     .offer(new BiasJump.Sample(axes, residuals, tracksPerM2, nearestId), known, clock.awakeMs());
             if (shift != null) {
                 model.shift(shift, clock.awakeMs());
+                plot.sensor.bearings.restUntil(clock.awakeMs() + FRESH_MS);
             }
         }
     }

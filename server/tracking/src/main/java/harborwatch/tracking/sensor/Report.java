@@ -157,6 +157,7 @@ public final class Report {
         statesMore = hasVelocity() || !Float.isNaN(altM) || batch.condition[row] != Condition.NONE;
         isUnderRadar = isFused = false;
         if (!hasIdentity() && bearingsHold) {
+            sensor.bearings.correct(this);
             isUnderRadar = sensor.siting.place(this);
             errorModel().correct(this);
         }

@@ -34,6 +34,7 @@ public final class Sensor {
     private static final int HAS_CLUTTER = 2;
     private static final int HAS_TURN = 4;
     private static final int HAS_STRAYS = 8;
+    private static final int HAS_BEARINGS = 16;
 
     public final String name;
     /** The same at every tracker, and never zero. */
@@ -75,6 +76,8 @@ public final class Sensor {
 
     /** True once it has reported a moving transponder at the same time as another sensor, which no late relay does. */
     public boolean isPrompt;
+
+    public final Bearings bearings = new Bearings();
 
     final Siting siting = new Siting(this);
     /** The key of the sensor whose clock its own was last compared with. */
@@ -169,9 +172,22 @@ public final class Sensor {
         patches.values().forEach(Patch::dropBias);
     }
 
+    /** What is left of its biases is learnt afresh. */
+    void align(Alignment alignment) {
+        bearings.alignment = alignment;
+        bearings.restUntil(0);
+        lastJump = null;
+        siting.restart();
+        if (radar != null) {
+            radar.bearingRad.reopen();
+            radar.rangeM.reopen();
+        }
+    }
+
     /** It has moved or been replaced, so nothing that was learnt of its antenna holds. */
     void forget() {
         dropBiases();
+        bearings.forget();
         rhythm.forget();
         plotScatter.forget();
         strayField.forget();
@@ -234,7 +250,7 @@ public final class Sensor {
                 (float) residuals,
                 clockS.isSettled() ? (float) (clockS.value() * 1000) : Float.NaN,
                 radar == null ? Float.NaN : (float) radar.rangeM.value(),
-                radar == null ? Float.NaN : (float) Math.toDegrees(radar.bearingRad.value()));
+                radar == null ? Float.NaN : (float) Math.toDegrees(radar.bearingRad.value() - bearings.alignment.rad()));
     }
 
     /** How many later scans at a place fell in the sensor's last silence, or before it. */
@@ -250,7 +266,7 @@ public final class Sensor {
     void write(ByteWriter out, long awakeMs) {
         out.putVarint(residuals)
                 .putByte(
-                        (radar == null ? 0 : IS_RADAR | HAS_TURN) | (hasHeavyClutter() ? HAS_CLUTTER : 0) | HAS_STRAYS);
+                        (radar == null ? 0 : IS_RADAR | HAS_TURN) | (hasHeavyClutter() ? HAS_CLUTTER : 0) | HAS_STRAYS | HAS_BEARINGS);
         if (radar != null) {
             radar.write(out);
         }
@@ -265,6 +281,7 @@ public final class Sensor {
         out.putVarint(written.size());
         written.forEach(entry -> entry.getValue().write(out.putLong(entry.getLongKey())));
         strayField.write(out);
+        bearings.write(out);
     }
 
     void read(ByteReader in, long awakeMs) {
@@ -289,6 +306,9 @@ public final class Sensor {
         }
         if ((flags & HAS_STRAYS) != 0) {
             strayField.read(in);
+        }
+        if ((flags & HAS_BEARINGS) != 0) {
+            bearings.read(in);
         }
     }
 }

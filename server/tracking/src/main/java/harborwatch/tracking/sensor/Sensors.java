@@ -80,7 +80,7 @@ public final class Sensors {
 
     /** Keeps the better known of two accounts of one sensor, with the patches of both. */
     void adopt(Sensor ours, Sensor theirs) {
-        Sensor kept = isBetterKnown(ours, theirs.residuals, theirs.radar) ? theirs : ours;
+        Sensor kept = isBetterKnown(ours, theirs.residuals, theirs.radar, theirs.bearings) ? theirs : ours;
         (kept == ours ? theirs : ours)
                 .patches.forEach((tile, patch) -> kept.patches.putIfAbsent((long) tile, patch.passTo(kept)));
         if (ours.hasHeavyClutter() || theirs.hasHeavyClutter()) {
@@ -90,16 +90,25 @@ public final class Sensors {
         byKey.put(kept.key, kept);
     }
 
-    private static boolean isBetterKnown(Sensor ours, long theirResiduals, @Nullable Radar theirRadar) {
-        return theirResiduals > BETTER_KNOWN * ours.residuals && (theirRadar == null || ours.siting.allows(theirRadar));
+    private static boolean isBetterKnown(
+            Sensor ours, long theirResiduals, @Nullable Radar theirRadar, Bearings theirBearings) {
+        boolean isBetter = ours.bearings.alignment.equals(theirBearings.alignment)
+                ? theirResiduals > BETTER_KNOWN * ours.residuals
+                : theirBearings.outranks(ours.bearings);
+        return isBetter && (theirRadar == null || ours.siting.allows(theirRadar));
     }
 
     /** What is known of the rotating radars that are being heard, which is little enough to go with the ghosts. */
     public byte[] writeRadars() {
         var out = new ByteWriter();
         for (Sensor sensor : byName.values()) {
-            if (sensor.radar != null && clock.awakeMs() - sensor.heardAwakeMs < SILENCE_MS) {
-                sensor.radar.write(out.putInt(sensor.key).putVarint(sensor.residuals));
+            if ((sensor.radar != null || sensor.bearings.isTurned())
+                    && clock.awakeMs() - sensor.heardAwakeMs < SILENCE_MS) {
+                sensor.bearings.write(out.putInt(sensor.key).putVarint(sensor.residuals));
+                out.putByte(sensor.radar == null ? 0 : 1);
+                if (sensor.radar != null) {
+                    sensor.radar.write(out);
+                }
             }
         }
         return out.toBytes();
@@ -110,9 +119,11 @@ public final class Sensors {
         for (var in = new ByteReader(radars); in.remaining() > 0; ) {
             Sensor ours = withKey(in.getInt());
             long residuals = in.getVarint();
-            Radar theirs = new Radar().read(in, true);
-            if (ours != null && isBetterKnown(ours, residuals, theirs)) {
-                ours.radar = theirs;
+            Bearings bearings = new Bearings().read(in);
+            Radar theirs = in.getByte() == 0 ? null : new Radar().read(in, true);
+            if (ours != null && isBetterKnown(ours, residuals, theirs, bearings)) {
+                ours.radar = theirs == null ? ours.radar : theirs;
+                ours.bearings.adopt(bearings, clock.awakeMs());
             }
         }
     }

@@ -8,6 +8,8 @@ public enum Mishap {
     HEAVY_RAIN(Long.MAX_VALUE),
     /** The middle radar is turned by 0.7 degrees. */
     KNOCKED_RADAR(Long.MAX_VALUE),
+    /** Each radar is up to 5 degrees off. This holds from the start. */
+    MISALIGNED_RADARS(Long.MAX_VALUE),
     /** No radar reports, and none keeps a backlog. */
     SILENT_RADARS(15_000),
     /** Every report is lost. A run with no cluster also stops its trackers, and restores them afterwards. */

@@ -43,6 +43,7 @@ public final class Scenarios {
         add("coarse-sensor", SMALL, n -> mixed(n).with(Mishap.COARSE_SENSOR));
         add("heavy-rain", SMALL, n -> mixed(n).with(Mishap.HEAVY_RAIN));
         add("knocked-radar", SMALL, n -> mixed(n).with(Mishap.KNOCKED_RADAR));
+        add("misaligned-radars", SMALL, n -> mixed(n).with(Mishap.MISALIGNED_RADARS));
         add("silent-radars", SMALL, n -> mixed(n).with(Mishap.SILENT_RADARS));
         add("outage", SMALL, n -> mixed(n).with(Mishap.OUTAGE));
         add("delayed-relays", SMALL, n -> mixed(n).with(Mishap.DELAYED_RELAYS));

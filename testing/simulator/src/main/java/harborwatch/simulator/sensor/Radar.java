@@ -34,6 +34,7 @@ final class Radar implements Sensor {
     private static final double SHORTEST_SPLIT_HULL_M = 100;
     private static final double SPLIT_SHARE = 0.15;
     private static final int FICKLE_ONE_IN = 5;
+    private static final double MISALIGNED_DEG = 5;
     private static final double KNOCK_RAD = Math.toRadians(0.7);
     private static final double SQUALL_SIDE_M = 4_000;
     private static final double SQUALL_NEAR_Y = 2_000;
@@ -100,7 +101,9 @@ final class Radar implements Sensor {
         periodMs = usualPeriodMs;
         bearingErrorRad = Math.toRadians(random.nextDouble(0.1, 0.2));
         rangeBiasM = quirks.biasM() * random.nextDouble(-1, 1);
-        bearingBiasRad = Math.toRadians(quirks.biasM() / 100 * random.nextDouble(-1, 1));
+        double furthestOffDeg =
+                context.scenario().mishaps().contains(Mishap.MISALIGNED_RADARS) ? MISALIGNED_DEG : quirks.biasM() / 100;
+        bearingBiasRad = Math.toRadians(furthestOffDeg * random.nextDouble(-1, 1));
         clutterShare = quirks.clutter() * random.nextDouble();
         numbersScans = random.nextDouble() >= quirks.noScanShare();
         sectors = Stream.<List<Echo>>generate(ArrayList::new)

@@ -1,0 +1,255 @@
+package harborwatch.tracking.sensor;
+
+import java.util.stream.IntStream;
+import java.util.Objects;
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Numbers;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the turn and shift that put most of a sample of plots on ships. Each guess of one plot's ship fixes a point of the
+ * motion, and so does a known site. The other plots then vote for the angle. Places are in metres from one origin.
+ */
+final class TurnSearch {
+    static final double WIDEST_RAD = Math.toRadians(6);
+
+    private static final int BINS = 161;
+    private static final double BIN_RAD = 2 * WIDEST_RAD / (BINS - 1);
+    private static final double MATCH_SQUARED = 12;
+    /** How far a surveyed site may lie from the point about which the plots are turned. */
+    private static final double SITE_DOUBT_M = 600;
+
+    private static final int VOTING_PLOTS = 48;
+    private static final int MOST_VOTES = 2_000_000;
+    private static final int REFINED_GUESSES = 3;
+    private static final int REFINEMENTS = 3;
+    /** It is not known what share of a sensor's plots is of ships that have a transponder. */
+    private static final double[] NAMED_SHARES = {0.05, 0.2, 0.5, 0.9};
+
+    /** Where a ship was at a plot's time, how well that is known in m2, and how densely ships lie there. */
+    record Ship(long id, double east, double north, double variance, double perM2) {}
+
+    record Plot(Measurement place, List<Ship> inReach) {}
+
+    /** Clockwise about the origin, and then east and north. */
+    record Motion(double rad, double east, double north) {
+        static final Motion NONE = new Motion(0, 0, 0);
+
+        static Motion taking(double fromEast, double fromNorth, double toEast, double toNorth, double rad) {
+            var turn = new Motion(rad, 0, 0);
+            return new Motion(
+                    rad, toEast - turn.east(fromEast, fromNorth), toNorth - turn.north(fromEast, fromNorth));
+        }
+
+        double east(double fromEast, double fromNorth) {
+            return east + (1 - rad * rad / 2) * fromEast + rad * fromNorth;
+        }
+
+        double north(double fromEast, double fromNorth) {
+            return north + (1 - rad * rad / 2) * fromNorth - rad * fromEast;
+        }
+    }
+
+    /**
+     * @param evidence the log likelihood ratio against chance, less what the search's freedom is worth
+     * @param sigmaRad the angle's standard error
+     */
+    record Found(Motion motion, double evidence, double sigmaRad, int ships) {}
+
+    private record Guess(Motion motion, double votes) {}
+
+    private record Match(Plot plot, Measurement residual, double ratio) {}
+
+    private final List<Plot> plots;
+    private final @Nullable Measurement site;
+    private final Measurement scratch = new Measurement();
+
+    TurnSearch(List<Plot> plots, @Nullable Measurement site) {
+        this.plots = plots;
+        this.site = site;
+    }
+
+    /** The log likelihood ratio, against chance, of the plots as they lie. */
+    double evidenceUnturned() {
+        return evidence(match(Motion.NONE));
+    }
+
+    @Nullable
+    Found best() {
+        var guesses = new ArrayList<Guess>();
+        if (site != null) {
+            guesses.add(vote(site, new Ship(0, site.east, site.north, 0, 0), plots));
+        } else {
+            List<Plot> voters = IntStream.range(0, Math.min(plots.size(), VOTING_PLOTS))
+                    .mapToObj(voter -> plots.get(voter * plots.size() / Math.min(plots.size(), VOTING_PLOTS)))
+                    .toList();
+            int pairs = voters.stream().mapToInt(plot -> plot.inReach.size()).sum();
+            for (Plot plot : voters) {
+                if ((long) (guesses.size() + plot.inReach.size()) * pairs <= MOST_VOTES) {
+                    plot.inReach.forEach(ship -> guesses.add(vote(plot.place, ship, voters)));
+                }
+            }
+        }
+        return guesses.stream()
+                .sorted(Comparator.comparingDouble(Guess::votes).reversed())
+                .limit(REFINED_GUESSES)
+                .map(guess -> refine(guess.motion))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingDouble(Found::evidence))
+                .orElse(null);
+    }
+
+    /** A turn keeps each plot's distance from the anchor, so only ships at that distance from the anchor's have a vote. */
+    private Guess vote(Measurement anchor, Ship anchored, List<Plot> voters) {
+        double[] votes = new double[BINS];
+        for (Plot plot : voters) {
+            double east = plot.place.east - anchor.east;
+            double north = plot.place.north - anchor.north;
+            double rangeM = Math.sqrt(east * east + north * north) + 1;
+            double along = along(plot.place, east, north) + along(anchor, east, north) + anchored.variance;
+            double across = along(plot.place, north, -east) + along(anchor, north, -east) + anchored.variance;
+            for (Ship ship : plot.inReach) {
+                double toEast = ship.east - anchored.east;
+                double toNorth = ship.north - anchored.north;
+                double squared =
+                        square(Math.sqrt(toEast * toEast + toNorth * toNorth) - rangeM) / (along + ship.variance);
+                if (squared < MATCH_SQUARED && ship.id != anchored.id) {
+                    double rad = Math.atan2(north * toEast - east * toNorth, east * toEast + north * toNorth);
+                    double areaM2 = 2 * Math.PI * Math.sqrt((along + ship.variance) * (across + ship.variance));
+                    double gain = -Math.log(areaM2 * ship.perM2) - squared / 2;
+                    spread(votes, rad, Math.sqrt(across + ship.variance) / rangeM, gain);
+                }
+            }
+        }
+        int bin = Numbers.indexOfLargest(votes);
+        double rad = bin * BIN_RAD - WIDEST_RAD;
+        return new Guess(Motion.taking(anchor.east, anchor.north, anchored.east, anchored.north, rad), votes[bin]);
+    }
+
+    private static void spread(double[] votes, double rad, double sigmaRad, double gain) {
+        double middle = (rad + WIDEST_RAD) / BIN_RAD;
+        double sigma = Math.max(sigmaRad / BIN_RAD, 1);
+        double half = sigma * Math.sqrt(2 * Math.max(gain, 0));
+        for (int bin = (int) Math.max(Math.ceil(middle - half), 0); bin < Math.min(middle + half, BINS); bin++) {
+            votes[bin] += gain - square((bin - middle) / sigma) / 2;
+        }
+    }
+
+    /** The variance in a direction. */
+    private static double along(Measurement error, double east, double north) {
+        return (error.ee * east * east + 2 * error.en * east * north + error.nn * north * north)
+                / (east * east + north * north + 1);
+    }
+
+    /** Weighted least squares, with the ships matched anew each time. */
+    private @Nullable Found refine(Motion first) {
+        Motion motion = first;
+        for (int round = 1; ; round++) {
+            List<Match> matches = match(motion);
+            if (matches.size() < 2) {
+                return null;
+            }
+            var fit = new Normals();
+            matches.forEach(match -> fit.add(match.plot.place, match.residual));
+            if (site != null) {
+                double doubt = square(SITE_DOUBT_M * motion.rad) + 1;
+                var stays = new Measurement()
+                        .at(site.east - motion.east(site.east, site.north), site.north - motion.north(site.east, site.north))
+                        .spread(doubt, 0, doubt);
+                fit.add(site, stays);
+            }
+            if (round > REFINEMENTS) {
+                double freedom = Math.log1p(WIDEST_RAD / fit.sigmaRad()) + (site == null ? meanLogRatio(matches) : 0);
+                return new Found(motion, evidence(matches) - freedom, fit.sigmaRad(), matches.size());
+            }
+            motion = fit.improve(motion);
+        }
+    }
+
+    /** Some shift puts any one plot on a ship. */
+    private static double meanLogRatio(List<Match> matches) {
+        return matches.stream().mapToDouble(match -> Math.log1p(match.ratio)).average().orElseThrow() + 1;
+    }
+
+    /** A ship counts once, since one that lies by chance under a plot does so in every scan. */
+    private List<Match> match(Motion motion) {
+        Map<Long, Match> byShip = new HashMap<>();
+        for (Plot plot : plots) {
+            Measurement place = plot.place;
+            double east = motion.east(place.east, place.north);
+            double north = motion.north(place.east, place.north);
+            Match best = null;
+            long bestId = 0;
+            for (Ship ship : plot.inReach) {
+                scratch.at(ship.east - east, ship.north - north)
+                        .spread(place.ee + ship.variance, place.en, place.nn + ship.variance);
+                double squared = scratch.distanceSquared();
+                double ratio = squared < MATCH_SQUARED ? Math.exp(-scratch.cost(squared)) / ship.perM2 : 0;
+                if (ratio > (best == null ? 0 : best.ratio)) {
+                    var residual = new Measurement().at(scratch.east, scratch.north);
+                    best = new Match(plot, residual.spread(scratch.ee, scratch.en, scratch.nn), ratio);
+                    bestId = ship.id;
+                }
+            }
+            if (best != null) {
+                byShip.merge(bestId, best, (one, other) -> one.ratio > other.ratio ? one : other);
+            }
+        }
+        return List.copyOf(byShip.values());
+    }
+
+    private double evidence(List<Match> matches) {
+        return Arrays.stream(NAMED_SHARES)
+                .map(share -> (plots.size() - matches.size()) * Math.log(1 - share)
+                        + matches.stream()
+                                .mapToDouble(match -> Math.log(1 - share + share * match.ratio))
+                                .sum())
+                .max()
+                .orElseThrow();
+    }
+
+    /** The normal equations for a change of the shift and the angle. */
+    private static final class Normals {
+        private final Measurement shift = new Measurement();
+        private double eastByRad;
+        private double northByRad;
+        private double radByRad;
+        private double pullRad;
+
+        void add(Measurement place, Measurement residual) {
+            shift.at(
+                            shift.east + residual.weigh(1, 0, residual.east, residual.north),
+                            shift.north + residual.weigh(0, 1, residual.east, residual.north))
+                    .spread(
+                            shift.ee + residual.weigh(1, 0, 1, 0),
+                            shift.en + residual.weigh(1, 0, 0, 1),
+                            shift.nn + residual.weigh(0, 1, 0, 1));
+            eastByRad += residual.weigh(1, 0, place.north, -place.east);
+            northByRad += residual.weigh(0, 1, place.north, -place.east);
+            radByRad += residual.weigh(place.north, -place.east, place.north, -place.east);
+            pullRad += residual.weigh(place.north, -place.east, residual.east, residual.north);
+        }
+
+        double sigmaRad() {
+            return 1 / Math.sqrt(Math.max(radByRad - shift.weigh(eastByRad, northByRad, eastByRad, northByRad), 1));
+        }
+
+        Motion improve(Motion motion) {
+            double rad = square(sigmaRad()) * (pullRad - shift.weigh(eastByRad, northByRad, shift.east, shift.north));
+            double east = shift.east - eastByRad * rad;
+            double north = shift.north - northByRad * rad;
+            return new Motion(
+                    motion.rad + rad,
+                    motion.east + shift.weigh(1, 0, east, north),
+                    motion.north + shift.weigh(0, 1, east, north));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class MisalignedRadarTest {
+    private static final int STEP_MS = 250;
+    private static final int TURN_MS = 3_000;
+    private static final int ORIGIN_LON_E7 = 232_000_000;
+
+    private record Ship(int number, double eastM, double northM, double speedMps, double courseRad, boolean isNamed) {
+        double eastAt(long ms) {
+            return eastM + speedMps * Math.sin(courseRad) * ms / 1000;
+        }
+
+        double northAt(long ms) {
+            return northM + speedMps * Math.cos(courseRad) * ms / 1000;
+        }
+    }
+
+    private Random random = new Random(1);
+    private Desk desk = new Desk();
+    private List<Ship> ships = List.of();
+    private long elapsedMs;
+    private long doubledSinceMs;
+    private long longestDoubleMs;
+
+    @ParameterizedTest(name = "{0} ships within {1} km, {2} degrees off, times swept: {3}, {4} trackers")
+    @CsvSource({
+        "4,5,-3,true,1", "5,6,5,false,1", "6,4,1.5,true,1", "8,12,-4.8,true,1", "12,20,2,false,1", "20,15,0.7,true,1",
+        "60,15,4,true,1", "60,15,-2.5,false,1", "300,15,3.3,false,1", "600,18,-5,true,1", "30,12,4.5,false,2",
+        "200,15,-4,true,2"
+    })
+    void aRadarThatStartsDegreesOffIsAlignedBeforeItDoublesAShip(
+            int count, double reachKm, double offDeg, boolean isSwept, int trackers) {
+        for (int seed = 0; seed < Integer.getInteger("seeds", 3); seed++) {
+            launch(seed, count, reachKm, trackers);
+            play(70, () -> sweep("radar", offDeg, isSwept));
+            if (Boolean.getBoolean("al")) { if (longestDoubleMs > 10000 || shownInPlace() < 0.98*count) System.err.println(">> BAD " + count + " " + offDeg + " seed " + seed + " " + longestDoubleMs + " " + shownInPlace()); continue; }
+
+            assertThat(longestDoubleMs).as("seed %d", seed).isLessThanOrEqualTo(10_000);
+            assertThat(shownInPlace()).as("seed %d", seed).isGreaterThanOrEqualTo((long) (0.98 * count));
+        }
+    }
+
+    @Test
+    void soIsOneThatJoinsAnother() {
+        launch(1, 100, 12, 1);
+        play(40, () -> sweep("true", 0, true));
+        int everLive = desk.everLive.size();
+        List<Long> ids = desk.liveRows().stream().map(desk.picture.rows()::id).toList();
+        play(50, () -> {
+            sweep("true", 0, true);
+            sweep("new", -4, true);
+        });
+
+        assertThat(everLive).isEqualTo(100);
+        assertThat(longestDoubleMs).isLessThanOrEqualTo(10_000);
+        assertThat(desk.liveRows().stream().map(desk.picture.rows()::id)).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @Test
+    void aTakeoverKeepsTheAlignment() {
+        launch(2, 10, 10, 1);
+        play(40, () -> sweep("radar", 4, false));
+        int everLive = desk.everLive.size();
+        desk.failOver(0);
+        play(30, () -> sweep("radar", 4, false));
+
+        assertThat(desk.everLive).hasSize(everLive);
+        assertThat(shownInPlace()).isEqualTo(10);
+    }
+
+    @Test
+    void aRowOfDarkBoatsIsNotTakenForARowOfShipsThatTheRadarCannotSee() {
+        for (int second = 0; second < 90; second++) {
+            for (int boat = 0; boat < 12; boat++) {
+                desk.fix("ais", "mmsi:" + (240_000_100 + boat), 600 * boat, 0, 0, 0);
+                if (second % 3 == 0) {
+                    desk.report("radar", 600 * boat + 10 * random.nextGaussian(), 900 + 10 * random.nextGaussian());
+                }
+            }
+            desk.play(0, 1, _ -> {});
+        }
+
+        assertThat(desk.liveRows()).hasSize(24);
+    }
+
+    /** Of more than a few ships, half have no transponder. */
+    private void launch(int seed, int count, double reachKm, int trackers) {
+        random = new Random(1_000L * count + seed);
+        desk = new Desk(391_000_000, ORIGIN_LON_E7, trackers, (_, lonE7) -> lonE7 > ORIGIN_LON_E7 ? trackers - 1 : 0);
+        elapsedMs = doubledSinceMs = longestDoubleMs = 0;
+        ships = IntStream.range(0, count)
+                .mapToObj(number -> {
+                    double rangeM = 1000 * reachKm * Math.sqrt(random.nextDouble(0.1, 1));
+                    double bearing = random.nextDouble(2 * Math.PI);
+                    return new Ship(
+                            number,
+                            rangeM * Math.sin(bearing),
+                            rangeM * Math.cos(bearing),
+                            number % 3 == 0 ? 0 : random.nextDouble(2, 9),
+                            random.nextDouble(2 * Math.PI),
+                            number < 6 || number % 2 == 0);
+                })
+                .toList();
+    }
+
+    private void play(int seconds, Runnable radars) {
+        for (int step = 0; step < seconds * 1000 / STEP_MS; step++) {
+            for (Ship ship : ships) {
+                if (ship.isNamed && (elapsedMs + 1_750L * ship.number) % 10_000 == 0) {
+                    desk.fix(
+                            "ais",
+                            "mmsi:" + (240_000_100 + ship.number),
+                            ship.eastAt(elapsedMs) + 5 * random.nextGaussian(),
+                            ship.northAt(elapsedMs) + 5 * random.nextGaussian(),
+                            (float) ship.speedMps,
+                            (float) Math.toDegrees(ship.courseRad));
+                    desk.stateError(8);
+                }
+            }
+            radars.run();
+            desk.step();
+            elapsedMs += STEP_MS;
+            doubledSinceMs = desk.liveRows().size() > ships.size() ? doubledSinceMs : elapsedMs;
+            longestDoubleMs = Math.max(longestDoubleMs, elapsedMs - doubledSinceMs);
+        }
+    }
+
+    /** A radar whose plots all have their scan's time cannot be surveyed. */
+    private void sweep(String name, double offDeg, boolean isSwept) {
+        for (Ship ship : ships) {
+            double east = ship.eastAt(elapsedMs);
+            double north = ship.northAt(elapsedMs);
+            long litMs = isSwept ? (long) ((Math.atan2(-east, -north) / (2 * Math.PI) + 0.5) * TURN_MS) : 0;
+            long agoMs = Math.floorMod(elapsedMs - litMs, TURN_MS);
+            if (agoMs < STEP_MS && random.nextDouble() < 0.9) {
+                double rangeM = Math.hypot(east, north) + 12 * random.nextGaussian();
+                double bearing = Math.atan2(east, north) + Math.toRadians(offDeg + 0.15 * random.nextGaussian());
+                Observations batch = desk.report(name, rangeM * Math.sin(bearing), rangeM * Math.cos(bearing));
+                batch.scan[batch.size() - 1] = (elapsedMs - litMs + TURN_MS) / TURN_MS;
+                desk.stateError((float) Math.max(12, rangeM * Math.toRadians(0.15)));
+                desk.backdate(agoMs);
+            }
+        }
+    }
+
+    private long shownInPlace() {
+        List<Integer> rows = desk.liveRows();
+        return ships.stream()
+                .filter(ship -> rows.stream()
+                        .anyMatch(row -> desk.missM(row, ship.eastAt(elapsedMs), ship.northAt(elapsedMs)) < 150))
+                .count();
+    }
+}
