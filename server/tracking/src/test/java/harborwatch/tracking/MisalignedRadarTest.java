@@ -34,16 +34,24 @@ final class MisalignedRadarTest {
 
     @ParameterizedTest(name = "{0} ships within {1} km, {2} degrees off, times swept: {3}, {4} trackers")
     @CsvSource({
-        "4,5,-3,true,1", "5,6,5,false,1", "6,4,1.5,true,1", "8,12,-4.8,true,1", "12,20,2,false,1", "20,15,0.7,true,1",
-        "60,15,4,true,1", "60,15,-2.5,false,1", "300,15,3.3,false,1", "600,18,-5,true,1", "30,12,4.5,false,2",
+        "4,5,-3,true,1",
+        "5,6,5,false,1",
+        "6,4,1.5,true,1",
+        "8,12,-4.8,true,1",
+        "12,20,2,false,1",
+        "20,15,0.7,true,1",
+        "60,15,4,true,1",
+        "60,15,-2.5,false,1",
+        "300,15,3.3,false,1",
+        "600,18,-5,true,1",
+        "30,12,4.5,false,2",
         "200,15,-4,true,2"
     })
     void aRadarThatStartsDegreesOffIsAlignedBeforeItDoublesAShip(
             int count, double reachKm, double offDeg, boolean isSwept, int trackers) {
-        for (int seed = 0; seed < Integer.getInteger("seeds", 3); seed++) {
+        for (int seed = 0; seed < 3; seed++) {
             launch(seed, count, reachKm, trackers);
             play(70, () -> sweep("radar", offDeg, isSwept));
-            if (Boolean.getBoolean("al")) { if (longestDoubleMs > 10000 || shownInPlace() < 0.98*count) System.err.println(">> BAD " + count + " " + offDeg + " seed " + seed + " " + longestDoubleMs + " " + shownInPlace()); continue; }
 
             assertThat(longestDoubleMs).as("seed %d", seed).isLessThanOrEqualTo(10_000);
             assertThat(shownInPlace()).as("seed %d", seed).isGreaterThanOrEqualTo((long) (0.98 * count));

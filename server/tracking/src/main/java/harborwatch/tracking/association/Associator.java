@@ -1,6 +1,5 @@
 package harborwatch.tracking.association;
 
-import harborwatch.tracking.sensor.Aligner;
 import harborwatch.model.Correction.Target;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
@@ -13,6 +12,7 @@ import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.identity.FixAssociator;
 import harborwatch.tracking.identity.NamelessRelays;
+import harborwatch.tracking.sensor.Aligner;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Changes;

@@ -162,6 +162,7 @@ public final class Ghosts {
             }
         }
         sensors.adoptRadars(in.getLastBlob());
+        var _ = messageFor(neighbour);
     }
 
     /** By neighbour. */
@@ -175,7 +176,9 @@ public final class Ghosts {
         announced.clear();
         var taken = new TreeMap<Integer, byte[]>();
         messages.forEach((neighbour, message) -> {
-            if (message.rows.size() + message.withdrawn.size() + message.redirections.size() > 0) {
+            if (message.rows.size() + message.withdrawn.size() + message.redirections.size() > 0
+                    // A neighbour can get a misaligned radar's plots of ships that are far from its edge.
+                    || (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS && sensors.isAnyTurned())) {
                 taken.put(neighbour, seal(message));
             }
         });

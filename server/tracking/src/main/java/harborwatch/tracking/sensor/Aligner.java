@@ -1,9 +1,8 @@
 package harborwatch.tracking.sensor;
 
-import harborwatch.tracking.state.Changes;
-import harborwatch.model.Status;
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.model.Status;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
@@ -12,6 +11,7 @@ import harborwatch.tracking.sensor.Bearings.Sampled;
 import harborwatch.tracking.sensor.TurnSearch.Found;
 import harborwatch.tracking.sensor.TurnSearch.Motion;
 import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -175,7 +175,8 @@ public final class Aligner {
             return;
         }
         bearings.evidence = found.evidence();
-        var turn = new Alignment(origin.latE7, origin.lonE7, (float) motion.rad(), (float) motion.east(), (float) motion.north());
+        var turn = new Alignment(
+                origin.latE7, origin.lonE7, (float) motion.rad(), (float) motion.east(), (float) motion.north());
         sensor.align(bearings.alignment.then(turn));
         bearings.turnedAwakeMs = clock.awakeMs();
         tracks.forEach(track -> endIfMisplaced(track, sensor, turn));
@@ -187,7 +188,8 @@ public final class Aligner {
                 && (track.spanMs() < YOUNG_MS || track.sensorRun >= SOLE_RUN)
                 && !(track.isGhost() || track.isCandidate() || track.hasIdentity())
                 && !(track.isInDistress() || track.isSuppressed() || track.label != null)
-                && turn.wayFrom(new Position().set(track.latE7, track.lonE7), offset).length()
+                && turn.wayFrom(new Position().set(track.latE7, track.lonE7), offset)
+                                .length()
                         > LEAST_SIGMAS * track.lastErrorM) {
             changes.finish(track, Status.ENDED, 0);
         }
@@ -198,7 +200,8 @@ public final class Aligner {
         double rad = Math.abs(motion.rad());
         return rad > LEAST_SIGMAS * found.sigmaRad()
                 && rad < TurnSearch.WIDEST_RAD + LEAST_SIGMAS * found.sigmaRad()
-                && (site != null || (found.ships() > 2 && Math.hypot(motion.east(), motion.north()) < 2 * FURTHEST_M * rad));
+                && (site != null
+                        || (found.ships() > 2 && Math.hypot(motion.east(), motion.north()) < 2 * FURTHEST_M * rad));
     }
 
     /** Sensors come due together, so that the ships are listed once for all. */
@@ -212,8 +215,7 @@ public final class Aligner {
         Measurement error = plot.error();
         Measurement place = place(origin, plot.latE7(), plot.lonE7()).spread(error.ee, error.en, error.nn);
         double rangeM = site == null ? FURTHEST_M : Math.hypot(place.east - site.east, place.north - site.north);
-        double reachM =
-                Math.min(TurnSearch.WIDEST_RAD * rangeM + 3 * Math.sqrt(error.ee + error.nn), WIDEST_REACH_M);
+        double reachM = Math.min(TurnSearch.WIDEST_RAD * rangeM + 3 * Math.sqrt(error.ee + error.nn), WIDEST_REACH_M);
         var near = new ArrayList<Heard>();
         SEARCHED.cover(plot.latE7(), plot.lonE7(), reachM, reachM, tiles);
         tiles.forEach(tile -> near.addAll(ships.getOrDefault(tile, List.of())));
@@ -228,7 +230,9 @@ public final class Aligner {
         }
         return new TurnSearch.Plot(
                 place,
-                near.stream().map(ship -> at(plot.timeMs(), ship, origin, aroundPerM2)).toList());
+                near.stream()
+                        .map(ship -> at(plot.timeMs(), ship, origin, aroundPerM2))
+                        .toList());
     }
 
     private TurnSearch.Ship at(long timeMs, Heard ship, Position origin, double aroundPerM2) {

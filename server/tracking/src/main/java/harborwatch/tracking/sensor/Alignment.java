@@ -32,7 +32,8 @@ record Alignment(int originLatE7, int originLonE7, float rad, float eastM, float
             return next;
         }
         Offset way = next.wayFrom(new Position().set(originLatE7, originLonE7).move(eastM, northM), new Offset());
-        return new Alignment(originLatE7, originLonE7, rad + next.rad, eastM + (float) way.east, northM + (float) way.north);
+        return new Alignment(
+                originLatE7, originLonE7, rad + next.rad, eastM + (float) way.east, northM + (float) way.north);
     }
 
     /** How far it moves a place. */

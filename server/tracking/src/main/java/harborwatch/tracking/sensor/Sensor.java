@@ -250,7 +250,9 @@ public final class Sensor {
                 (float) residuals,
                 clockS.isSettled() ? (float) (clockS.value() * 1000) : Float.NaN,
                 radar == null ? Float.NaN : (float) radar.rangeM.value(),
-                radar == null ? Float.NaN : (float) Math.toDegrees(radar.bearingRad.value() - bearings.alignment.rad()));
+                radar == null
+                        ? Float.NaN
+                        : (float) Math.toDegrees(radar.bearingRad.value() - bearings.alignment.rad()));
     }
 
     /** How many later scans at a place fell in the sensor's last silence, or before it. */
@@ -265,8 +267,10 @@ public final class Sensor {
     /** Its progress is left out: it is as of now, and the reader will see for itself. */
     void write(ByteWriter out, long awakeMs) {
         out.putVarint(residuals)
-                .putByte(
-                        (radar == null ? 0 : IS_RADAR | HAS_TURN) | (hasHeavyClutter() ? HAS_CLUTTER : 0) | HAS_STRAYS | HAS_BEARINGS);
+                .putByte((radar == null ? 0 : IS_RADAR | HAS_TURN)
+                        | (hasHeavyClutter() ? HAS_CLUTTER : 0)
+                        | HAS_STRAYS
+                        | HAS_BEARINGS);
         if (radar != null) {
             radar.write(out);
         }

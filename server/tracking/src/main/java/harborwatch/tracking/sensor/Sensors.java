@@ -35,6 +35,7 @@ public final class Sensors {
     private final Map<String, Sensor> byName = new LinkedHashMap<>();
     private final Int2ObjectOpenHashMap<Sensor> byKey = new Int2ObjectOpenHashMap<>(64, 0.4f);
     private int patches;
+    private boolean isAnyTurned;
     private long forgotAwakeMs;
     private LongSet resumedTiles = new LongOpenHashSet();
 
@@ -128,6 +129,10 @@ public final class Sensors {
         }
     }
 
+    public boolean isAnyTurned() {
+        return isAnyTurned;
+    }
+
     /** By tile, the patch of one of the radars that watch it. */
     public Long2ObjectMap<Patch> radarPatches() {
         var watched = new Long2ObjectOpenHashMap<Patch>();
@@ -154,6 +159,7 @@ public final class Sensors {
             forgetUnused();
         }
         byName.values().forEach(sensor -> sensor.upkeep(elapsedMs));
+        isAnyTurned = byName.values().stream().anyMatch(sensor -> sensor.bearings.isTurned());
         var groups = new LinkedHashMap<Sensor, List<Bias>>();
         for (Sensor sensor : byName.values()) {
             Sensor compared = withKey(sensor.comparedKey);

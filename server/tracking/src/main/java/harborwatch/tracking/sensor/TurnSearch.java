@@ -1,7 +1,5 @@
 package harborwatch.tracking.sensor;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.geometry.Measurement;
@@ -12,6 +10,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +45,7 @@ final class TurnSearch {
 
         static Motion taking(double fromEast, double fromNorth, double toEast, double toNorth, double rad) {
             var turn = new Motion(rad, 0, 0);
-            return new Motion(
-                    rad, toEast - turn.east(fromEast, fromNorth), toNorth - turn.north(fromEast, fromNorth));
+            return new Motion(rad, toEast - turn.east(fromEast, fromNorth), toNorth - turn.north(fromEast, fromNorth));
         }
 
         double east(double fromEast, double fromNorth) {
@@ -162,7 +161,9 @@ final class TurnSearch {
             if (site != null) {
                 double doubt = square(SITE_DOUBT_M * motion.rad) + 1;
                 var stays = new Measurement()
-                        .at(site.east - motion.east(site.east, site.north), site.north - motion.north(site.east, site.north))
+                        .at(
+                                site.east - motion.east(site.east, site.north),
+                                site.north - motion.north(site.east, site.north))
                         .spread(doubt, 0, doubt);
                 fit.add(site, stays);
             }
@@ -176,7 +177,11 @@ final class TurnSearch {
 
     /** Some shift puts any one plot on a ship. */
     private static double meanLogRatio(List<Match> matches) {
-        return matches.stream().mapToDouble(match -> Math.log1p(match.ratio)).average().orElseThrow() + 1;
+        return matches.stream()
+                        .mapToDouble(match -> Math.log1p(match.ratio))
+                        .average()
+                        .orElseThrow()
+                + 1;
     }
 
     /** A ship counts once, since one that lies by chance under a plot does so in every scan. */

@@ -55,6 +55,7 @@ class ScenariosTest {
         "storm-mixed,500,100,97,95",
         "coarse-sensor,500,70,99,98",
         "heavy-rain,500,70,99,98",
+        "misaligned-radars,500,70,99,98",
         "knocked-radar,500,70,99,98",
         "silent-radars,500,80,98,96",
         "outage,500,80,95,91",
