@@ -17,6 +17,7 @@
   <modules>
     <module>testing/support</module>
     <module>server/model</module>
+    <module>server/alerts</module>
     <module>server/tracking</module>
     <module>server/stream</module>
     <module>server/raft</module>

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One version of an alert, which is one occurrence that the watch must see to. Times are the cluster's.
  *
+ * @param previous the origin of the version before, unless this cluster has published none
  * @param emergency {@link Emergency#NONE} unless it is a call of distress
  * @param track 0 if none is known
  * @param sensor the one whose report raised it
@@ -25,6 +26,7 @@ public record Alert(
         long id,
         long version,
         Origin origin,
+        @Nullable Origin previous,
         Cause on,
         Priority priority,
         Emergency emergency,

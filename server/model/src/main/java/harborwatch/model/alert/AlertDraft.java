@@ -17,6 +17,7 @@ public final class AlertDraft {
 
     public long version = 1;
     public Origin origin;
+    public @Nullable Origin previous;
     public Priority priority;
     public Emergency emergency = Emergency.NONE;
     public long track;
@@ -45,6 +46,7 @@ public final class AlertDraft {
     AlertDraft(Alert alert) {
         this(alert.id(), alert.on(), alert.priority(), alert.raisedMs(), alert.origin());
         version = alert.version();
+        previous = alert.previous();
         emergency = alert.emergency();
         track = alert.track();
         identity = alert.identity();
@@ -68,6 +70,7 @@ public final class AlertDraft {
                 id,
                 version,
                 origin,
+                previous,
                 on,
                 priority,
                 emergency,

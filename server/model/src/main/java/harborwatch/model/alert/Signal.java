@@ -1,6 +1,7 @@
 package harborwatch.model.alert;
 
 import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,5 +35,10 @@ public record Signal(
             throw new IllegalArgumentException(
                     "a signal needs an identity or a place, and an emergency only if it is a call: " + type);
         }
+    }
+
+    /** {@link Identity#NONE} if it has none. */
+    public long identityKey() {
+        return identity == null ? Identity.NONE : Identity.keyOf(identity);
     }
 }

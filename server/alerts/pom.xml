@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.harborwatch</groupId>
+    <artifactId>harbor-watch</artifactId>
+    <version>0.10.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>harbor-watch-alerts</artifactId>
+  <description>Decides what the watch is alerted to: a plain library with no logs or clocks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-test-support</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,204 @@
+package harborwatch.alerts;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Sections;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.Alert.Note;
+import harborwatch.model.alert.AlertCodec;
+import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Priority;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** An alert of distress, with all that is needed to decide on it and that no reader sees. */
+final class Case {
+    /** The oldest of the system's own go first, and then the oldest. */
+    static final int MOST_NOTES = 100;
+
+    /** No report is saved from further ahead. A later time is that of a cluster's clock that has since been corrected. */
+    static final long MOST_AHEAD_MS = 10_000;
+
+    private static final long TURN_MS = 60_000;
+    private static final List<Emergency> GRAVEST_FIRST = List.of(
+            Emergency.SQUAWK_7500,
+            Emergency.MAN_OVERBOARD,
+            Emergency.EPIRB,
+            Emergency.SART,
+            Emergency.SQUAWK_7700,
+            Emergency.DISTRESS,
+            Emergency.SQUAWK_7600,
+            Emergency.NONE);
+
+    private static final int TIMES = 1;
+    private static final int NAMES = 2;
+    private static final int WITNESSES = 3;
+    private static final int CANCELLED = 4;
+    private static final int HELD = 5;
+
+    final AlertDraft alert;
+    final Witnesses witnesses = new Witnesses();
+
+    /** The last version that was published. */
+    @Nullable
+    Alert published;
+
+    /** Until then it is not published, since an alert for the same call is on its way here. */
+    long heldUntilMs;
+
+    /** The track that it is anchored to, or 0. The alert goes on naming one that has ended. */
+    long track;
+
+    /** The token or the sensor whose room it takes. */
+    String source = "";
+
+    // The identities that it was called under, that its craft sends, and that a supervisor has given that.
+    long calledAs = Identity.NONE;
+    long sends = Identity.NONE;
+    long given = Identity.NONE;
+
+    /** When the newest of its calls was made, and when it was last signalled. */
+    long saidMs;
+
+    long heardMs;
+
+    /** When it was cancelled, or 0, and by which sensor's clock. */
+    long cancelledMs;
+
+    String cancelledBy = "";
+
+    private Emergency formerEmergency = Emergency.NONE;
+    private long emergencyMs;
+
+    Case(AlertDraft alert) {
+        this.alert = alert;
+    }
+
+    boolean isOpen() {
+        return alert.closed == null;
+    }
+
+    boolean isActive() {
+        return isOpen() && alert.isActive;
+    }
+
+    /** It stands for the calls that had no room. */
+    boolean isStorm() {
+        return alert.count > 0;
+    }
+
+    boolean answersTo(long identity) {
+        return identity != Identity.NONE && (identity == calledAs || identity == sends || identity == given);
+    }
+
+    /** Returns true if it had times from a wrong clock. */
+    boolean bringBackTo(long nowMs) {
+        boolean isAhead =
+                LongStream.of(saidMs, heardMs, cancelledMs, heldUntilMs).anyMatch(ms -> ms > nowMs + MOST_AHEAD_MS);
+        if (isAhead) {
+            saidMs = Math.min(saidMs, nowMs - 1);
+            heardMs = Math.min(heardMs, nowMs);
+            cancelledMs = Math.min(cancelledMs, nowMs);
+            heldUntilMs = 0;
+        }
+        return isAhead;
+    }
+
+    /** A new kind is shown at once. If the one before then comes again, both are being sent, and the graver stays. */
+    void signal(Emergency emergency, long nowMs) {
+        boolean takesTurns = emergency == formerEmergency && nowMs - emergencyMs < TURN_MS;
+        if (!takesTurns || isGraver(emergency)) {
+            emergencyMs = nowMs;
+            show(emergency, nowMs);
+        }
+    }
+
+    boolean isGraver(Emergency emergency) {
+        return GRAVEST_FIRST.indexOf(emergency) < GRAVEST_FIRST.indexOf(alert.emergency);
+    }
+
+    void show(Emergency emergency, long nowMs) {
+        if (emergency != alert.emergency) {
+            formerEmergency = alert.emergency;
+            alert.emergency = emergency;
+            alert.priority = Priority.EMERGENCY;
+            alert.escalatedIn = published == null ? 0 : published.version() + 1;
+            soundAgain(nowMs);
+        }
+    }
+
+    /** An acknowledgement does not cover what its officer could not know. It stays on record as a note. */
+    void soundAgain(long nowMs) {
+        if (alert.acknowledged != null) {
+            note(Alert.SYSTEM, "This has changed since %s acknowledged it.".formatted(alert.acknowledged.by()), nowMs);
+            alert.acknowledged = null;
+        }
+    }
+
+    /** Does nothing if that author has written it before. */
+    void note(String by, String text, long timeMs) {
+        if (alert.notes.stream()
+                .anyMatch(note -> note.by().equals(by) && note.text().equals(text))) {
+            return;
+        }
+        alert.notes.add(new Note(by, timeMs, text));
+        if (alert.notes.size() > MOST_NOTES) {
+            alert.notes.remove(alert.notes.stream()
+                    .filter(note -> note.by().equals(Alert.SYSTEM))
+                    .findFirst()
+                    .orElse(alert.notes.getFirst()));
+        }
+    }
+
+    byte[] encode() {
+        var out = new ByteWriter();
+        out.putSection(TIMES, times -> {
+            times.putLong(saidMs).putLong(heardMs);
+            times.putLong(emergencyMs).putByte(formerEmergency.ordinal());
+        });
+        out.putSection(
+                NAMES,
+                names ->
+                        names.putString(source).putLong(calledAs).putLong(sends).putLong(given));
+        out.putSection(WITNESSES, witnesses::write);
+        if (cancelledMs != 0) {
+            out.putSection(CANCELLED, body -> body.putLong(cancelledMs).putString(cancelledBy));
+        }
+        if (published == null) {
+            out.putSection(HELD, body -> body.putLong(heldUntilMs).putBlob(AlertCodec.encode(alert.toAlert())));
+        }
+        return out.toBytes();
+    }
+
+    static Case decode(byte[] bytes, @Nullable Alert published) {
+        Sections sections = Sections.read("a case of distress", new ByteReader(bytes), HELD);
+        ByteReader held = sections.reader(HELD);
+        long heldUntilMs = published == null ? held.getLong() : 0;
+        var found = new Case((published == null ? AlertCodec.decode(held.getBlob()) : published).draft());
+        found.published = published;
+        found.heldUntilMs = heldUntilMs;
+
+        ByteReader times = sections.reader(TIMES);
+        found.saidMs = times.getLong();
+        found.heardMs = times.getLong();
+        found.emergencyMs = times.getLong();
+        found.formerEmergency = AlertCodec.oneOf(Emergency.values(), times);
+
+        ByteReader names = sections.reader(NAMES);
+        found.source = names.getString();
+        found.calledAs = names.getLong();
+        found.sends = names.getLong();
+        found.given = names.getLong();
+
+        found.witnesses.read(sections.reader(WITNESSES));
+        if (sections.has(CANCELLED)) {
+            ByteReader cancelled = sections.reader(CANCELLED);
+            found.cancelledMs = cancelled.getLong();
+            found.cancelledBy = cancelled.getString();
+        }
+        return found;
+    }
+}

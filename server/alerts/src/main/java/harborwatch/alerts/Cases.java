@@ -1,0 +1,150 @@
+package harborwatch.alerts;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import harborwatch.model.Identity;
+import harborwatch.model.TableRow;
+import harborwatch.model.Tables;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.Alert.Origin;
+import harborwatch.model.alert.AlertCodec;
+import harborwatch.model.alert.AlertRows;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's cases, each of which is two rows with one anchor: the alert, and the rest. However often a case changes in a step,
+ * its alert gets at most one new version.
+ */
+final class Cases {
+    private final int shard;
+    private final Tables tables;
+    private final Map<Long, Case> byId = new LinkedHashMap<>();
+    // These two may have more than is so.
+    private final SetMultimap<Long, Case> byIdentity = LinkedHashMultimap.create();
+    private final SetMultimap<Long, Case> byTrack = LinkedHashMultimap.create();
+
+    private final SequencedSet<Case> changed = new LinkedHashSet<>();
+    private final Map<Case, Integer> leaving = new LinkedHashMap<>();
+
+    Cases(int shard, Tables tables) {
+        this.shard = shard;
+        this.tables = tables;
+    }
+
+    /** Takes in a row of {@link Table#CASES} that is new here, or has a new anchor. */
+    Case load(TableRow.Key key) {
+        TableRow row = Objects.requireNonNull(tables.get(key));
+        TableRow alert = tables.get(AlertRows.keyOf(key.id()));
+        Case loaded = Case.decode(row.payload(), alert == null ? null : AlertRows.decode(alert));
+        loaded.track = row.track();
+        byId.put(key.id(), loaded);
+        index(loaded);
+        return loaded;
+    }
+
+    void add(Case raised) {
+        byId.put(raised.alert.id, raised);
+        touch(raised);
+    }
+
+    /** Call it after each change. */
+    void touch(Case which) {
+        changed.add(which);
+        index(which);
+    }
+
+    void send(Case which, int toShard) {
+        leaving.put(which, toShard);
+        touch(which);
+    }
+
+    void delete(Case which) {
+        byId.remove(which.alert.id);
+        changed.remove(which);
+        tables.delete(keyOf(which));
+        tables.delete(AlertRows.keyOf(which.alert.id));
+    }
+
+    @Nullable
+    Case withId(long id) {
+        Case found = byId.get(id);
+        return found != null && isHere(found) ? found : null;
+    }
+
+    List<Case> answeringTo(long identity) {
+        return byIdentity.get(identity).stream()
+                .filter(one -> isHere(one) && one.answersTo(identity))
+                .toList();
+    }
+
+    List<Case> onTrack(long track) {
+        return byTrack.get(track).stream()
+                .filter(one -> isHere(one) && one.track == track)
+                .toList();
+    }
+
+    /** Also forgets those that have left. */
+    List<Case> all() {
+        byId.values().removeIf(one -> !isHere(one));
+        byIdentity.values().removeIf(one -> !isHere(one));
+        byTrack.entries().removeIf(entry -> !isHere(entry.getValue()) || entry.getValue().track != entry.getKey());
+        return List.copyOf(byId.values());
+    }
+
+    /** Those that have changed in this step. */
+    Set<Case> changed() {
+        return changed;
+    }
+
+    /** Ends the step. */
+    void save(Origin origin) {
+        for (Case one : changed) {
+            Alert published = one.published;
+            if (published == null ? origin.timeMs() >= one.heldUntilMs : !published.equals(one.alert.toAlert())) {
+                one.alert.version += published == null ? 0 : 1;
+                one.alert.previous = published == null ? null : published.origin();
+                one.alert.origin = origin;
+                one.published = one.alert.toAlert();
+            }
+            if (one.published != null) {
+                put(one, AlertRows.keyOf(one.alert.id), AlertCodec.encode(one.published));
+            }
+            put(one, keyOf(one), one.encode());
+        }
+        changed.clear();
+        leaving.clear();
+    }
+
+    private void put(Case one, TableRow.Key key, byte[] payload) {
+        tables.put(
+                one.track == 0
+                        ? TableRow.onShard(key, leaving.getOrDefault(one, shard), payload)
+                        : TableRow.onTrack(key, one.track, payload));
+    }
+
+    private void index(Case one) {
+        for (long identity : new long[] {one.calledAs, one.sends, one.given}) {
+            if (identity != Identity.NONE) {
+                byIdentity.put(identity, one);
+            }
+        }
+        if (one.track != 0) {
+            byTrack.put(one.track, one);
+        }
+    }
+
+    private boolean isHere(Case one) {
+        return byId.get(one.alert.id) == one && (changed.contains(one) || tables.get(keyOf(one)) != null);
+    }
+
+    private static TableRow.Key keyOf(Case one) {
+        return new TableRow.Key(Table.CASES, one.alert.id, 0);
+    }
+}

@@ -1,0 +1,94 @@
+package harborwatch.alerts;
+
+import harborwatch.model.Condition;
+import harborwatch.model.Correction;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Signal;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A signal, with what its way here says of it.
+ *
+ * @param track the one that it is listed on, under its id at the end of the step; 0 if that has ended
+ * @param statesAge if not, it is dated by its report, which is only roughly when it was made
+ * @param speedMps NaN unless its report has a velocity, as a transponder's has
+ */
+record Heard(Signal signal, long track, boolean statesAge, float speedMps) {
+    private static final float ASSUMED_ERROR_M = 100;
+
+    /** The signals among the observations that a record applies, whatever became of their positions. */
+    static List<Heard> in(Turn turn) {
+        var all = new ArrayList<Heard>(0);
+        Observations rows = turn.observations().rows();
+        Map<Long, Long> successors = null;
+        for (int row = 0; row < rows.size(); row++) {
+            char condition = Condition.withBeacon(rows.condition[row], rows.identity[row]);
+            if (condition != Condition.NONE && isSignal(turn.observations(), row, condition)) {
+                successors = successors == null ? successorsIn(turn) : successors;
+                long track = lastOf(turn.observations().track(row), successors);
+                all.add(new Heard(
+                        signalOf(rows, row, condition, turn.nowMs()),
+                        track,
+                        rows.hasSignalAge(row),
+                        rows.speedMps[row]));
+            }
+        }
+        return all;
+    }
+
+    private static boolean isSignal(TrackedObservations applied, int row, char condition) {
+        return (Condition.emergency(condition) != Emergency.NONE || Condition.cancels(condition))
+                && applied.track(row) != TrackedObservations.NO_TRACK
+                && !applied.rows().sensor[row].startsWith(Correction.SENSOR_PREFIX);
+    }
+
+    private static Signal signalOf(Observations rows, int row, char condition, long nowMs) {
+        long ageMs = rows.time[row] - rows.signalTime(row);
+        return new Signal(
+                Condition.cancels(condition) ? Signal.Type.CANCELLATION : Signal.Type.CALL,
+                Condition.emergency(condition),
+                rows.sensor[row],
+                Identity.text(rows.identity[row], rows.identityText[row]),
+                rows.signalTime(row),
+                nowMs - ageMs,
+                new Place(rows.latE7[row], rows.lonE7[row], rows.errM[row] > 0 ? rows.errM[row] : ASSUMED_ERROR_M),
+                null);
+    }
+
+    /** By each id that the step has ended, the one that goes on for it, or 0. */
+    private static Map<Long, Long> successorsIn(Turn turn) {
+        var successors = new HashMap<Long, Long>();
+        TrackRows changes = turn.changes();
+        for (int row = 0; row < changes.size(); row++) {
+            if (changes.status(row).isFinal()) {
+                successors.put(changes.id(row), changes.status(row) == Status.MERGED ? changes.mergedInto(row) : 0);
+            }
+        }
+        turn.successions().forEach(succession -> successors.put(succession.from(), succession.to()));
+        // A survivor that is here has changed in the same step. Any other is another shard's.
+        var changed = new LongOpenHashSet(changes.size());
+        for (int row = 0; row < changes.size(); row++) {
+            changed.add(changes.id(row));
+        }
+        successors.replaceAll((_, next) -> changed.contains((long) next) ? next : 0);
+        return successors;
+    }
+
+    private static long lastOf(long track, Map<Long, Long> successors) {
+        long last = track;
+        for (int left = successors.size(); successors.containsKey(last); left--) {
+            last = left == 0 ? 0 : successors.get(last);
+        }
+        return last;
+    }
+}

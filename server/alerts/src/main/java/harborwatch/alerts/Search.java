@@ -1,0 +1,88 @@
+package harborwatch.alerts;
+
+import harborwatch.alerts.Mail.Letter;
+import harborwatch.model.Identity;
+import harborwatch.model.alert.Craft;
+import harborwatch.model.alert.Fleet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Takes an alert that has no track to its craft. Its shard asks all others again and again, and sends the alert to one that has
+ * found the identity. Nothing here has to outlast a takeover.
+ */
+final class Search {
+    private static final long ASKS_EVERY_MS = 1_000;
+    private static final long ASKS_FOR_STALE_EVERY_MS = 10_000;
+
+    private record Seeker(int shard, long askedMs) {}
+
+    private final int shard;
+    private final Cases cases;
+    private final Mail mail;
+    private final Map<Long, Seeker> seekers = new HashMap<>();
+    private long askedMs;
+
+    Search(int shard, Cases cases, Mail mail) {
+        this.shard = shard;
+        this.cases = cases;
+        this.mail = mail;
+    }
+
+    static boolean seeks(Case one) {
+        return one.isActive() && one.track == 0 && one.calledAs != Identity.NONE;
+    }
+
+    /** Gives a case the track of its craft, if that is here. */
+    void lookHere(Case one, Fleet fleet) {
+        List<Craft> found = seeks(one) ? Craft.distinct(fleet.answeringTo(one.calledAs)) : List.of();
+        if (!found.isEmpty()) {
+            one.track = found.getFirst().track();
+            cases.touch(one);
+        }
+    }
+
+    void ask(List<Case> all, long nowMs) {
+        seekers.values().removeIf(seeker -> nowMs - seeker.askedMs > 2 * ASKS_FOR_STALE_EVERY_MS);
+        List<Case> seeking = all.stream().filter(Search::seeks).toList();
+        boolean isUrgent = seeking.stream().anyMatch(one -> !one.alert.isStale);
+        if (!seeking.isEmpty() && nowMs - askedMs >= (isUrgent ? ASKS_EVERY_MS : ASKS_FOR_STALE_EVERY_MS)) {
+            askedMs = nowMs;
+            for (Letter letter : mail.toAll()) {
+                letter.sought.clear();
+                seeking.forEach(one -> letter.sought.add(one.calledAs));
+            }
+        }
+    }
+
+    void askAtOnce(Case raised) {
+        if (seeks(raised)) {
+            mail.toAll().forEach(letter -> letter.sought.add(raised.calledAs));
+        }
+    }
+
+    void read(Letter letter, Fleet fleet, long nowMs) {
+        for (long identity : letter.sought) {
+            seekers.put(identity, new Seeker(letter.from, nowMs));
+            // Two shards that seek one craft have alerts for one call, which meet on the lower.
+            boolean seeksToo =
+                    shard < letter.from && cases.answeringTo(identity).stream().anyMatch(Search::seeks);
+            if (seeksToo || !fleet.answeringTo(identity).isEmpty()) {
+                mail.to(letter.from).found.add(identity);
+            }
+        }
+        for (long identity : letter.found) {
+            cases.answeringTo(identity).stream().filter(Search::seeks).forEach(one -> cases.send(one, letter.from));
+        }
+    }
+
+    /** Sends for the alert that another shard has for this identity. Returns false if none is known. */
+    boolean sendFor(long identity) {
+        Seeker seeker = seekers.remove(identity);
+        if (seeker != null) {
+            mail.to(seeker.shard).found.add(identity);
+        }
+        return seeker != null;
+    }
+}

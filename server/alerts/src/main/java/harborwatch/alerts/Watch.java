@@ -1,0 +1,211 @@
+package harborwatch.alerts;
+
+import harborwatch.alerts.Mail.Letter;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.TableRow;
+import harborwatch.model.Tables;
+import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.Alert.Origin;
+import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Finding;
+import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Signal;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Decides one shard's alerts, a record at a time. Deterministic and single-threaded. All that must last is in the shard's
+ * {@link Tables}, so it is committed with the tracks and goes where they go.
+ *
+ * <ol>
+ *   <li>Every call has an alert, unless it is known to be over. Only a person closes one, or a merge with another.
+ *   <li>One occurrence has one alert, whose version rises with each change.
+ *   <li>A track shows an emergency only while its alert does.
+ * </ol>
+ */
+public final class Watch {
+    /** No time ends a closed alert, so that a wrong clock cannot delete one. */
+    public static final int MOST_CLOSED = 20_000;
+
+    private static final long REVIEW_MS = 500;
+    private static final long TRIM_MS = 30_000;
+
+    private final int shard;
+    private final Tables tables;
+    private final Consumer<Alert> onCrowdedOut;
+    private final Cases cases;
+    private final Mail mail;
+    private final Search search;
+    private final Raiser raiser;
+    private final Cancellations cancellations;
+    private final Canceller canceller;
+    private final Calls calls;
+    private final Casualties casualties;
+    private final Queries queries;
+
+    /** The tracks that may be out of step with their alerts. */
+    private final SortedSet<Long> unsettled = new TreeSet<>();
+
+    private long reviewedMs;
+    private long trimmedMs;
+
+    /**
+     * @param newIds gives ids that no shard has used
+     * @param onCrowdedOut gets each closed alert that is dropped to keep {@link #MOST_CLOSED}
+     */
+    public Watch(int shard, Tables tables, IntSupplier shardCount, LongSupplier newIds, Consumer<Alert> onCrowdedOut) {
+        this.shard = shard;
+        this.tables = tables;
+        this.onCrowdedOut = onCrowdedOut;
+        cases = new Cases(shard, tables);
+        mail = new Mail(shard, tables, shardCount);
+        search = new Search(shard, cases, mail);
+        raiser = new Raiser(cases, search, newIds);
+        cancellations = new Cancellations(shard, tables);
+        canceller = new Canceller(cases, cancellations, mail);
+        calls = new Calls(cases, cancellations, raiser);
+        casualties = new Casualties(cases, raiser);
+        queries = new Queries(cases, calls, canceller);
+        tables.rows(Table.CASES).forEach(row -> cases.load(row.key()));
+    }
+
+    /** For a new tracker: all the tracks that it has been given. */
+    public void resume(TrackRows tracks) {
+        noteCasualties(tracks);
+        cases.all().forEach(one -> unsettled.add(one.track));
+    }
+
+    /** Call it once the tables have followed the step's tracks. Returns a finding for each query. */
+    public List<Finding> step(Turn turn, Fleet fleet) {
+        long nowMs = turn.nowMs();
+        takeArrivals(fleet, nowMs);
+        if (nowMs - reviewedMs >= REVIEW_MS) {
+            review(fleet, nowMs);
+        }
+        for (Letter letter : mail.take()) {
+            letter.cancellations.forEach(cancellation -> canceller.take(cancellation, fleet, nowMs));
+            search.read(letter, fleet, nowMs);
+        }
+        Set<Long> answered = hear(Heard.in(turn), fleet, nowMs);
+        List<Supplier<Finding>> findings = turn.queries().stream()
+                .map(query -> queries.answer(query, fleet, nowMs))
+                .toList();
+
+        noteCasualties(turn.changes());
+        cases.changed().forEach(one -> unsettled.add(one.track));
+        unsettled.remove(0L);
+        unsettled.forEach(track -> casualties.reconcile(track, answered.contains(track), fleet, nowMs));
+        unsettled.clear();
+
+        if (turn.versionSkip() > 0) {
+            skipVersions(turn.versionSkip());
+        }
+        cases.save(new Origin(shard, turn.sequence(), nowMs));
+        mail.post();
+        return findings.stream().map(Supplier::get).toList();
+    }
+
+    private void takeArrivals(Fleet fleet, long nowMs) {
+        var keys = new LinkedHashSet<TableRow.Key>();
+        Stream.concat(tables.arrived().stream(), tables.moved().stream())
+                .map(TableRow::key)
+                .filter(key -> key.table() == Table.CASES)
+                .forEach(keys::add);
+        for (Case one : keys.stream().map(cases::load).toList()) {
+            casualties.noteAnchor(one);
+            search.lookHere(one, fleet);
+            canceller.catchUp(one, fleet, nowMs);
+            if (Search.seeks(one)) {
+                casualties.unite(
+                        cases.answeringTo(one.calledAs).stream()
+                                .filter(Search::seeks)
+                                .toList(),
+                        nowMs);
+            }
+        }
+    }
+
+    /** Returns the tracks on which a call was found to be over. */
+    private Set<Long> hear(List<Heard> signals, Fleet fleet, long nowMs) {
+        var answered = new TreeSet<Long>();
+        for (Heard heard : signals) {
+            Signal signal = heard.signal();
+            if (signal.type() == Signal.Type.CANCELLATION) {
+                canceller.hear(heard, fleet, nowMs);
+                continue;
+            }
+            Ruling ruling = calls.hear(signal, heard.track(), signal.sensor(), fleet, nowMs);
+            if (ruling.result() == Result.OVER) {
+                answered.add(heard.track());
+            }
+        }
+        return answered;
+    }
+
+    private void noteCasualties(TrackRows tracks) {
+        for (int row = 0; row < tracks.size(); row++) {
+            if (tracks.condition(row) != Condition.NONE
+                    && Condition.emergency(tracks.condition(row)) != Emergency.NONE) {
+                unsettled.add(tracks.id(row));
+            }
+        }
+    }
+
+    private void review(Fleet fleet, long nowMs) {
+        reviewedMs = nowMs;
+        List<Case> all = cases.all();
+        for (Case one : all) {
+            search.lookHere(one, fleet);
+            boolean wasAhead = one.bringBackTo(nowMs);
+            boolean isStale = one.isActive() && nowMs - one.heardMs >= Casualties.HOLD_MS;
+            if (wasAhead || one.published == null || (one.isActive() && isStale != one.alert.isStale)) {
+                one.alert.isStale = isStale;
+                cases.touch(one);
+            }
+        }
+        search.ask(all, nowMs);
+        raiser.recount(all);
+        if (nowMs - trimmedMs >= TRIM_MS) {
+            trimmedMs = nowMs;
+            cancellations.trim();
+            trimClosed(all);
+        }
+    }
+
+    private void trimClosed(List<Case> all) {
+        List<Case> crowdedOut = all.stream()
+                .filter(one -> !one.isOpen())
+                .sorted(Comparator.comparingLong(Watch::closedMs).reversed())
+                .skip(MOST_CLOSED)
+                .toList();
+        for (Case closed : crowdedOut) {
+            onCrowdedOut.accept(closed.alert.toAlert());
+            cases.delete(closed);
+        }
+    }
+
+    private static long closedMs(Case closed) {
+        return Objects.requireNonNull(closed.alert.closed).timeMs();
+    }
+
+    private void skipVersions(long skip) {
+        for (Case one : cases.all()) {
+            if (one.published != null && !one.published.isClosed()) {
+                one.alert.version += skip;
+                cases.touch(one);
+            }
+        }
+    }
+}

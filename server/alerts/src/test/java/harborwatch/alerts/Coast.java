@@ -1,0 +1,252 @@
+package harborwatch.alerts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.NavStatus;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.Succession;
+import harborwatch.model.TableRow;
+import harborwatch.model.Tables;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.AlertOutcome;
+import harborwatch.model.alert.AlertRows;
+import harborwatch.model.alert.Craft;
+import harborwatch.model.alert.Finding;
+import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Query;
+import harborwatch.model.alert.Query.Mode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Three shards' alerts over tracks that a test sets by hand. Every version that is published is checked against the one before. */
+final class Coast {
+    private static final int SHARDS = 3;
+    private static final long STEP_MS = 100;
+
+    long nowMs = 1_800_000_000_000L;
+    /** The newest version of every alert that was ever published. */
+    final Map<Long, Alert> alerts = new TreeMap<>();
+
+    final List<Alert> crowdedOut = new ArrayList<>();
+    /** If set, every step is a new worker's. */
+    boolean forgets;
+
+    private final List<Shard> shards =
+            IntStream.range(0, SHARDS).mapToObj(Shard::new).toList();
+    private final Map<Long, Ship> ships = new TreeMap<>();
+    private long lastId;
+    private long sequence;
+
+    /** A track. */
+    final class Ship {
+        long id = ++lastId;
+        int shard;
+        final String identity;
+        final Place place;
+        Emergency emergency = Emergency.NONE;
+        private long timeMs = nowMs;
+
+        private Ship(int shard, String identity, Place place) {
+            this.shard = shard;
+            this.identity = identity;
+            this.place = place;
+        }
+
+        /** Gives the batch whose last row the report is. */
+        Observations reports(String sensor, Emergency signalled) {
+            TrackedObservations applied = shards.get(shard).applied;
+            int row = applied.rows().add(sensor, ++sequence, nowMs, place.latE7(), place.lonE7());
+            applied.rows().setIdentity(row, identity);
+            applied.rows().condition[row] = Condition.with(Condition.NONE, signalled);
+            applied.tracks().add(id);
+            emergency = emergency == Emergency.NONE ? signalled : emergency;
+            timeMs = nowMs;
+            write(Status.LIVE);
+            return applied.rows();
+        }
+
+        void cancels(String sensor) {
+            Observations rows = reports(sensor, Emergency.NONE);
+            rows.condition[rows.size() - 1] = Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
+        }
+
+        void ends() {
+            write(Status.ENDED);
+            ships.remove(id);
+        }
+
+        void mergesInto(Ship survivor) {
+            TrackRows changes = shards.get(shard).changes;
+            changes.setMergedInto(write(Status.MERGED), survivor.id);
+            ships.remove(id);
+            survivor.write(Status.LIVE);
+        }
+
+        void takesANewId() {
+            long oldId = id;
+            ends();
+            id = ++lastId;
+            ships.put(id, this);
+            write(Status.LIVE);
+            shards.get(shard).successions.add(new Succession(oldId, id));
+        }
+
+        /** Only between steps. */
+        void crossesTo(int other) {
+            Tables from = shards.get(shard).tables;
+            for (TableRow row : from.onTrack(id)) {
+                from.release(row.key());
+                shards.get(other).inbox.add(row);
+            }
+            shard = other;
+            write(Status.LIVE);
+        }
+
+        private int write(Status status) {
+            TrackRows changes = shards.get(shard).changes;
+            int row = changes.add(id);
+            changes.setHead(row, 1, status, Kind.VESSEL, 0);
+            changes.setPosition(row, timeMs, place.latE7(), place.lonE7(), place.errM(), Float.NaN);
+            changes.setCondition(row, Condition.with(Condition.NONE, emergency));
+            return row;
+        }
+
+        private Craft craft() {
+            return new Craft(
+                    id, identity, Identity.keyOf(identity), emergency, place, 0, timeMs, timeMs, true, false, 0);
+        }
+    }
+
+    static Place north(double metres) {
+        return new Place(391_000_000 + (int) (metres * 90), 232_000_000, 10);
+    }
+
+    Ship ship(int shard, String identity, double northM) {
+        var ship = new Ship(shard, identity, north(northM));
+        ships.put(ship.id, ship);
+        return ship;
+    }
+
+    AlertOutcome tell(int shard, AlertCommand command) {
+        return tellAll(shard, List.of(command)).getFirst();
+    }
+
+    List<AlertOutcome> tellAll(int shard, List<? extends AlertCommand> commands) {
+        commands.forEach(command -> shards.get(shard).queries.add(new Query(command, Mode.ANYWAY)));
+        step();
+        return shards.get(shard).findings.stream()
+                .map(finding -> Objects.requireNonNull(finding.outcome()))
+                .toList();
+    }
+
+    void step() {
+        shards.forEach(Shard::step);
+        nowMs += STEP_MS;
+    }
+
+    /** Only the last seconds have steps. */
+    void pass(long durationMs) {
+        long endMs = nowMs + durationMs;
+        nowMs = Math.max(nowMs, endMs - 3_000);
+        while (nowMs < endMs) {
+            step();
+        }
+    }
+
+    List<Alert> active() {
+        return alerts.values().stream().filter(Alert::isActive).toList();
+    }
+
+    Alert only() {
+        assertThat(alerts).hasSize(1);
+        return alerts.values().iterator().next();
+    }
+
+    int storedAlerts() {
+        return shards.stream()
+                .mapToInt(shard -> shard.tables.rows(AlertRows.TABLE).size())
+                .sum();
+    }
+
+    private final class Shard implements Fleet {
+        private final int number;
+        private final TrackRows changes = new TrackRows();
+        private final TrackedObservations applied = new TrackedObservations();
+        private final List<Succession> successions = new ArrayList<>();
+        private final List<Query> queries = new ArrayList<>();
+        private final List<TableRow> inbox = new ArrayList<>();
+        private final Tables tables = new Tables(List.of());
+        private @Nullable Watch watch;
+        private List<Finding> findings = List.of();
+
+        Shard(int number) {
+            this.number = number;
+        }
+
+        void step() {
+            if (watch == null || forgets) {
+                watch = new Watch(number, tables, () -> SHARDS, () -> ++lastId, crowdedOut::add);
+                watch.resume(new TrackRows());
+            }
+            inbox.forEach(tables::adopt);
+            inbox.clear();
+            tables.follow(changes, successions);
+            findings = watch.step(new Turn(++sequence, nowMs, changes, applied, successions, queries, 0), this);
+            for (TableRow row : List.copyOf(tables.changed())) {
+                if (row.shard() >= 0 && row.shard() != number) {
+                    tables.release(row.key());
+                    shards.get(row.shard()).inbox.add(row);
+                }
+            }
+            AlertRows.in(tables.takeChanges().puts()).forEach(this::check);
+            changes.clear();
+            applied.clear();
+            successions.clear();
+            queries.clear();
+        }
+
+        private void check(Alert alert) {
+            Alert before = alerts.put(alert.id(), alert);
+            if (alert.origin().sequence() != sequence) {
+                assertThat(alert).isEqualTo(before);
+            } else if (before != null) {
+                assertThat(alert.version()).isEqualTo(before.version() + 1);
+                assertThat(alert.previous()).isEqualTo(before.origin());
+                assertThat(before.closed()).isIn(null, alert.closed());
+            }
+        }
+
+        @Override
+        public @Nullable Craft craft(long track) {
+            Ship ship = ships.get(track);
+            return ship == null || ship.shard != number ? null : ship.craft();
+        }
+
+        @Override
+        public List<Craft> answeringTo(long identity) {
+            return ships.values().stream()
+                    .filter(ship -> ship.shard == number && Identity.keyOf(ship.identity) == identity)
+                    .map(Ship::craft)
+                    .toList();
+        }
+
+        @Override
+        public void mark(long track, Emergency emergency, long heardMs) {
+            Objects.requireNonNull(ships.get(track)).emergency = emergency;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package harborwatch.model.alert;
+
+import harborwatch.model.Emergency;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A tracker's own tracks as the alerts see them, between the end of one step and the start of the next. */
+public interface Fleet {
+    /** For a record that no tracker has made. */
+    Fleet UNKNOWN = new Fleet() {
+        @Override
+        public @Nullable Craft craft(long track) {
+            return null;
+        }
+
+        @Override
+        public List<Craft> answeringTo(long identity) {
+            return List.of();
+        }
+
+        @Override
+        public void mark(long track, Emergency emergency, long heardMs) {}
+    };
+
+    /** Null for one that has ended or left. */
+    @Nullable
+    Craft craft(long track);
+
+    /** Those that send this identity, or have been given it. */
+    List<Craft> answeringTo(long identity);
+
+    /**
+     * Says whether a track is a casualty, and when that was last heard. If that is news, the track has a row with it among the
+     * changes of the step that has just ended.
+     */
+    void mark(long track, Emergency emergency, long heardMs);
+}

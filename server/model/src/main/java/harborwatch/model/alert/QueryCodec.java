@@ -1,0 +1,144 @@
+package harborwatch.model.alert;
+
+import static harborwatch.model.alert.AlertCodec.oneOf;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Emergency;
+import harborwatch.model.Sections;
+import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertCommand.Hear;
+import harborwatch.model.alert.AlertCommand.Restore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The form that queries and findings take between nodes. */
+public final class QueryCodec {
+    // Of a query.
+    private static final int MODE = 1;
+    private static final int HEAR = 2;
+    private static final int ACT = 3;
+    private static final int RESTORE = 4;
+    private static final int IDENTITY = 5;
+    private static final int PLACE = 6;
+    private static final int TEXT = 7;
+
+    // Of a finding.
+    private static final int HOLDING = 1;
+    private static final int RESULT = 2;
+    private static final int ALERT = 3;
+    private static final int CRAFT = 4;
+
+    private QueryCodec() {}
+
+    public static byte[] encode(Query query) {
+        var out = new ByteWriter();
+        out.putSection(MODE, body -> body.putByte(query.mode().ordinal()));
+        switch (query.command()) {
+            case Hear(Signal signal, String sender) -> {
+                out.putSection(HEAR, body -> {
+                    body.putByte(signal.type().ordinal())
+                            .putByte(signal.emergency().ordinal());
+                    body.putString(signal.sensor()).putLong(signal.saidMs()).putLong(signal.latestMs());
+                    body.putString(sender);
+                });
+                AlertCodec.putText(out, IDENTITY, signal.identity());
+                AlertCodec.putPlace(out, PLACE, signal.place());
+                AlertCodec.putText(out, TEXT, signal.text());
+            }
+            case Act act -> {
+                out.putSection(ACT, body -> {
+                    body.putByte(act.action().ordinal()).putVarint(act.alert());
+                    body.putVarint(act.version()).putString(act.by());
+                });
+                AlertCodec.putText(out, TEXT, act.note());
+            }
+            case Restore(Alert alert) -> out.putSection(RESTORE, body -> body.putBlob(AlertCodec.encode(alert)));
+        }
+        return out.toBytes();
+    }
+
+    public static Query decodeQuery(byte[] bytes) {
+        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), TEXT);
+        return new Query(commandIn(sections), oneOf(Query.Mode.values(), sections.reader(MODE)));
+    }
+
+    public static byte[] encode(Finding finding) {
+        var out = new ByteWriter();
+        out.putSection(HOLDING, body -> body.putByte(finding.holding().ordinal()));
+        AlertOutcome outcome = finding.outcome();
+        if (outcome != null) {
+            Alert alert = outcome.alert();
+            out.putSection(RESULT, body -> body.putByte(outcome.result().ordinal()));
+            if (alert != null) {
+                out.putSection(ALERT, body -> body.putBlob(AlertCodec.encode(alert)));
+            }
+        }
+        out.putSection(CRAFT, body -> finding.craft().forEach(craft -> write(craft, body)));
+        return out.toBytes();
+    }
+
+    public static Finding decodeFinding(byte[] bytes) {
+        Sections sections = Sections.read("an answer of the alerts", new ByteReader(bytes), CRAFT);
+        Alert alert =
+                sections.has(ALERT) ? AlertCodec.decode(sections.reader(ALERT).getBlob()) : null;
+        AlertOutcome outcome = sections.has(RESULT)
+                ? new AlertOutcome(oneOf(AlertOutcome.Result.values(), sections.reader(RESULT)), alert)
+                : null;
+        return new Finding(
+                outcome, oneOf(Finding.Holding.values(), sections.reader(HOLDING)), readCraft(sections.reader(CRAFT)));
+    }
+
+    private static AlertCommand commandIn(Sections sections) {
+        if (sections.has(RESTORE)) {
+            return new Restore(AlertCodec.decode(sections.reader(RESTORE).getBlob()));
+        }
+        String text = AlertCodec.text(sections, TEXT);
+        if (sections.has(ACT)) {
+            ByteReader in = sections.reader(ACT);
+            return new Act(oneOf(Action.values(), in), in.getVarint(), in.getVarint(), in.getString(), text);
+        }
+        ByteReader in = sections.reader(HEAR);
+        var signal = new Signal(
+                oneOf(Signal.Type.values(), in),
+                oneOf(Emergency.values(), in),
+                in.getString(),
+                AlertCodec.text(sections, IDENTITY),
+                in.getLong(),
+                in.getLong(),
+                AlertCodec.place(sections, PLACE),
+                text);
+        return new Hear(signal, in.getString());
+    }
+
+    private static void write(Craft craft, ByteWriter out) {
+        out.putVarint(craft.track()).putString(craft.identity() == null ? "" : craft.identity());
+        out.putLong(craft.sentIdentity()).putByte(craft.emergency().ordinal());
+        craft.place().write(out);
+        out.putFloat(craft.speedMps()).putLong(craft.timeMs()).putLong(craft.namedMs());
+        out.putByte(craft.isOnScreen() ? 1 : 0).putByte(craft.isOnlyCalled() ? 1 : 0);
+        out.putVarint(craft.suppressedFor());
+    }
+
+    private static List<Craft> readCraft(ByteReader in) {
+        var all = new ArrayList<Craft>();
+        while (in.remaining() > 0) {
+            long track = in.getVarint();
+            String identity = in.getString();
+            all.add(new Craft(
+                    track,
+                    identity.isEmpty() ? null : identity,
+                    in.getLong(),
+                    oneOf(Emergency.values(), in),
+                    Place.read(in),
+                    in.getFloat(),
+                    in.getLong(),
+                    in.getLong(),
+                    in.getByte() != 0,
+                    in.getByte() != 0,
+                    in.getVarint()));
+        }
+        return all;
+    }
+}
