@@ -78,8 +78,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- These tests mostly wait for clusters, so a large machine runs some side by side. -->
-          <forkCount>0.1C</forkCount>
           <systemPropertyVariables>
             <fork>0${surefire.forkNumber}</fork>
           </systemPropertyVariables>

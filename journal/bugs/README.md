@@ -1,6 +1,6 @@
 # Bugs
 
-There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../README.md#known-issues).
+There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md).
 
 ## Saved data
 
@@ -26,8 +26,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [missing-segment-taken-for-expiry](missing-segment-taken-for-expiry.md) | A replica that had lost a segment of observations answered without it | fixed |
 | [names-kept-for-fewer-ships](names-kept-for-fewer-ships.md) | The names of only about 65,000 ships were kept, where 100,000 are promised | fixed |
 | [newer-disk-returns-after-rewind](newer-disk-returns-after-rewind.md) | After all of a log's disks go back in time, a newer disk that is put back stops a shard, or throws out what has been saved since | fixed |
-| [read-only-restore-cannot-resume](read-only-restore-cannot-resume.md) | An interrupted restore from a folder that it cannot write to must begin anew if a backup has run since | **open** |
-| [reheard-name-not-restored](reheard-name-not-restored.md) | After a cluster has lost a ship's new name, a restore brings that back even if the old one has been posted again since | **open** |
+| [read-only-restore-cannot-resume](read-only-restore-cannot-resume.md) | An interrupted restore from a folder that it could not write to had to begin anew if a backup had run since | fixed |
+| [reheard-name-not-restored](reheard-name-not-restored.md) | After a cluster had lost a ship's new name, a restore brought that back even if the old one had been posted again since | fixed |
 | [restart-ends-wait-after-old-disks](restart-ends-wait-after-old-disks.md) | If nodes that booted from old disks were restarted while a shard waited for the others, ships could stay on two shards and be misplaced | fixed |
 | [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
 | [restore-beside-backup-cannot-finish](restore-beside-backup-cannot-finish.md) | A restore that overlapped a scheduled backup failed, and could not be run again | fixed |
@@ -54,7 +54,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
 | [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | fixed |
 | [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
-| [atak-cancel-after-feed-restart](atak-cancel-after-feed-restart.md) | ATAK's cancellation is lost if it names no sender and the feed has not heard its alert | **open** |
+| [atak-cancel-after-feed-restart](atak-cancel-after-feed-restart.md) | ATAK's cancellation is lost if it names no sender and the feed has not heard its alert | fixed |
 | [atak-cancel-after-reconnect](atak-cancel-after-reconnect.md) | ATAK's cancellation is lost if it comes on another connection than its alert | fixed |
 | [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
 | [backlog-loses-mayday](backlog-loses-mayday.md) | After a link stalls, an older DSC cancellation swallows a newer MAYDAY text | fixed |
@@ -63,6 +63,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [call-without-any-position](call-without-any-position.md) | A distress call that had no position was only logged, if its feed had never heard where the craft was | fixed |
 | [call-without-line-end-held](call-without-line-end-held.md) | On TCP, a distress sentence with no line end waits for the next sentence | fixed |
 | [calls-out-of-order-after-outage](calls-out-of-order-after-outage.md) | If the cluster is away or paused, or two feeds hear a ship, an alarm can stay on a ship that has cancelled, until it runs out | fixed |
+| [cancel-stalls-calls-beside-dead-shard](cancel-stalls-calls-beside-dead-shard.md) | Beside a dead shard, an old cancellation holds up a feed's new calls for up to 34 s | fixed |
 | [cancellation-dropped-beside-dead-shard](cancellation-dropped-beside-dead-shard.md) | A cancellation is confirmed, and dropped, while its ship's shard has no majority | fixed |
 | [cancellation-lost-at-shard-edge](cancellation-lost-at-shard-edge.md) | A saved cancellation ends no alarm if its rough position lies across a shard's edge | fixed |
 | [cancellation-misses-call-with-its-own-track](cancellation-misses-call-with-its-own-track.md) | A ship's cancellation does not end its call, if a wrong position gave that call a track of its own | fixed |
@@ -91,13 +92,18 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [dsc-cancel-never-reaches-track](dsc-cancel-never-reaches-track.md) | A cancelled DSC alert stays on the screen for half an hour if the boat has no AIS | fixed |
 | [dsc-cancel-read-as-alert](dsc-cancel-read-as-alert.md) | A ship's cancellation in format 12 is read as a new alert | fixed |
 | [dsc-expansion-ignored](dsc-expansion-ignored.md) | A boat without AIS is shown up to 2 km from where its DSC alert puts it | fixed |
+| [dsc-expansion-withdraws-another-alert](dsc-expansion-withdraws-another-alert.md) | With two radios on one UDP port, a ship's exact position can wipe out another ship's alert | fixed |
 | [dsc-relay-of-unknown-ship](dsc-relay-of-unknown-ship.md) | A relayed DSC alert is dropped if the ship in distress has no known MMSI | fixed |
 | [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed | **open** |
+| [early-cancellation-forgotten](early-cancellation-forgotten.md) | A cancelled call can still raise an alarm if its boat had no track and the call comes after its cancellation | **open** |
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
 | [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
+| [frozen-node-delays-call](frozen-node-delays-call.md) | A frozen node can delay a call without a position by 15 s | fixed |
 | [hours-old-call-raised-as-new](hours-old-call-raised-as-new.md) | An old call or cancellation without a position counted as new, whatever its age | fixed |
 | [identified-casualty-cannot-cancel](identified-casualty-cannot-cancel.md) | Once a supervisor has corrected a casualty's identity, no cancellation ends its alarm | fixed |
+| [identify-lets-stranger-cancel](identify-lets-stranger-cancel.md) | After a supervisor has identified a ship, another craft's cancellation ends its alarm | fixed |
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
+| [large-body-refused-with-its-distress](large-body-refused-with-its-distress.md) | In a flood, a body of over 32 KiB gets 503 unread, and the distress in it is lost | fixed |
 | [late-distress-not-renewed](late-distress-not-renewed.md) | Of several nameless casualties in a backlog only one was raised, and BaseStation lines over 7.5 minutes old were misdated | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
 | [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
@@ -109,10 +115,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [more-safety-texts-misjudged](more-safety-texts-misjudged.md) | "MOB MOB MOB" raised no alarm, and "ROGER MAYDAY" raised one | fixed |
 | [nameless-distress-never-ends](nameless-distress-never-ends.md) | The alarm of an aircraft with no identity never ends | fixed |
 | [namesake-cancels-anothers-alarm](namesake-cancels-anothers-alarm.md) | A cancellation from a second ship with the same MMSI, some kilometres off, ends the casualty's alarm | fixed |
-| [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | **open** |
+| [namesake-cancels-through-feed](namesake-cancels-through-feed.md) | A second ship with the same MMSI ends a real alarm when a feed hears its cancellation | fixed |
+| [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | fixed |
 | [new-call-stays-acknowledged](new-call-stays-acknowledged.md) | A new call comes up as acknowledged if the console missed the end of the one before | fixed |
 | [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
 | [old-cancellation-of-one-feed-ends-new-call](old-cancellation-of-one-feed-ends-new-call.md) | One feed's old cancellation ends a newer call that another feed heard | fixed |
+| [placed-cancellation-misses-its-call](placed-cancellation-misses-its-call.md) | An alarm can stay if its cancellation has a position and finds no track | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
 | [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
 | [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | **open** |
@@ -125,12 +133,17 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [silent-casualty-missing-from-playback-after-vouch](silent-casualty-missing-from-playback-after-vouch.md) | After a harmless vouch, a silent casualty or a ship at anchor is missing from playback | fixed |
 | [silent-distress-leaves-playback-api](silent-distress-leaves-playback-api.md) | Playback lacked a ship in distress that had been silent for over 10 minutes | fixed |
 | [six-console-windows-raise-no-alarm](six-console-windows-raise-no-alarm.md) | With the console open in six windows, none raises the distress bar, and all say LIVE | fixed |
+| [slow-feed-call-answered-over](slow-feed-call-answered-over.md) | A new call from a feed with a slow clock is taken for one that was cancelled, and never shown | fixed |
+| [slow-feed-cannot-cancel](slow-feed-cannot-cancel.md) | An alarm can stay after a feed with a slow clock has passed on its cancellation | fixed |
+| [slow-feed-placed-call-hidden](slow-feed-placed-call-hidden.md) | A new call with a position raises no alarm if its feed's slow clock dates it before the ship's last cancellation | fixed |
+| [slow-source-call-hidden](slow-source-call-hidden.md) | If a source states its own times and its clock is slow, its new call can be taken for a cancelled one, and its cancellation can miss | **open** |
 | [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | **open** |
 | [stalled-link-leaves-false-alarm](stalled-link-leaves-false-alarm.md) | A stalled link leaves or revives the alarm of a ship that has cancelled | fixed |
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
+| [unplaced-cancellation-ends-namesakes](unplaced-cancellation-ends-namesakes.md) | A cancellation without a position ends the alarm of every ship with its identity | fixed |
 | [woken-node-cancels-new-call](woken-node-cancels-new-call.md) | A node that wakes from a pause applies an old cancellation as new, and ends a real alarm | fixed |
 
-## Tokens and greedy clients
+## Tokens, keys and greedy clients
 
 | bug | what went wrong | state |
 | --- | --- | --- |
@@ -145,9 +158,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [d4-restore-revives-revoked-tokens](d4-restore-revives-revoked-tokens.md) | A restore brought back tokens that were revoked after the backup was made | fixed |
 | [d5-one-token-as-many-senders](d5-one-token-as-many-senders.md) | One token could take many senders' shares by changing its User-Agent | fixed |
 | [d6-later-namer-wins](d6-later-namer-wins.md) | Of two tokens that named one object within a second, the later won | fixed |
+| [data-folder-follows-umask](data-folder-follows-umask.md) | Other local users could read a data folder | fixed |
 | [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
 | [old-folder-ca-shuts-out-live-node](old-folder-ca-shuts-out-live-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that shut out a healthy member | fixed |
 | [old-folder-ca-trusts-removed-node](old-folder-ca-trusts-removed-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that trusted a removed node's key again | fixed |
+| [remove-fails-through-the-removed-node](remove-fails-through-the-removed-node.md) | `remove` exited with 1, and left `ca.pem` as it was, if `--url` named only the node to remove | fixed |
 | [reset-logs-internal-error](reset-logs-internal-error.md) | A client that reset its connection was logged as an internal error, with a stack trace | fixed |
 | [revocation-lost-by-vouch](revocation-lost-by-vouch.md) | After a vouch for old disks, a revoked token would have worked again even though a node had kept the revocation | fixed |
 | [revoked-token-after-crash](revoked-token-after-crash.md) | A revoked token worked again after all nodes had crashed, and could issue itself a successor | fixed |
@@ -157,8 +172,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [stale-node-brings-removed-one-back](stale-node-brings-removed-one-back.md) | A cut-off node that serves in a minority can put a removed node back on a sender's list | fixed |
 | [stalled-downloads-hang-node](stalled-downloads-hang-node.md) | Clients with no token could hang or end a node by not reading the console's script | fixed |
 | [stalled-uploads-shut-out-others](stalled-uploads-shut-out-others.md) | One sender's stalled uploads made an idle node refuse every other sender | fixed |
+| [stock-java-trusts-removed-node](stock-java-trusts-removed-node.md) | A Java program with the JDK's own trust manager accepts a removed node's key under the new `ca.pem` | **open** |
 | [tiny-chunks-exhaust-heap](tiny-chunks-exhaust-heap.md) | An upload in tiny chunks took a hundred times the memory that was counted for it | fixed |
 | [token-expiry-by-one-clock](token-expiry-by-one-clock.md) | One wrong clock of three kept expired tokens alive, and spoilt new ones | fixed |
+| [token-restore-revives-forgotten-revocation](token-restore-revives-forgotten-revocation.md) | `token restore` brought back a token that the same cluster had revoked under 0.6.0 | fixed |
+| [unknown-key-issues-unlimited-token](unknown-key-issues-unlimited-token.md) | A request for a token with a key that it did not know, such as `bbox`, got an unlimited token | fixed |
 
 ## Stalls
 
@@ -182,6 +200,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [full-disk-alert-says-vouch](full-disk-alert-says-vouch.md) | A nearly full disk raises an alert that calls the disk stale and offers a vouch | fixed |
 | [full-disk-leaves-abandoned-files](full-disk-leaves-abandoned-files.md) | Each time that the disk of a lone node fills completely, it leaves another `abandoned/` folder | fixed |
 | [full-newcomer-blocks-repair](full-newcomer-blocks-repair.md) | One node with a full disk stops the rebuilding of a dead node's copies | fixed |
+| [full-quota-stops-node](full-quota-stops-node.md) | A user's disk quota that runs out stops the node, where a full disk only makes it refuse observations | **open** |
 | [full-worker-slow-to-take-over](full-worker-slow-to-take-over.md) | On a busy machine, a worker near its limit of 500,000 tracks can take a little over 3 s to replace | **open** |
 | [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | fixed |
 | [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | unavoidable |
@@ -190,6 +209,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [leader-that-cannot-append](leader-that-cannot-append.md) | A node that loses only its large packets takes a shard, and holds it stopped | fixed |
 | [names-jam-controller](names-jam-controller.md) | With a coast's worth of names, the feeds jammed the controller, and revoking a token failed | fixed |
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
+| [platform-assumptions](platform-assumptions.md) | A node assumed a large machine, an English locale, a `/tmp` that allows programs, a trustworthy `/dev/shm` and no suspension | fixed |
 | [ready-behind-mtu-hole](ready-behind-mtu-hole.md) | A node that could not receive large packets said that it was ready, and answered every post with 503 | fixed |
 | [ready-with-full-disks](ready-with-full-disks.md) | /readyz says ready while full disks let nothing be saved | fixed |
 | [remove-hangs-beside-second-dead-node](remove-hangs-beside-second-dead-node.md) | With two of six nodes dead, removing one of them waits for ever | fixed |
@@ -233,6 +253,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
 | [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull that every scan splits for over 10 s is shown as two ships | unavoidable |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
+| [misaligned-radar-doubles-ships](misaligned-radar-doubles-ships.md) | A radar that started degrees off showed every ship twice | fixed |
 | [name-passes-in-a-radar-shadow](name-passes-in-a-radar-shadow.md) | A ship that goes into a radar's shadow loses its name to a boat 200 m away, until its next fixes | fixed |
 | [nameless-aircraft](nameless-aircraft.md) | A slow nameless aircraft that turns near another under a coarse radar can be found late, and a slow radar can still lose one | **open** |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
@@ -274,6 +295,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | **open** |
 | [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, some timely reports are refused: 0.6% on quiet cores, and 4% on a full machine | **open** |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
+| [flood-mark-outlasts-flush](flood-mark-outlasts-flush.md) | On a very busy machine, a sender stays refused after its flush has ended | fixed |
 
 ## Reads and the console
 
@@ -297,22 +319,33 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [console-7-double-click-on-undo](console-7-double-click-on-undo.md) | A double click on Undo dismisses the next correction | fixed |
 | [console-8-end-with-lost-reply](console-8-end-with-lost-reply.md) | An End whose reply is lost offers no Undo, and Cancel does not stop a slow Identify | fixed |
 | [console-says-live-when-far-behind](console-says-live-when-far-behind.md) | On a slow tunnel the console falls half a minute behind, and says LIVE | fixed |
+| [console-speaks-to-programs](console-speaks-to-programs.md) | Officers got the nodes' advice to programs, and some notes and fields misled them | fixed |
+| [corrections-out-of-sight](corrections-out-of-sight.md) | New refusals and Undo buttons appeared out of sight, and the next supervisor inherited them | fixed |
 | [cut-off-node-raises-wrong-alerts](cut-off-node-raises-wrong-alerts.md) | A node that was cut off raised SensorSilent for working sensors, and no alert named it | fixed |
 | [cut-playback-page-shows-other-time](cut-playback-page-shows-other-time.md) | A page of playback that was cut short gave tracks as they were after it | fixed |
+| [ended-track-leads-nowhere](ended-track-leads-nowhere.md) | An ended track's panel did not point to the ship's new track, and search did not say in words which had ended | fixed |
 | [ended-track-returns-from-old-transfer](ended-track-returns-from-old-transfer.md) | An ended track could return to views when the shard that it had left came back from an outage | fixed |
+| [export-holds-padded-area](export-holds-padded-area.md) | An export held the padded area that was loaded, and not the screen | fixed |
+| [export-misses-crossing-ship](export-misses-crossing-ship.md) | Exports and playback missed a ship that crossed the area between two reports | fixed |
+| [follow-overrides-link](follow-overrides-link.md) | Follow stayed on when a link was pasted, and pulled the map away | fixed |
 | [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
+| [health-learns-outages](health-learns-outages.md) | Health learnt to ignore a sensor that kept failing | fixed |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
 | [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later give versions from it that a client had already seen elsewhere | **open** |
 | [new-stream-skips-records-in-flight](new-stream-skips-records-in-flight.md) | A stream that began without a shard never got the reports that were in flight there, though they were saved later | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
+| [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
+| [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
 | [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
 | [playback-ghost-after-handoff](playback-ghost-after-handoff.md) | Playback showed a track in a box that it had left minutes before, if it had changed shard there | fixed |
 | [playback-ghosts-after-gap-in-restore](playback-ghosts-after-gap-in-restore.md) | After a restore with a gap, ships that had left the screens in it were played back as live after it | fixed |
 | [playback-ghosts-in-upgraded-restored-cluster](playback-ghosts-in-upgraded-restored-cluster.md) | A cluster that 0.6.0 had restored played the backup's ships back as shown after the backup | fixed |
+| [playback-hides-outage](playback-hides-outage.md) | Playback across an outage drew solid doubles, and did not say that the picture was frozen | fixed |
 | [playback-lists-ship-that-left](playback-lists-ship-that-left.md) | Playback listed a ship that had left the box before the span | fixed |
+| [playback-lists-tracks-not-shown](playback-lists-tracks-not-shown.md) | Playback and the console's export listed tracks that were on no screen in the period | fixed |
 | [playback-shows-new-track-early](playback-shows-new-track-early.md) | Playback can show a new ship some seconds before it was on any screen, if late reports came for that time | fixed |
 | [playback-shows-new-track-late](playback-shows-new-track-late.md) | Playback lacked a new ship's first seconds, if a late report came from the minute before | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
@@ -321,12 +354,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [restored-playback-shows-ghosts](restored-playback-shows-ghosts.md) | Playback of a restored cluster showed the backup's ships as live for ten minutes after it | fixed |
 | [restored-search-misses-parts](restored-search-misses-parts.md) | After a restore, a ship that was live at the backup is not found by a part of its identity or id | fixed |
 | [restored-track-goes-back-after-clock-step](restored-track-goes-back-after-clock-step.md) | After a restore, a step back of the clock made restored tracks go back in version, and cut their trails | fixed |
+| [restored-track-lacks-identity-corrected](restored-track-lacks-identity-corrected.md) | A restored track that was live at the backup no longer said that a supervisor had set its identity | fixed |
 | [search-lists-plots-merged-unseen](search-lists-plots-merged-unseen.md) | Search listed tracks as `merged` that were never on a screen | fixed |
 | [search-misses-ended-tracks](search-misses-ended-tracks.md) | Search found an ended track only by a whole identity or id, or by one of ten names | fixed |
+| [second-restore-of-old-restore-shows-ghosts](second-restore-of-old-restore-shows-ghosts.md) | A backup of a cluster that 0.6.0 had restored played the first backup's ships back as shown after it | fixed |
 | [sensor-counts-double-after-step-back](sensor-counts-double-after-step-back.md) | After the cluster's time had stepped back, a track's counts by sensor were too high for some seconds each minute | fixed |
 | [sensor-counts-low-after-early-handoff](sensor-counts-low-after-early-handoff.md) | A track's counts by sensor lacked the reports that it had had on another shard before it was first shown | fixed |
 | [sensor-counts-low-after-merge-into-silent-track](sensor-counts-low-after-merge-into-silent-track.md) | After a ship was merged into a silent track, the counts by sensor lacked its later reports | fixed |
-| [silent-ship-lost-after-gap-in-restore](silent-ship-lost-after-gap-in-restore.md) | After a restore with a gap just before the backup, playback omits a ship that was silent from before the gap until the backup | **open** |
+| [silent-ship-lost-after-gap-in-restore](silent-ship-lost-after-gap-in-restore.md) | After a restore with a gap, playback omitted silent ships from a time that it called whole | fixed |
 | [trail-point-too-soon-at-handoff](trail-point-too-soon-at-handoff.md) | Where a track changes shard or falls silent, its trail could have two points under 2 s apart | fixed |
 | [trail-points-under-2s-apart](trail-points-under-2s-apart.md) | A trail had points under 2 s apart at the turn of each minute | fixed |
 | [twice-restored-playback-shows-ghosts](twice-restored-playback-shows-ghosts.md) | After a second restore, playback showed the first backup's ships as live again | fixed |
@@ -396,3 +431,4 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [g3-overload-bounds-loosened](g3-overload-bounds-loosened.md) | Other bounds of the overload tests were loosened when the design changed | fixed |
 | [g7-small-worlds-bounds](g7-small-worlds-bounds.md) | A few small worlds look different in a cluster, and the tests allow for that and for broken worlds | **open** |
 | [g9-outage-test-avoids-neighbours](g9-outage-test-avoids-neighbours.md) | The test of a ten-minute outage had only ships that were 10 km apart | fixed |
+| [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |

@@ -10,15 +10,15 @@ import java.util.stream.IntStream;
 public final class FreePorts {
     private static final int MOST_NODES = 9;
 
-    /** A stopped node's port looks free, so test processes that run side by side keep to ranges of their own. */
-    private static final int FIRST = 2_000 + Integer.parseInt(System.getProperty("fork", "0")) % 8 * 3_500;
+    /** A stopped node's port looks free, so test processes that run side by side keep to ranges of their own, below 11,000. */
+    private static final int FIRST = 2_000 + Integer.parseInt(System.getProperty("fork", "0")) % 4 * 2_200;
 
     private FreePorts() {}
 
     /** A base port with room for nine nodes, below the range that the system hands to outgoing connections. */
     public static int base() {
         return new Random()
-                .ints(FIRST, FIRST + 2_500)
+                .ints(FIRST, FIRST + 1_800)
                 .filter(base -> IntStream.rangeClosed(1, MOST_NODES)
                         .flatMap(node -> IntStream.of(base + node, base + 300 + node))
                         .allMatch(FreePorts::isFree))

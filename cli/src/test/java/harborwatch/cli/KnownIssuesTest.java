@@ -1,0 +1,161 @@
+package harborwatch.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Holds the lists of bugs to their files in the journal, and those to the tests. {@code -Drewrite} writes the lists anew. */
+final class KnownIssuesTest {
+    private static final Path ROOT = Path.of("..");
+    private static final Pattern HEAD = Pattern.compile(
+            "# (.+)\\n\\n- State: (open|fixed|unavoidable)\\n- Kind: (\\w+)\\n- Found by: .+\\n- Test: (.+)\\n");
+    private static final Pattern MARK = Pattern.compile("@KnownBug\\(\\s*(?:value\\s*=\\s*)?\"([\\w-]+)\"");
+    private static final Pattern NAMED_TEST = Pattern.compile("`(\\w+Test)(?:\\.(\\w+))?`");
+
+    /** The worst first. */
+    private static final ImmutableMap<String, String> KINDS = ImmutableMap.of(
+            "data", "Saved data",
+            "distress", "Distress",
+            "access", "Tokens, keys and greedy clients",
+            "stalls", "Stalls",
+            "picture", "The picture",
+            "overload", "Overload",
+            "reads", "Reads and the console",
+            "feeds", "Clients and feeds",
+            "tests", "Tests and tools");
+
+    private record Bug(String name, String title, String state, String kind, String test) {}
+
+    private final List<Bug> bugs = new ArrayList<>();
+    /** By the class's simple name, which several modules may use. */
+    private final Map<String, String> testSources = new HashMap<>();
+
+    KnownIssuesTest() throws IOException {
+        for (Path file : filesIn("journal/bugs", ".md")) {
+            String name = file.getFileName().toString().replace(".md", "");
+            if (!name.equals("README")) {
+                var head = HEAD.matcher(Files.readString(file));
+                assertThat(head.lookingAt()).as("%s has the usual head", file).isTrue();
+                assertThat(KINDS).as(name).containsKey(head.group(3));
+                bugs.add(new Bug(name, head.group(1), head.group(2), head.group(3), head.group(4)));
+            }
+        }
+        for (String folder : List.of("cli", "server", "clients/client", "clients/feeds", "testing")) {
+            for (Path file : filesIn(folder, "Test.java")) {
+                String name = file.getFileName().toString().replace(".java", "");
+                testSources.merge(name, Files.readString(file), String::concat);
+            }
+        }
+        testSources.remove("ExpectedFailureTest");
+    }
+
+    @Test
+    void everyTestThatIsExpectedToFailShowsAnOpenBug() {
+        List<String> marked = testSources.values().stream()
+                .flatMap(source -> MARK.matcher(source).results())
+                .map(mark -> mark.group(1))
+                .toList();
+
+        assertThat(marked).isSubsetOf(inState("open").map(Bug::name).toList());
+    }
+
+    @Test
+    void everyOpenBugNamesATestThatIsExpectedToFailOrSaysWhyItHasNone() {
+        assertThat(inState("open").filter(bug -> !bug.test.startsWith("none") && !isShown(bug)))
+                .isEmpty();
+    }
+
+    @Test
+    void thePageOfKnownIssuesIsTrue() throws IOException {
+        Function<Bug, String> open =
+                bug -> "- %s ([cause](../journal/bugs/%s.md)). Test: %s.\n".formatted(bug.title, bug.name, bug.test);
+        String unavoidable = inState("unavoidable")
+                .map(bug -> "- %s ([why](../journal/bugs/%s.md)).\n".formatted(bug.title, bug.name))
+                .collect(joining());
+
+        check("docs/known-issues.md", """
+                # Known issues
+
+                These bugs are open, the worst kinds first. A test that is named here runs with the others, and is expected to fail.
+                %s
+                ## What cannot be fixed
+
+                %s""".formatted(byKind(inState("open").toList(), "", open), unavoidable));
+    }
+
+    @Test
+    void soIsTheJournalsIndex() throws IOException {
+        Function<Bug, String> row = bug -> "| [%s](%1$s.md) | %s | %s |\n"
+                .formatted(bug.name, bug.title, bug.state.equals("open") ? "**open**" : bug.state);
+
+        check("journal/bugs/README.md", """
+                # Bugs
+
+                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md).
+                %s""".formatted(
+                        byKind(bugs, "| bug | what went wrong | state |\n| --- | --- | --- |\n", row)));
+    }
+
+    private boolean isShown(Bug bug) {
+        return NAMED_TEST.matcher(bug.test).results().anyMatch(named -> {
+            String source = testSources.getOrDefault(named.group(1), "");
+            // A test that is named by its class alone shows several bugs together.
+            return named.group(2) == null
+                    ? MARK.matcher(source).find()
+                    : source.contains(named.group(2) + "(")
+                            && MARK.matcher(source)
+                                    .results()
+                                    .anyMatch(mark -> mark.group(1).equals(bug.name));
+        });
+    }
+
+    private Stream<Bug> inState(String state) {
+        return bugs.stream().filter(bug -> bug.state.equals(state));
+    }
+
+    private static String byKind(List<Bug> listed, String tableHead, Function<Bug, String> line) {
+        var text = new StringBuilder();
+        KINDS.forEach((kind, heading) -> {
+            String lines = listed.stream()
+                    .filter(bug -> bug.kind.equals(kind))
+                    .map(line)
+                    .collect(joining());
+            text.append(lines.isEmpty() ? "" : "\n## " + heading + "\n\n" + tableHead + lines);
+        });
+        return text.toString();
+    }
+
+    private static void check(String page, String expected) throws IOException {
+        if (Boolean.getBoolean("rewrite")) {
+            Files.writeString(ROOT.resolve(page), expected);
+        }
+        assertThat(ROOT.resolve(page)).as("run this test with -Drewrite").hasContent(expected);
+    }
+
+    private static List<Path> filesIn(String folder, String ending) throws IOException {
+        var found = new ArrayList<Path>();
+        try (Stream<Path> entries = Files.list(ROOT.resolve(folder))) {
+            for (Path entry : entries.sorted().toList()) {
+                String name = entry.getFileName().toString();
+                if (name.endsWith(ending)) {
+                    found.add(entry);
+                } else if (Files.isDirectory(entry) && !name.equals("target")) {
+                    found.addAll(filesIn(folder + "/" + name, ending));
+                }
+            }
+        }
+        return found;
+    }
+}
