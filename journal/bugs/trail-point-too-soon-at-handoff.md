@@ -14,7 +14,7 @@ Each chunk says which of its points are an earlier release's, and those stay. Af
 
 Fixing it as the minute is written was thought through again. It needs a change in the tracker, and would miss late reports at the turn of a minute.
 
-**The cost.** A trail can end under 2 s before the track's newest position, which the same reply gives. A gap at a seam can be up to 2 s longer than it was.
+**The cost.** A trail can end under 2 s before the track's newest position, which the same reply gives. A gap at a seam was up to 2 s longer, [until 0.10.0](trail-skips-point-at-handoff.md).
 Playback of a box sees no point outside it. So where a track crosses the box's edge and a seam within the same 2 s, it can differ from the trail by a point.
 
 After the fix, none of 20,594 points in a shorter run came too soon.

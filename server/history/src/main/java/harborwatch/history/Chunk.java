@@ -9,6 +9,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrailSpacing;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ public record Chunk(
         var kept = new ArrayList<Point>(points.size());
         for (Point point : points) {
             if (kept.isEmpty()
-                    || point.time() - kept.getLast().time() >= Minute.SHORTEST_GAP_MS
+                    || point.time() - kept.getLast().time() >= TrailSpacing.SHORTEST_GAP_MS
                     || point.time() <= firmUntil
                     || point.time() > until) {
                 kept.add(point);

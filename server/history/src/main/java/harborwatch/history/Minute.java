@@ -9,6 +9,7 @@ import harborwatch.model.RowBlock;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.model.TrailSpacing;
 import harborwatch.stream.commit.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -24,13 +25,6 @@ import java.util.List;
  */
 final class Minute {
     static final long LENGTH_MS = 60_000;
-
-    // A point is kept once the track has moved about 25 m, but not more or less often than this.
-    static final int SHORTEST_GAP_MS = 2_000;
-    static final int LONGEST_GAP_MS = 20_000;
-    private static final int MOVED_E6 = 225;
-    /** A latitude from which every track has moved. */
-    private static final int NOWHERE_E6 = 200_000_000;
 
     static final int NONE = -1;
     // For each slot: its newest point, and a copy of that point's time and place, which saves a cache miss.
@@ -49,7 +43,7 @@ final class Minute {
     /** In place of an identity: the track's rows must be recorded whole, until one is. */
     private static final int UNUSUAL = -1;
 
-    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE, 0, 0};
+    private static final int[] EMPTY_SLOT = {NONE, -TrailSpacing.LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE, 0, 0};
     private static final int POINT_INTS = 7;
 
     /** Minutes since 1970. */
@@ -153,7 +147,7 @@ final class Minute {
         if (identity != state[at + USUAL_IDENTITY]
                 || identity == UNUSUAL
                 || Phase.lookOf(status, flags, (char) rows.conditions[row]) != state[at + USUAL_LOOK]
-                || isHandedOver(flags)
+                || (flags & (TrackRows.FLAG_HANDED_OVER | TrackRows.FLAG_RESUMES_TRAIL)) != 0
                 || !isMeasured(status, flags, time)) {
             state[at + USUAL_IDENTITY] = UNUSUAL;
             return NONE;
@@ -217,9 +211,11 @@ final class Minute {
         noteRecorded(slot, commit.epoch(), updates, row);
         if (isKeptElsewhere) {
             // Reads may leave that point out, so the next must not wait 20 s from it.
-            int latE6 = commit.isCurrent() ? NOWHERE_E6 : updates.latE7(row) / 10;
+            int latE6 = commit.isCurrent() ? TrailSpacing.NOWHERE_E6 : updates.latE7(row) / 10;
             noteKept(slot, offset(updates.time(row)), latE6, updates.lonE7(row) / 10);
-        } else if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
+        } else if (isMeasured
+                && (isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))
+                        || resumesTrail(at, updates, row))) {
             keep(at, Point.of(updates, row));
         }
         return slot;
@@ -228,10 +224,10 @@ final class Minute {
     /** If it is so soon after the point before that reads leave it out, the next is due as soon as may be. */
     private void keepLastPosition(int slot, Commit commit) {
         int at = slot * EMPTY_SLOT.length;
-        boolean isTooSoon = offset(rows().time(slot)) - slots.getInt(at + KEPT_OFFSET) < SHORTEST_GAP_MS;
+        boolean isTooSoon = offset(rows().time(slot)) - slots.getInt(at + KEPT_OFFSET) < TrailSpacing.SHORTEST_GAP_MS;
         keep(at, Point.of(rows(), slot));
         if (isTooSoon && commit.isCurrent()) {
-            slots.set(at + KEPT_LAT, NOWHERE_E6);
+            slots.set(at + KEPT_LAT, TrailSpacing.NOWHERE_E6);
             joined.set(slot);
         }
     }
@@ -264,7 +260,7 @@ final class Minute {
                 || !isMeasured(updates, row)
                 || isHandedOver(updates.flags(row))
                 || !before.isMeasured(before.rows(), from)
-                || updates.time(row) - before.rows().time(from) >= LONGEST_GAP_MS) {
+                || updates.time(row) - before.rows().time(from) >= TrailSpacing.LONGEST_GAP_MS) {
             return TrackTable.ABSENT;
         }
         int slot = addSlot(updates, row);
@@ -536,11 +532,16 @@ final class Minute {
 
     private boolean isDue(int at, long time, int latE7, int lonE7) {
         int[] state = slots.elements();
-        int gap = offset(time) - state[at + KEPT_OFFSET];
-        // A degree of longitude counts as on the equator, which only keeps more points toward the poles.
-        int moved = Math.max(Math.abs(latE7 / 10 - state[at + KEPT_LAT]), Math.abs(lonE7 / 10 - state[at + KEPT_LON]));
-        // One branch for three, of which the processor could predict only this outcome.
-        return ((gap - LONGEST_GAP_MS) & ((gap - SHORTEST_GAP_MS) | (moved - MOVED_E6))) >= 0;
+        return TrailSpacing.isDue(
+                offset(time) - state[at + KEPT_OFFSET],
+                latE7 / 10 - state[at + KEPT_LAT],
+                lonE7 / 10 - state[at + KEPT_LON]);
+    }
+
+    /** After a handoff, this minute counts from the position at which the track arrived, which may be no point. */
+    private boolean resumesTrail(int at, TrackRows updates, int row) {
+        return (updates.flags(row) & TrackRows.FLAG_RESUMES_TRAIL) != 0
+                && offset(updates.time(row)) > slots.getInt(at + KEPT_OFFSET);
     }
 
     private void keep(int at, Point point) {

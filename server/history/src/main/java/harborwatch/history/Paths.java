@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.model.TrailSpacing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class Paths {
      * in a step, and after that a short step has one point at most anyway.
      */
     static Paths toBeSpaced(long from, long to, long stepMs) {
-        return new Paths(from, to, stepMs <= Minute.SHORTEST_GAP_MS ? 1 : stepMs);
+        return new Paths(from, to, stepMs <= TrailSpacing.SHORTEST_GAP_MS ? 1 : stepMs);
     }
 
     void add(Chunk chunk) {

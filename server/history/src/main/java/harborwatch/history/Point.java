@@ -24,6 +24,7 @@ public record Point(
         @Nullable String identity) {
     public static final int NO_ALTITUDE = Revisions.NO_ALTITUDE;
 
+    private static final double METRES_PER_E6 = 0.111_195;
     private static final Point ORIGIN = new Point(0, 0, 0, 0, 0, NO_ALTITUDE);
 
     Point(long time, int latE6, int lonE6, int eastDmps, int northDmps, int altM) {
@@ -73,6 +74,20 @@ public record Point(
 
     Point at(long otherTime) {
         return new Point(otherTime, latE6, lonE6, eastDmps, northDmps, altM, identity);
+    }
+
+    /** By its velocity, for a second or two. */
+    Point carriedTo(long otherTime) {
+        double e6PerDmps = (otherTime - time) / 10_000.0 / METRES_PER_E6;
+        double lon = lonE6 + eastDmps * e6PerDmps / Math.cos(Math.toRadians(latE6 / 1e6));
+        return new Point(
+                otherTime,
+                Math.clamp(Math.round(latE6 + northDmps * e6PerDmps), -90_000_000, 90_000_000),
+                (int) Math.round(Math.IEEEremainder(lon, 360e6)),
+                eastDmps,
+                northDmps,
+                altM,
+                identity);
     }
 
     /** Across the antimeridian, it stays at this longitude. */

@@ -5,6 +5,7 @@ import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Emergency;
+import harborwatch.model.TrailSpacing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -73,7 +74,7 @@ final class Presence {
             if (stays.getLast().isInside() && isInside) {
                 first = stays.removeLast().first;
             } else if (stays.getLast().isInside()) {
-                first = first - latest.time() < Minute.LONGEST_GAP_MS ? leaving(latest, point, area) : first;
+                first = first - latest.time() < TrailSpacing.LONGEST_GAP_MS ? leaving(latest, point, area) : first;
             } else if (!isInside && Crossing.of(latest, point, box).isEmpty()) {
                 Stay before = stays.removeLast();
                 first = before.first;

@@ -1,6 +1,7 @@
 package harborwatch.history;
 
 import harborwatch.model.Revisions;
+import harborwatch.model.TrailSpacing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,24 +16,30 @@ final class RevisedTrail {
         var whole = new ArrayList<Point>(trail.size() + revised.size());
         var replaced = new ArrayList<Point>();
         int next = 0;
-        long lastMs = Long.MIN_VALUE;
         for (Point revision : revised) {
+            for (; next < trail.size() && trail.get(next).time() <= revision.time() - Revisions.REACH_MS; next++) {
+                whole.add(trail.get(next));
+            }
+            if (hasRoomAt(revision.time(), whole)) {
+                whole.add(revision);
+            }
             for (; next < trail.size() && trail.get(next).time() <= revision.time() + Revisions.REACH_MS; next++) {
                 long time = trail.get(next).time();
-                if (time <= revision.time() - Revisions.REACH_MS) {
-                    whole.add(trail.get(next));
+                if (hasRoomAt(time, whole)) {
+                    whole.add(revision.carriedTo(time));
                 } else {
                     replaced.add(revision.at(time));
                 }
             }
-            if (revision.time() != lastMs) {
-                whole.add(revision);
-            }
-            lastMs = revision.time();
         }
         whole.addAll(trail.subList(next, trail.size()));
         closeGaps(whole, replaced);
         return whole;
+    }
+
+    /** Reads leave out a point that comes too soon, so such a one must not take the place of another. */
+    private static boolean hasRoomAt(long time, List<Point> whole) {
+        return whole.isEmpty() || time - whole.getLast().time() >= TrailSpacing.SHORTEST_GAP_MS;
     }
 
     /** Points are that far apart only if the track hardly moves, so the corrected place holds for both moments. */
@@ -44,7 +51,7 @@ final class RevisedTrail {
             }
             if (after > 0 && after < whole.size()) {
                 long beforeMs = whole.get(after - 1).time();
-                if (beforeMs < point.time() && whole.get(after).time() - beforeMs > Minute.LONGEST_GAP_MS) {
+                if (beforeMs < point.time() && whole.get(after).time() - beforeMs > TrailSpacing.LONGEST_GAP_MS) {
                     whole.add(after, point);
                 }
             }

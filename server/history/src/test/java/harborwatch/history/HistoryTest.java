@@ -157,6 +157,26 @@ class HistoryTest {
                 .allMatch(gap -> gap >= 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {11, 59, 61})
+    void aTrailKeepsItsPaceThroughAHandoffAndPlaybackHasEachOfItsPoints(int at) {
+        run(80, now -> {
+            // So fast that every second report is a point.
+            double lon = 23 + now * 1e-3;
+            update(now <= at ? 0 : 1, 7, Status.LIVE, now, lon, now == at + 1 ? TrackRows.FLAG_RESUMES_TRAIL : 0);
+            if (now == at) {
+                update(1, 7, Status.LIVE, now, lon, TrackRows.FLAG_HANDED_OVER);
+            }
+        });
+
+        int[] even = IntStream.range(0, 40).map(each -> 2 * each).toArray();
+        assertThat(seconds(trail(7).orElseThrow().track())).isEqualTo(even);
+        for (long stepMs : new long[] {1, 1_000, 2_000}) {
+            assertThat(seconds(playback(Bbox.WORLD, 0, 80, stepMs).tracks().getFirst()))
+                    .isEqualTo(even);
+        }
+    }
+
     @Test
     void everyReadHasTheSameSpacedPointsThroughHandoffsSilencesLateReportsAndARestore() {
         var random = new Random(1);

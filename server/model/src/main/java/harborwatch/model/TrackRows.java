@@ -31,6 +31,8 @@ public final class TrackRows {
     public static final int FLAG_IDENTITY_CONFLICT = 1;
     /** Reports that were due have not come: the position is a prediction. */
     public static final int FLAG_COASTING = 2;
+    /** Its trail's first point after a handoff is due, counted from the last that the other shard kept. */
+    public static final int FLAG_RESUMES_TRAIL = 4;
     /** On a tentative track: it is probably a real object, but not surely a distinct one. (The binary view uses 4.) */
     public static final int FLAG_UNCONFIRMED = 8;
     /** The track is or has been on the screens, so it has a history. Every later row must have this too. */

@@ -6,7 +6,10 @@ import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.geometry.Earth;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +43,31 @@ class EdgesTest {
         });
 
         assertThat(marked).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 41})
+    void theRowAtWhichATrailIsDueItsNextPointIsMarkedAfterAHandoff(int crossesAt) {
+        var shown = new TreeMap<Long, Integer>();
+        desk.play(0, 80, second -> {
+            desk.report("radar", 30.0 * (second - crossesAt), 0);
+            TrackRows rows = desk.picture.rows();
+            desk.liveRows().forEach(row -> shown.merge(rows.time(row), rows.flags(row), (one, other) -> one | other));
+        });
+        long handedOverMs = marked(shown, TrackRows.FLAG_HANDED_OVER).getFirst();
+        // So fast that every second report is a point.
+        long pointMs = handedOverMs - (handedOverMs - shown.firstKey()) % 2_000;
+
+        assertThat(desk.handoffs).isEqualTo(1);
+        assertThat(handedOverMs - pointMs).isEqualTo(crossesAt % 2 * 1_000L);
+        assertThat(marked(shown, TrackRows.FLAG_RESUMES_TRAIL))
+                .isEqualTo(pointMs == handedOverMs ? List.of() : List.of(shown.ceilingKey(pointMs + 2_000)));
+    }
+
+    private static List<Long> marked(Map<Long, Integer> flagsByTime, int flag) {
+        return flagsByTime.keySet().stream()
+                .filter(time -> (flagsByTime.getOrDefault(time, 0) & flag) != 0)
+                .toList();
     }
 
     @Test

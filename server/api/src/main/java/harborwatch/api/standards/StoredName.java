@@ -1,6 +1,7 @@
 package harborwatch.api.standards;
 
 import com.google.common.base.Strings;
+import harborwatch.model.UnknownFormatException;
 import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +28,25 @@ record StoredName(long heardMs, long heldMinute, String holder, String text) {
         this(heardMs, minuteOf(heardMs), holder, text);
     }
 
-    /** Null if there is no value, or it is in a later release's format. */
+    /** Null if there is no value. One in a later release's format is an error, or the name would seem lost and be overwritten. */
     static @Nullable StoredName decode(@Nullable String value) {
-        if (value != null && value.startsWith("1")) {
+        if (value == null) {
+            return null;
+        }
+        if (value.startsWith("1")) {
             long day = Long.parseLong(value, 1, DAY_END, 10);
             return new StoredName(Duration.ofDays(day).toMillis(), "", value.substring(DAY_END));
         }
-        if (value != null && value.startsWith("2")) {
+        if (value.startsWith("2")) {
             long minute = Long.parseLong(value, 1, MINUTE_END, 10);
             return withHolder(Duration.ofMinutes(minute).toMillis(), minute, value.substring(MINUTE_END));
         }
-        if (value != null && value.startsWith("3")) {
+        if (value.startsWith("3")) {
             long heardMs = Long.parseLong(value, 1, TIME_END, RADIX);
             long heldMinute = minuteOf(heardMs) - Long.parseLong(value, TIME_END, AGE_END, RADIX);
             return withHolder(heardMs, heldMinute, value.substring(AGE_END));
         }
-        return null;
+        throw new UnknownFormatException("a stored name is in a format that only a later release reads");
     }
 
     /** Its hold is not renewed, and must not have run out. */

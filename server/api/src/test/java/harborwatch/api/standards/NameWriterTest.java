@@ -13,6 +13,7 @@ import harborwatch.control.registry.Tables;
 import harborwatch.model.Hull;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
+import harborwatch.model.UnknownFormatException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +101,11 @@ class NameWriterTest {
     void theFormatOfEarlierReleasesIsRead() {
         assertThat(StoredName.decode("230000000aaaaaaARGO"))
                 .isEqualTo(new StoredName(30_000_000 * 60_000L, 30_000_000, "aaaaaa", "ARGO"));
+    }
+
+    @Test
+    void aNameInALaterFormatIsNotTakenForNone() {
+        assertThatThrownBy(() -> StoredName.decode("430000000aaaaaaARGO")).isInstanceOf(UnknownFormatException.class);
     }
 
     @Test

@@ -151,7 +151,8 @@ public final class Calibration {
         hasEstablishedTracks |= track.spanMs() > ESTABLISHED_MS;
         // A velocity that is mostly noise overshoots, which looks like a clock that is ahead.
         boolean surelyMoves = track.speedSquared() > 4 + square(MOVING_SIGMAS * track.errMps);
-        if (surelyMoves && track.lastSensorKey != sensor.key) {
+        // After a handoff the last sensor is unknown, and may have been this one.
+        if (surelyMoves && track.sensorRun > 0 && track.lastSensorKey != sensor.key) {
             sensor.clockS.learn(residual, -track.eastMps, -track.northMps);
             sensor.comparedKey = track.lastSensorKey;
         }

@@ -18,7 +18,7 @@ final class Pieces {
 
     /** What changes with most updates. It follows the part that {@link RowCodec} writes. */
     static Pieces ofMemo(Tracks tracks) {
-        return new Pieces();
+        return new Pieces().with(9, new TrailPace.Memo());
     }
 
     /** What seldom changes, and is written only then. */

@@ -146,6 +146,8 @@ public final class RowCodec {
                 | (track.isSuppressed() ? TrackRows.FLAG_SUPPRESSED : 0)
                 | (unconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
         Status status = unconfirmed ? Status.TENTATIVE : track.status;
+        flags |= track.trailPace.follow(
+                track, TrackRows.isOnScreen(status, flags) && (flags & TrackRows.FLAG_COASTING) == 0);
         rows.setHead(row, track.version, status, flies(track) ? Kind.AIRCRAFT : track.kind, flags);
         rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
         rows.setCondition(row, track.condition);

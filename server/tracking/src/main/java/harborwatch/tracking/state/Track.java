@@ -121,6 +121,8 @@ public final class Track extends Vitals {
     /** The time of the position with which it came from another shard, if that had shown it there. */
     public long handedOverMs = Long.MIN_VALUE;
 
+    final TrailPace trailPace = new TrailPace();
+
     /** Blank while the track has no identity. */
     public Transponder transponder = new Transponder();
 
