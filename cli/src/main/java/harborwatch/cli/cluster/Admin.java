@@ -53,6 +53,11 @@ public record Admin(HarborClient client) implements AutoCloseable {
         return Replies.JSON.readTree(reply).path("released").asInt();
     }
 
+    public ClusterStatus finalizeUpgrade() throws IOException {
+        post("/v1/finalize", Map.of());
+        return status();
+    }
+
     public void setBalancing(boolean on) throws IOException {
         post("/v1/balancer", Map.of("on", on));
     }

@@ -18,6 +18,7 @@ public final class ClusterCommands {
                 DrainCommand.class,
                 RemoveCommand.class,
                 VouchCommand.class,
+                FinalizeCommand.class,
                 BalancerCommand.class,
                 SensorCommand.class,
                 MoveCellCommand.class);

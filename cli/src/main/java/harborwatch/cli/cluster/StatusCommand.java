@@ -55,6 +55,7 @@ final class StatusCommand extends AdminCommand {
                 nodeOrNone(controller.leader()),
                 nodes(controller.replicas(), controller.movingTo()),
                 controller.balancing() ? "on" : "off");
+        out.println(status.describeLevel());
         print(out, admin.storage());
     }
 

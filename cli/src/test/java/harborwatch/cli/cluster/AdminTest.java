@@ -19,7 +19,8 @@ class AdminTest {
                         node(4, false, null)),
                 List.of(),
                 List.of(),
-                new ClusterStatus.Controller(1, true, List.of(), null));
+                new ClusterStatus.Controller(1, true, List.of(), null),
+                1);
 
         assertThat(Admin.hindrances(status, 4))
                 .satisfiesExactly(
@@ -28,6 +29,6 @@ class AdminTest {
     }
 
     private static ClusterStatus.Node node(int id, boolean up, @Nullable String waiting) {
-        return new ClusterStatus.Node(id, up, "", "", "active", 0, waiting, null, null);
+        return new ClusterStatus.Node(id, up, "", "", "active", 0, waiting, null, null, null);
     }
 }

@@ -1,6 +1,7 @@
 package harborwatch.control;
 
 import harborwatch.control.plan.GroupReport;
+import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Topology;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +18,10 @@ public interface Cluster {
     /** Whether a node is up but wants no work, because it is warming up or stopping. */
     boolean isStandingBy(int node);
 
-    /** The release that a node runs, if it is up and says. */
-    Optional<String> release(int node);
+    Upgrade upgrade();
+
+    /** What a node runs, or if it is down, what it last ran. */
+    Optional<Upgrade.Program> program(int node);
 
     /** Why some of a node's replicas may not vote yet, if any may not. */
     Optional<String> waiting(int node);

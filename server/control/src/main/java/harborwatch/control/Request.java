@@ -6,6 +6,7 @@ import harborwatch.control.registry.Registry.Expected;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
+import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
@@ -13,6 +14,7 @@ import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
+import harborwatch.model.Levels;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +36,10 @@ public sealed interface Request {
             case EditTable.TAG ->
                 new EditTable((Change.TableEdit) Change.read(in), Lists.read(in, EditTable::readExpected));
             case Sync.TAG -> new Sync();
+            case Declare.TAG ->
+                new Declare(
+                        in.getVarintAsInt(), new Upgrade.Program(in.getString(), Levels.read(in)), in.getVarintAsInt());
+            case RaiseLevel.TAG -> new RaiseLevel(in.getVarintAsInt());
             default -> throw new FormatException("unknown kind of request " + tag);
         };
     }
@@ -106,6 +112,51 @@ public sealed interface Request {
         @Override
         public void write(ByteWriter out) {
             out.putByte(TAG).putByte(on ? 1 : 0);
+        }
+    }
+
+    /**
+     * A node says what it runs.
+     *
+     * @param level the highest that it has seen. Only a controller that a vouch has rewound is below that.
+     */
+    record Declare(int node, Upgrade.Program program, int level) implements Request {
+        static final int TAG = 5;
+
+        @Override
+        public Change decide(ClusterState state) {
+            return new Upgrade(state).declaring(node, program, level);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            program.levels().write(out.putByte(TAG).putVarint(node).putString(program.release()));
+            out.putVarint(level);
+        }
+    }
+
+    /** Finalizes an upgrade. */
+    record RaiseLevel(int level) implements Request {
+        static final int TAG = 6;
+
+        @Override
+        public Change decide(ClusterState state) {
+            var upgrade = new Upgrade(state);
+            List<Integer> behind = upgrade.membersWithout(level);
+            if (level > upgrade.level() && !behind.isEmpty()) {
+                throw refusal(level, behind);
+            }
+            return upgrade.raising(level);
+        }
+
+        public static Refusal refusal(int level, List<Integer> behind) {
+            return new Refusal("nodes %s cannot run at level %d; start them with the new release, or remove them"
+                    .formatted(behind, level));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putVarint(level);
         }
     }
 

@@ -6,11 +6,11 @@ import harborwatch.control.Request;
 import harborwatch.control.Workers;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.state.StateCopy;
+import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.node.gossip.Gossip;
-import harborwatch.node.gossip.Heartbeat;
 import harborwatch.node.link.Detours;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
@@ -78,8 +78,15 @@ record ClusterView(
     }
 
     @Override
-    public Optional<String> release(int node) {
-        return gossip.current(node).map(Heartbeat::release);
+    public Upgrade upgrade() {
+        return new Upgrade(copy.get());
+    }
+
+    @Override
+    public Optional<Upgrade.Program> program(int node) {
+        return gossip.current(node)
+                .map(heartbeat -> new Upgrade.Program(heartbeat.release(), heartbeat.levels()))
+                .or(() -> upgrade().programOf(node));
     }
 
     @Override

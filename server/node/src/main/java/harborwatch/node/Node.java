@@ -12,6 +12,7 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
+import harborwatch.model.Levels;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
@@ -27,6 +28,7 @@ import harborwatch.node.link.PeerLinks;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.storage.disk.PrivateFolder;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.shard.ShardReport;
@@ -62,6 +64,7 @@ public final class Node implements Closeable {
     private final Detours peers;
     private final StateCopy copy;
     private final StateKeeper stateKeeper;
+    private final LevelKeeper levelKeeper;
     private final Gossip gossip;
     private final ControllerClient ownRequests;
     private final Contact contact;
@@ -83,6 +86,11 @@ public final class Node implements Closeable {
 
     /** {@code onFatal} is told of a broken invariant, after which the process must not go on. */
     public Node(NodeConfig config, Consumer<Throwable> onFatal) throws IOException {
+        this(config, Levels.OWN, onFatal);
+    }
+
+    /** One that can stand in for another release. */
+    Node(NodeConfig config, Levels levels, Consumer<Throwable> onFatal) throws IOException {
         this.config = config;
         timers = new Timers(onFatal);
         reconciler = new Timers(onFatal);
@@ -96,15 +104,19 @@ public final class Node implements Closeable {
         PrivateFolder.open(config.data());
 
         Topology founding = Founding.proposal(config, Runtime.getRuntime().availableProcessors());
-        var stateFile = new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId());
-        ClusterState saved = stateFile.open().orElse(ClusterState.initial(Founding.untilDecided(config)));
+        var stateFile =
+                new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId(), levels);
+        ClusterState saved = open(stateFile);
+        ClusterLevel level = stateFile.level();
+        links.setLevel(level);
         // Before anything listens, or a removed node would be heard at each start.
         Membership.guard(links, saved);
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
-        gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
+        gossip = new Gossip(peers, links::nodes, copy, level, System::currentTimeMillis, Timers::monotonicMs);
         // A node joins and catches up on the strength of its certificate, and not of a token.
         ownRequests = new ControllerClient(peers, copy, this::controllerLeader, () -> true);
+        levelKeeper = new LevelKeeper(config.id(), level, ownRequests::submit);
         contact = new Contact(
                 gossip,
                 copy,
@@ -220,6 +232,15 @@ public final class Node implements Closeable {
         stateKeeper.save(copy.get());
     }
 
+    private ClusterState open(StateFile file) throws IOException {
+        try {
+            return file.open().orElse(ClusterState.initial(Founding.untilDecided(config)));
+        } catch (IOException refused) {
+            links.close();
+            throw refused;
+        }
+    }
+
     /** Debian and Ubuntu give a machine's own name the address 127.0.1.1. */
     private static void warnIfOnlyOnLoopback(NodeConfig config) {
         Address peers = config.listen().peers();
@@ -294,6 +315,7 @@ public final class Node implements Closeable {
 
     private void reconcile() {
         ClusterState state = copy.get();
+        levelKeeper.step(state);
         membership.step(state);
         if (membership.isDisplaced(state) && !membership.isRemoved()) {
             displaced = true;

@@ -1,9 +1,12 @@
 package harborwatch.node;
 
 import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Upgrade;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.stream.cluster.ClusterLevel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,17 +19,22 @@ import org.slf4j.LoggerFactory;
  * A node's copy of the cluster's state on its disk, so that it can start while the controller is down. Every release
  * reads it before anything else in the data folder, and stops at a version that it does not know. So its first byte is the
  * format of the whole folder. From format 2 on, the name of the release that wrote it follows, and the checksum comes last.
+ * From format 6 on, the state is followed by the level at which the folder may have been written. A later release may add to that.
  */
 final class StateFile {
     private static final Logger log = LoggerFactory.getLogger(StateFile.class);
-    /** Raise this in any release whose data the one before it would misread. It is 1 up to 0.5.0, and has risen in each since. */
-    private static final int FORMAT = 5;
+    /** It rose with each release from 0.6.0 to 0.10.0, and stays now: raising it would forbid going back. */
+    private static final int FORMAT = 6;
 
     private final Path file;
     private final String owner;
+    private final Levels supported;
+    private byte[] state = {};
+    private int level = Levels.FIRST;
 
     /** {@code owner} names the cluster and the node, so that another's data folder is refused. */
-    StateFile(Path dataFolder, String owner) {
+    StateFile(Path dataFolder, String owner, Levels supported) {
+        this.supported = supported;
         file = dataFolder.resolve("cluster.state");
         this.owner = owner;
     }
@@ -35,10 +43,10 @@ final class StateFile {
      * Takes the folder for this release, or throws and leaves it alone. Empty if the file was missing or damaged: peers
      * then supply the state.
      */
-    Optional<ClusterState> open() throws IOException {
+    synchronized Optional<ClusterState> open() throws IOException {
         ByteReader in = content().orElse(null);
         if (in == null) {
-            write(new byte[0]);
+            write(new byte[0], level);
             return Optional.empty();
         }
         int format = in.getByte();
@@ -52,16 +60,42 @@ final class StateFile {
         if (!found.equals(owner)) {
             throw new IOException(file.getParent() + " is the data folder of " + found + ", but this is " + owner);
         }
-        byte[] state = in.getBlob();
+        state = in.getBlob();
+        level = format < FORMAT ? Levels.FIRST : in.getVarintAsInt();
+        if (!supported.includes(level)) {
+            throw new IOException(
+                    "%s is at level %d, and this release, %s, runs at %s. Nothing was changed; start it with %s"
+                            .formatted(
+                                    file.getParent(),
+                                    level,
+                                    Release.VERSION,
+                                    supported,
+                                    "a release that runs at level " + level));
+        }
         if (format < FORMAT) {
-            write(state);
+            write(state, level);
         }
         return state.length == 0 ? Optional.empty() : Optional.of(ClusterState.read(new ByteReader(state)));
     }
 
     /** Returns the file's size. */
-    int save(ClusterState state) throws IOException {
-        return write(state.toBytes());
+    synchronized int save(ClusterState newest) throws IOException {
+        return write(newest.toBytes(), Math.max(level, new Upgrade(newest).level()));
+    }
+
+    /** After {@link #open}. It is saved here whenever it rises. */
+    synchronized ClusterLevel level() {
+        return new ClusterLevel(supported, level, this::raise);
+    }
+
+    private synchronized boolean raise(int higher) {
+        try {
+            write(state, Math.max(level, higher));
+            return true;
+        } catch (IOException e) {
+            log.warn("level-not-saved reason=\"{}\"", e.getMessage());
+            return false;
+        }
     }
 
     private Optional<ByteReader> content() throws IOException {
@@ -79,14 +113,17 @@ final class StateFile {
         return Optional.of(new ByteReader(bytes));
     }
 
-    private synchronized int write(byte[] state) throws IOException {
+    private int write(byte[] newState, int newLevel) throws IOException {
         var out = new ByteWriter()
                 .putByte(FORMAT)
                 .putString(Release.VERSION)
                 .putString(owner)
-                .putBlob(state);
+                .putBlob(newState)
+                .putVarint(newLevel);
         out.putInt(DurableFiles.checksum(out.view()));
         DurableFiles.write(file, out.toBytes());
+        state = newState;
+        level = newLevel;
         return out.size();
     }
 }

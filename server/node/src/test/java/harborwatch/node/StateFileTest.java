@@ -7,6 +7,7 @@ import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.topology.Member;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,34 +26,42 @@ final class StateFileTest {
 
     @Test
     void aSavedStateComesBackButOnlyForItsOwner(@TempDir Path folder) throws IOException {
-        new StateFile(folder, "node 1").save(STATE);
+        new StateFile(folder, "node 1", Levels.OWN).save(STATE);
 
-        assertThat(new StateFile(folder, "node 1").open().orElseThrow().toBytes())
+        assertThat(new StateFile(folder, "node 1", Levels.OWN)
+                        .open()
+                        .orElseThrow()
+                        .toBytes())
                 .isEqualTo(STATE.toBytes());
-        assertThatThrownBy(new StateFile(folder, "node 2")::open).hasMessageContaining("data folder of node 1");
+        assertThatThrownBy(new StateFile(folder, "node 2", Levels.OWN)::open)
+                .hasMessageContaining("data folder of node 1");
     }
 
     /** Releases up to 0.5.0 stop at a file with a sound checksum whose first byte is not 1. */
     @Test
     void aFolderIsClosedToEarlierReleasesAsSoonAsItIsOpened(@TempDir Path folder) throws IOException {
         Path path = folder.resolve("cluster.state");
-        assertThat(new StateFile(folder, "node 1").open()).isEmpty();
-        assertThat(Files.readAllBytes(path)).startsWith(5);
+        assertThat(new StateFile(folder, "node 1", Levels.OWN).open()).isEmpty();
+        assertThat(Files.readAllBytes(path)).startsWith(6);
 
         Files.write(path, sealed(new ByteWriter().putByte(1).putString("node 1").putBlob(STATE.toBytes())));
         for (int start = 0; start < 2; start++) {
-            assertThat(new StateFile(folder, "node 1").open().orElseThrow().toBytes())
+            assertThat(new StateFile(folder, "node 1", Levels.OWN)
+                            .open()
+                            .orElseThrow()
+                            .toBytes())
                     .isEqualTo(STATE.toBytes());
-            assertThat(Files.readAllBytes(path)).startsWith(5);
+            assertThat(Files.readAllBytes(path)).startsWith(6);
         }
     }
 
     @Test
     void aLaterReleasesFolderIsRefusedByNameAndLeftAlone(@TempDir Path folder) throws IOException {
-        byte[] later = sealed(new ByteWriter().putByte(6).putString("9.1.0").putLong(-1));
+        byte[] later = sealed(new ByteWriter().putByte(7).putString("9.1.0").putLong(-1));
         Path path = Files.write(folder.resolve("cluster.state"), later);
 
-        assertThatThrownBy(new StateFile(folder, "node 1")::open).hasMessageContaining("written by Harbor Watch 9.1.0");
+        assertThatThrownBy(new StateFile(folder, "node 1", Levels.OWN)::open)
+                .hasMessageContaining("written by Harbor Watch 9.1.0");
         assertThat(path).hasBinaryContent(later);
     }
 
@@ -62,7 +71,7 @@ final class StateFileTest {
 
     @Test
     void aDamagedFileCountsAsNone(@TempDir Path folder) throws IOException {
-        var file = new StateFile(folder, "node 1");
+        var file = new StateFile(folder, "node 1", Levels.OWN);
         file.save(STATE);
         Path path = folder.resolve("cluster.state");
         byte[] whole = Files.readAllBytes(path);

@@ -8,6 +8,7 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,7 +25,7 @@ final class StateKeeperTest {
     private final StateFile file;
 
     StateKeeperTest(@TempDir Path folder) {
-        file = new StateFile(folder, "node 1");
+        file = new StateFile(folder, "node 1", Levels.OWN);
     }
 
     @Test

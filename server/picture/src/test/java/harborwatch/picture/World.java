@@ -6,6 +6,7 @@ import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
+import harborwatch.model.Levels;
 import harborwatch.model.Lineage;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
@@ -223,7 +224,8 @@ final class World {
                 new byte[0],
                 null,
                 Relays.NONE,
-                shard.overlaps);
+                shard.overlaps,
+                Levels.FIRST);
         return new Commit.Draft(
                 1,
                 sequence - 1,

@@ -14,7 +14,13 @@ class ClusterSimulationTest {
     private static final long SEEDS = Long.getLong("seeds", 200);
 
     private record Run(
-            long seed, String brokenPromise, int applied, int handoffs, int cellMoves, int changesOfMembers) {}
+            long seed,
+            String brokenPromise,
+            int applied,
+            int handoffs,
+            int cellMoves,
+            int changesOfMembers,
+            int rowsMovedEachWay) {}
 
     @Test
     void keepsEveryPromiseUnderSeededFaults() {
@@ -27,6 +33,7 @@ class ClusterSimulationTest {
         assertThat(runs).allMatch(run -> run.applied() > 500);
         assertThat(runs.stream().mapToLong(Run::handoffs).sum()).isGreaterThan(SEEDS);
         assertThat(runs.stream().mapToLong(Run::cellMoves).sum()).isGreaterThan(SEEDS);
+        assertThat(runs.stream().mapToLong(Run::rowsMovedEachWay).sum()).isGreaterThan(SEEDS);
         assertThat(runs.stream().mapToLong(Run::changesOfMembers).sum()).isGreaterThanOrEqualTo(SEEDS < 20 ? 0 : SEEDS);
     }
 
@@ -105,9 +112,16 @@ class ClusterSimulationTest {
         try {
             CommitRecord record = simulation.apply(seed);
             return new Run(
-                    seed, "", record.applied.size(), record.handoffs(), record.cellMoves(), record.changesOfMembers);
+                    seed,
+                    "",
+                    record.applied.size(),
+                    record.handoffs(),
+                    record.cellMoves(),
+                    record.changesOfMembers,
+                    Math.min(
+                            record.tables.rodeWithCells, Math.min(record.tables.rodeWithTracks, record.tables.posted)));
         } catch (AssertionError | RuntimeException broken) {
-            return new Run(seed, broken + " at " + broken.getStackTrace()[0], 0, 0, 0, 0);
+            return new Run(seed, broken + " at " + broken.getStackTrace()[0], 0, 0, 0, 0, 0);
         }
     }
 }

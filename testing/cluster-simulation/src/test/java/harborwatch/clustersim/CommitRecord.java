@@ -15,6 +15,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.Transfer;
+import harborwatch.stream.shard.ShardSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +48,7 @@ final class CommitRecord {
     final Set<ObservationId> mayBeLost = new HashSet<>();
 
     final TrackTable tracks = new TrackTable();
+    final TableRecord tables = new TableRecord();
     final Set<Long> everShown = new LinkedHashSet<>();
     final Set<Long> everReleased = new HashSet<>();
 
@@ -109,6 +111,7 @@ final class CommitRecord {
         digest = 31 * digest + commit.entry().hashCode();
         checkLineage(commit.lineage());
         checkTracks(commit);
+        tables.onCommit(commit);
         scorer.published(commit.tracks(), commit.lineage(), Math.min(commit.logTime(), clocks.trueTimeMs()));
         noteLedger(commit.shard(), commit.ledger());
     }
@@ -126,6 +129,7 @@ final class CommitRecord {
                 }
             }
         }
+        tables.rewind(shard, log);
         ownership.set(shard, foundingCells);
         for (Commit kept : log) {
             ownership.set(shard, Objects.requireNonNullElse(kept.ledger().ownership(), ownership.get(shard)));
@@ -141,6 +145,12 @@ final class CommitRecord {
         }
         lost.removeAll(appliedBy(Set.of(shard)));
         return lost;
+    }
+
+    /** Once all is well again. */
+    void checkTables(List<ShardSnapshot> replicas) {
+        replicas.forEach(replica -> tables.check(replica, commits.get(replica.shard())));
+        tables.checkArrivals(commits);
     }
 
     boolean isSaved(Observations batch, int row) {

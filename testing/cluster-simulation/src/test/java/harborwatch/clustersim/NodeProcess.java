@@ -70,7 +70,8 @@ final class NodeProcess implements Directory, LocalShards {
         gossip = new Gossip(
                 peers, () -> others, copy, () -> nowMs() + skewMs + cluster.host(node).clockErrorMs, this::nowMs);
         contact = new Contact(gossip, copy, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
-        context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new);
+        context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new)
+                .keptBy(() -> new CountingKeeper(cluster.shards));
         Executor queue = task -> after(0, task);
         picture = new Picture(
                 new PictureContext(

@@ -119,6 +119,24 @@ class PlantedBugTest {
                     "new Cargo.Cell(cells, new IdSet(),",
                     "EXACTLY_ONCE|TRUE_ANSWERS"),
             new Bug(
+                    "a track is handed over without its rows",
+                    "stream/shard/RowShipping.java",
+                    "rows.addAll(takeOn(tracks.id(row)));",
+                    "takeOn(tracks.id(row));",
+                    "ROWS_KEPT"),
+            new Bug(
+                    "a checkpoint lacks the tables",
+                    "stream/shard/ShardState.java",
+                    "TableRow.write(body, tableRows)",
+                    "TableRow.write(body, List.of())",
+                    "ROWS_KEPT"),
+            new Bug(
+                    "rows stay on a track that has ended",
+                    "stream/shard/Composer.java",
+                    "tables.follow(step.changes(), step.successions());",
+                    "",
+                    "ROWS_KEPT"),
+            new Bug(
                     "a handoff that names no cause",
                     "stream/shard/Composer.java",
                     "dependencies = dependencies.raise(cargo.causes());",

@@ -15,6 +15,7 @@ enum Promise {
     FRESH_READS,
     SHOWN_ONCE,
     SETTLES,
+    ROWS_KEPT,
     RECOVERS;
 
     @FormatMethod

@@ -190,6 +190,10 @@ final class SimulatedCluster {
     }
 
     void checkOwners() {
+        record.checkTables(hosts.stream()
+                .flatMap(host -> Objects.requireNonNull(host.process()).replicas.shards.values().stream())
+                .map(replica -> replica.machine.snapshot())
+                .toList());
         for (long leaf : sensors.leaves) {
             List<Integer> owners = record.ownersOf(leaf);
             require(owners.size() == 1, Promise.ONE_OWNER, "cell %x belongs to shards %s", leaf, owners);

@@ -15,7 +15,9 @@ import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
@@ -36,6 +38,7 @@ public final class AdminEndpoints implements Endpoints {
         routes.delete("/v1/nodes/:id", Access.MANAGE, request -> setStanding(request, Standing.LEAVING));
         routes.post("/v1/nodes/:id/vouch", Access.RESCUE, this::vouch);
         routes.post("/v1/balancer", Access.MANAGE, this::switchBalancer);
+        routes.post("/v1/finalize", Access.MANAGE, this::finalizeUpgrade);
         routes.post("/v1/cells/:cell/move", Access.MANAGE, this::moveCell);
     }
 
@@ -56,6 +59,26 @@ public final class AdminEndpoints implements Endpoints {
             throw new ApiException(400, "on must be true or false");
         }
         replyWithStatus(request, cluster.submit(new Request.SetBalancing(on.asBoolean())));
+    }
+
+    /** Heartbeats show a node that has just gone back before it has told the controller, so both must agree. */
+    private void finalizeUpgrade(RoutingContext request) {
+        Params.order(request);
+        int current = cluster.upgrade().level();
+        var highest = new TreeMap<Integer, Integer>();
+        for (int node : cluster.topology().members().keySet()) {
+            highest.put(
+                    node,
+                    cluster.program(node)
+                            .map(program -> program.levels().highest())
+                            .orElse(current));
+        }
+        int level = highest.values().stream().min(Integer::compare).orElse(current);
+        highest.values().removeIf(own -> own > current);
+        if (level <= current && highest.size() < cluster.topology().members().size()) {
+            throw Request.RaiseLevel.refusal(current + 1, List.copyOf(highest.keySet()));
+        }
+        replyWithStatus(request, cluster.submit(new Request.RaiseLevel(level)));
     }
 
     /** Answers once the new owner has the cell. */

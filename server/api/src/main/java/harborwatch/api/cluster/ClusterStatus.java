@@ -2,12 +2,14 @@ package harborwatch.api.cluster;
 
 import harborwatch.control.Cluster;
 import harborwatch.control.plan.GroupReport;
+import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,14 +21,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the one that answers
  * @param removed the ids of all former members, which 0.8.0 and earlier do not give
+ * @param level the cluster's, which says what its nodes write. It is absent from the replies of 0.9.0 and earlier.
  */
 public record ClusterStatus(
-        int node, List<Node> nodes, @Nullable List<Integer> removed, List<Shard> shards, Controller controller) {
+        int node,
+        List<Node> nodes,
+        @Nullable List<Integer> removed,
+        List<Shard> shards,
+        Controller controller,
+        @Nullable Integer level) {
     /**
      * One node.
      *
      * @param waiting why some of its replicas may not vote yet, or what ails them
      * @param standingBy true while it is warming up or stopping; else absent
+     * @param version the release that it runs, or last ran
+     * @param highestLevel the highest that that release can run at
      */
     public record Node(
             int id,
@@ -37,7 +47,8 @@ public record ClusterStatus(
             long clockOffsetMs,
             @Nullable String waiting,
             @Nullable Boolean standingBy,
-            @Nullable String version) {}
+            @Nullable String version,
+            @Nullable Integer highestLevel) {}
 
     /**
      * One shard.
@@ -75,6 +86,19 @@ public record ClusterStatus(
         return removed == null ? member(id).isEmpty() : removed.contains(id);
     }
 
+    /** The level, and the next step of an upgrade if one is under way. */
+    public String describeLevel() {
+        int current = Objects.requireNonNullElse(level, 0);
+        List<Integer> behind = nodes.stream()
+                .filter(each -> Objects.requireNonNullElse(each.highestLevel(), 0) <= current)
+                .map(Node::id)
+                .toList();
+        String next = behind.isEmpty()
+                ? "; every node can run at a higher one, so run finalize to end the upgrade"
+                : "; start nodes " + behind + " with the new release, and then run finalize";
+        return "level: " + current + (behind.size() == nodes.size() ? "" : next);
+    }
+
     /** How many logs a node holds or is being given, the controller's included. */
     public long copiesOn(int id) {
         return Stream.concat(
@@ -104,7 +128,8 @@ public record ClusterStatus(
                         leader(cluster, Topology.CONTROLLER),
                         topology.balancing(),
                         sorted(controller.replicas()),
-                        movingTo(controller)));
+                        movingTo(controller)),
+                cluster.upgrade().level());
     }
 
     /** Empty while this node can save observations anywhere on Earth. */
@@ -149,7 +174,8 @@ public record ClusterStatus(
                 cluster.clockOffsetMs(id),
                 cluster.waiting(id).orElse(null),
                 cluster.isStandingBy(id) ? true : null,
-                cluster.release(id).orElse(null));
+                cluster.program(id).map(Upgrade.Program::release).orElse(null),
+                cluster.program(id).map(program -> program.levels().highest()).orElse(null));
     }
 
     private static Shard shard(Cluster cluster, int id, Placement placement) {

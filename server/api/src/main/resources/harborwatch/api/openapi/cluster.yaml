@@ -217,6 +217,14 @@ paths:
             application/json:
               schema: {type: object, required: [released], properties: {released: {type: integer}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/finalize:
+    post:
+      operationId: finalize
+      summary: End an upgrade, by raising the cluster's level to the highest that every member can run at
+      description: Refused with 409 while some members, dead ones too, lack the next level. No node can go back afterwards.
+      responses:
+        '200': {$ref: '#/components/responses/Cluster'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/balancer:
     post:
       operationId: switchBalancer
@@ -268,7 +276,9 @@ components:
               clock_offset_ms: {type: integer, format: int64, description: Its clock less the answering node's.}
               waiting: {type: string, description: Why some of its replicas may not vote yet.}
               standing_by: {type: boolean, description: 'Present, and true, while it is warming up or stopping.'}
-              version: {type: string, description: 'Its release, if it is up and runs 0.4.0 or later.'}
+              version: {type: string, description: 'The release that it runs, or last ran.'}
+              highest_level: {type: integer, description: The highest level that this release can run at.}
+        level: {type: integer, description: 'The level at which the nodes write. See finalize.'}
         removed: {type: array, items: {type: integer}, description: The ids of the nodes that have been removed.}
         shards:
           type: array

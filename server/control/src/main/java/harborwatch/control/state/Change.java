@@ -4,7 +4,7 @@ import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.FormatException;
+import harborwatch.model.UnknownFormatException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -24,7 +24,7 @@ public sealed interface Change
                 new TableEdit(in.getString(), readTable(in), new HashSet<>(Lists.read(in, ByteReader::getString)));
             case Barrier.TAG -> new Barrier(in.getVarint(), in.getVarint());
             case Resume.TAG -> new Resume(ClusterState.read(new ByteReader(in.getBlob())));
-            default -> throw new FormatException("unknown kind of change " + tag);
+            default -> throw new UnknownFormatException("unknown kind of change " + tag);
         };
     }
 

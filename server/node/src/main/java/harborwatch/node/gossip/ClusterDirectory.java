@@ -3,7 +3,9 @@ package harborwatch.node.gossip;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.state.StateCopy;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.StrainedAreas;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +16,22 @@ public final class ClusterDirectory implements Directory {
     private final StateCopy copy;
     private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
     private final Map<Integer, StrainedAreas> strained = new ConcurrentHashMap<>();
+    private final ClusterLevel level;
     private volatile Runnable onNewLeader = () -> {};
     private volatile long readersLagMs;
 
     public ClusterDirectory(StateCopy copy) {
+        this(copy, ClusterLevel.unsaved(Levels.OWN));
+    }
+
+    ClusterDirectory(StateCopy copy, ClusterLevel level) {
         this.copy = copy;
+        this.level = level;
+    }
+
+    @Override
+    public ClusterLevel level() {
+        return level;
     }
 
     /** True if this is the group's newest leader yet. */

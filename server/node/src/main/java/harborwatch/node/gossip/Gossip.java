@@ -5,10 +5,12 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
+import harborwatch.model.Levels;
 import harborwatch.node.Release;
 import harborwatch.node.gossip.Digest.Entry;
 import harborwatch.node.gossip.Heartbeat.Claim;
 import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
@@ -71,11 +73,21 @@ public final class Gossip {
 
     public Gossip(
             Peers peers, Supplier<Set<Integer>> others, StateCopy copy, LongSupplier wallMs, LongSupplier monotonicMs) {
+        this(peers, others, copy, ClusterLevel.unsaved(Levels.OWN), wallMs, monotonicMs);
+    }
+
+    public Gossip(
+            Peers peers,
+            Supplier<Set<Integer>> others,
+            StateCopy copy,
+            ClusterLevel level,
+            LongSupplier wallMs,
+            LongSupplier monotonicMs) {
         this.peers = peers;
         this.others = others;
         this.copy = copy;
         this.monotonicMs = monotonicMs;
-        directory = new ClusterDirectory(copy);
+        directory = new ClusterDirectory(copy, level);
         clock = new ClusterClock(wallMs, monotonicMs);
         startedAtMs = monotonicMs.getAsLong();
         peers.listen(CHANNEL, (from, bytes) -> onDigest(from, Digest.decode(bytes)));
@@ -129,7 +141,8 @@ public final class Gossip {
                 condition,
                 pace.review(nowMs),
                 readersLagMs,
-                Release.VERSION);
+                Release.VERSION,
+                directory.level().supported());
         var own = new Entry(self, liveness.beatOf(self) + 1, heartbeat.encode());
         liveness.hear(self, own.beat(), nowMs);
         take(own, heartbeat, nowMs);

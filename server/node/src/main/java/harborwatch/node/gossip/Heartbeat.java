@@ -5,10 +5,11 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
 import java.util.List;
 
 /**
- * What a node says of itself, several times a second. Others pass it on.
+ * What a node says of itself, several times a second. Others pass it on as it is. A later release may add to its end.
  *
  * @param claims the groups that the node was last elected to lead
  * @param followers how the nodes that follow its logs keep up
@@ -20,7 +21,8 @@ public record Heartbeat(
         Condition condition,
         FollowerPace.Verdicts followers,
         long readersLagMs,
-        String release) {
+        String release,
+        Levels levels) {
     public record Claim(int group, long epoch) {
         private void write(ByteWriter out) {
             out.putSignedVarint(group).putVarint(epoch);
@@ -73,7 +75,8 @@ public record Heartbeat(
         condition.capacity().write(out);
         Lists.writeInts(out, followers.slow());
         Lists.writeInts(out, followers.prompt());
-        return out.putVarint(readersLagMs).putString(release).toBytes();
+        levels.write(out.putVarint(readersLagMs).putString(release));
+        return out.toBytes();
     }
 
     static Heartbeat decode(byte[] bytes) {
@@ -84,6 +87,7 @@ public record Heartbeat(
                 new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read), Capacity.read(in)),
                 new FollowerPace.Verdicts(Lists.readInts(in), Lists.readInts(in)),
                 in.getVarint(),
-                in.getString());
+                in.getString(),
+                Levels.read(in));
     }
 }

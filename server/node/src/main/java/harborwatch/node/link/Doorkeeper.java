@@ -1,13 +1,17 @@
 package harborwatch.node.link;
 
 import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
+import harborwatch.stream.cluster.ClusterLevel;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Judges a peer's greeting: it must run this release, hold its id, and come from this founding. Thread-safe. */
+/** Judges a peer's greeting: both must be able to run at the cluster's level, and it must hold its id and come from this founding. Thread-safe. */
 final class Doorkeeper {
     private static final Logger log = LoggerFactory.getLogger(Doorkeeper.class);
 
@@ -16,6 +20,7 @@ final class Doorkeeper {
     private final Map<Integer, Origin> origins = new ConcurrentHashMap<>();
     private final Map<Integer, String> mismatches = new ConcurrentHashMap<>();
     private volatile Origin origin = Origin.NONE;
+    private volatile ClusterLevel level = ClusterLevel.unsaved(Levels.OWN);
 
     Doorkeeper(int self) {
         this.self = self;
@@ -27,6 +32,17 @@ final class Doorkeeper {
 
     void setOrigin(Origin own) {
         origin = own;
+    }
+
+    void setLevel(ClusterLevel own) {
+        level = own;
+    }
+
+    /** It is the same at every level, since it comes before that is known. A later release may add to its end. */
+    ByteBuffer greeting() {
+        ByteWriter out = origin.write(new ByteWriter());
+        level.supported().write(out.putVarint(level.get()));
+        return out.view();
     }
 
     /** True if that is news. */
@@ -51,7 +67,7 @@ final class Doorkeeper {
         if (hello.version() != Frame.VERSION) {
             return refuse(
                     node,
-                    "it runs %s release than node %d (links of version %d, not %d); run one release on all nodes"
+                    "it runs %s release than node %d (links of version %d, not %d); 0.9.0 and earlier run with no other release"
                             .formatted(
                                     hello.version() < Frame.VERSION ? "an older" : "a newer",
                                     self,
@@ -64,8 +80,17 @@ final class Doorkeeper {
             return false;
         }
         Origin own = origin;
-        Origin theirs = Origin.read(new ByteReader(hello.body()));
+        var in = new ByteReader(hello.body());
+        Origin theirs = Origin.read(in);
         origins.put(node, theirs);
+        int common = Math.max(level.get(), in.getVarintAsInt());
+        Levels offered = Levels.read(in);
+        if (!offered.includes(common) || !level.supported().includes(common)) {
+            return refuse(
+                    node,
+                    "the cluster is at level %d, but its release runs at %s, and node %d's at %s; see \"Upgrade\" in docs/operations.md"
+                            .formatted(common, offered, self, level.supported()));
+        }
         if (!own.isBlank() && !theirs.isBlank() && !own.founding().equals(theirs.founding())) {
             return refuse(
                     node,

@@ -14,8 +14,8 @@ import java.util.Queue;
  * @param parts of the body, which arrive joined
  */
 record Frame(int version, Kind kind, long request, String channel, List<ByteBuffer> parts) {
-    /** Of all that nodes say to each other. Raise it when an older node would misread any message. */
-    static final int VERSION = 5;
+    /** It stays as it is, or no release could run beside the one before. What nodes say changes with the cluster's level. */
+    static final int VERSION = 6;
 
     static final int MAX_BYTES = 128 << 20;
     static final Frame PING = new Frame(Kind.PING, 0, "");
@@ -24,7 +24,7 @@ record Frame(int version, Kind kind, long request, String channel, List<ByteBuff
 
     /** The ordinals are sent. */
     enum Kind {
-        /** Opens a link, and is answered in kind. The channel is the sender's own address, the request the lane, and the body its {@link Origin}. */
+        /** Opens a link, and is answered in kind. The channel is the sender's own address, the request the lane, and the body as {@link Doorkeeper#greeting} gives it. */
         HELLO,
         PING,
         MESSAGE,

@@ -1,9 +1,9 @@
 package harborwatch.node.link;
 
-import harborwatch.model.ByteWriter;
 import harborwatch.node.tls.Credentials;
 import harborwatch.node.tls.MutualTls;
 import harborwatch.storage.driver.LogLinks;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import io.netty.handler.ssl.SslContext;
@@ -198,12 +198,16 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         }
     }
 
+    public void setLevel(ClusterLevel level) {
+        doorkeeper.setLevel(level);
+    }
+
     /** What each node said in its last greeting, whether or not it was let in. */
     public Map<Integer, Origin> origins() {
         return doorkeeper.origins();
     }
 
-    /** Why this node cannot talk to that one, if their releases or their foundings differ. */
+    /** Why this node cannot talk to that one, if their levels or their foundings differ. */
     public Optional<String> mismatch(int node) {
         return doorkeeper.mismatch(node);
     }
@@ -371,8 +375,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
 
         @Override
         public Frame hello(Lane lane) {
-            ByteBuffer origin = doorkeeper.origin().write(new ByteWriter()).view();
-            return new Frame(Frame.Kind.HELLO, lane.ordinal(), advertised.toString(), origin);
+            return new Frame(Frame.Kind.HELLO, lane.ordinal(), advertised.toString(), doorkeeper.greeting());
         }
 
         @Override

@@ -103,9 +103,8 @@ public final class RocksStore implements KeyValueStore, Closeable {
                     RocksDB.DEFAULT_COLUMN_FAMILY,
                     familyOptions()
                             .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                            .setTableFormatConfig(new BlockBasedTableConfig()
-                                    .setBlockCache(BLOCKS)
-                                    .setBlockSize(32 << 10))),
+                            .setTableFormatConfig(
+                                    tableConfig().setBlockCache(BLOCKS).setBlockSize(32 << 10))),
             // These files never overlap, so a compaction only moves them out of level 0, after which they can be
             // dropped.
             new ColumnFamilyDescriptor(
@@ -115,12 +114,17 @@ public final class RocksStore implements KeyValueStore, Closeable {
                             // rows. See journal/stored-observations.md.
                             .setCompressionType(CompressionType.NO_COMPRESSION)
                             .setLevel0FileNumCompactionTrigger(1)
-                            .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true))),
+                            .setTableFormatConfig(tableConfig().setNoBlockCache(true))),
             new ColumnFamilyDescriptor(
                     "proof".getBytes(StandardCharsets.UTF_8),
                     familyOptions()
                             .setArenaBlockSize(4 << 10)
-                            .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true))));
+                            .setTableFormatConfig(tableConfig().setNoBlockCache(true))));
+
+    /** Peers copy these files as they are, and an older library takes a newer format for damage. So it rises only with the level. */
+    private static BlockBasedTableConfig tableConfig() {
+        return new BlockBasedTableConfig().setFormatVersion(7);
+    }
 
     private static ColumnFamilyOptions familyOptions() {
         return new ColumnFamilyOptions()

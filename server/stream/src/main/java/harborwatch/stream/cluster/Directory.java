@@ -1,6 +1,7 @@
 package harborwatch.stream.cluster;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.StrainedAreas;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +22,11 @@ public interface Directory {
     List<Integer> replicas(int shard);
 
     Leader leader(int shard);
+
+    /** Unlike the rest, this is no hint. */
+    default ClusterLevel level() {
+        return ClusterLevel.unsaved(Levels.OWN);
+    }
 
     /** All that may serve clients. */
     default List<Integer> nodes() {

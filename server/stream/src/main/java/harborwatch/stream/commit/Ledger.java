@@ -3,6 +3,7 @@ package harborwatch.stream.commit;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.Sections;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param sensorModels what the tracker has learnt about its sensors, or nothing if this record leaves that as it was
  * @param relays those that this record adds
  * @param overlaps it was cut before the record before it was committed
+ * @param level the cluster's, at which it was written. It never falls within a log.
  */
 public record Ledger(
         long tracksBorn,
@@ -31,7 +33,8 @@ public record Ledger(
         byte[] sensorModels,
         @Nullable Doubt doubt,
         Relays relays,
-        boolean overlaps) {
+        boolean overlaps,
+        int level) {
     /** The tracks born, and what is received and delivered. */
     private static final int COUNTS = 1;
 
@@ -42,6 +45,7 @@ public record Ledger(
     private static final int DOUBT = 6;
     private static final int RELAYS = 7;
     private static final int OVERLAPS = 8;
+    private static final int LEVEL = 9;
 
     public Ledger(
             long tracksBorn,
@@ -53,12 +57,33 @@ public record Ledger(
             byte[] sensorModels,
             @Nullable Doubt doubt,
             Relays relays) {
-        this(tracksBorn, savedIds, transfers, received, delivered, ownership, sensorModels, doubt, relays, false);
+        this(
+                tracksBorn,
+                savedIds,
+                transfers,
+                received,
+                delivered,
+                ownership,
+                sensorModels,
+                doubt,
+                relays,
+                false,
+                Levels.FIRST);
     }
 
     public Ledger with(IdSet ids) {
         return new Ledger(
-                tracksBorn, ids, transfers, received, delivered, ownership, sensorModels, doubt, relays, overlaps);
+                tracksBorn,
+                ids,
+                transfers,
+                received,
+                delivered,
+                ownership,
+                sensorModels,
+                doubt,
+                relays,
+                overlaps,
+                level);
     }
 
     public void write(ByteWriter out) {
@@ -81,11 +106,14 @@ public record Ledger(
         if (overlaps) {
             out.putSection(OVERLAPS, body -> body.putByte(1));
         }
+        if (level > Levels.FIRST) {
+            out.putSection(LEVEL, body -> body.putVarint(level));
+        }
     }
 
     /** Takes the rest of the input. */
     public static Ledger read(ByteReader in) {
-        Sections sections = Sections.read("a record's ledger", in, OVERLAPS);
+        Sections sections = Sections.read("a record's ledger", in, LEVEL);
         var transfers = new ArrayList<Transfer>();
         for (ByteReader each = sections.reader(TRANSFERS); each.remaining() > 0; ) {
             transfers.add(Transfer.read(each));
@@ -101,6 +129,7 @@ public record Ledger(
                 sections.copy(SENSOR_MODELS),
                 sections.has(DOUBT) ? Doubt.read(sections.reader(DOUBT)) : null,
                 sections.has(RELAYS) ? Relays.read(sections.reader(RELAYS)) : Relays.NONE,
-                sections.has(OVERLAPS));
+                sections.has(OVERLAPS),
+                sections.has(LEVEL) ? sections.reader(LEVEL).getVarintAsInt() : Levels.FIRST);
     }
 }

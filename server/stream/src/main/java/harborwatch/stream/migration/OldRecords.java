@@ -4,6 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
+import harborwatch.model.Levels;
 import harborwatch.model.PackedRows;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Cargo;
@@ -116,7 +117,8 @@ public final class OldRecords {
                 in.getLastBlob(),
                 doubt,
                 relays,
-                (parts & OVERLAPS) != 0);
+                (parts & OVERLAPS) != 0,
+                Levels.FIRST);
     }
 
     private static byte[] cargo(byte[] old) {

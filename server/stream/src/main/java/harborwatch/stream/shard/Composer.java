@@ -322,7 +322,8 @@ final class Composer {
                 step.sensorModels(),
                 record.doubt,
                 record.relays,
-                record.overlaps);
+                record.overlaps,
+                Math.max(state.level, context.directory().level().get()));
         return new Commit.Draft(
                         epoch,
                         record.previous,

@@ -57,6 +57,7 @@ public final class ShardReplica implements LogMachine {
             return;
         }
         state.apply(commit);
+        context.directory().level().raiseTo(state.level);
         listener.onCommit(commit);
         if (worker != null) {
             worker.onCommit(commit);
@@ -102,6 +103,7 @@ public final class ShardReplica implements LogMachine {
     public void restore(byte[] checkpoint) {
         resign();
         state = ShardState.restore(config.foundingCells(), checkpoint);
+        context.directory().level().raiseTo(state.level);
         listener.onRestore(state.position);
     }
 

@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.Sections;
 import harborwatch.model.TableChanges;
 import harborwatch.model.TableRow;
@@ -43,6 +44,7 @@ final class ShardState {
     final Outbox outbox = new Outbox();
     final NewIds newIds = new NewIds();
     LogPosition position = LogPosition.START;
+    int level = Levels.FIRST;
     long epoch;
     long logTime;
     long tracksBorn;
@@ -160,7 +162,9 @@ final class ShardState {
                 ownership,
                 sensorModels,
                 doubt,
-                relays);
+                relays,
+                false,
+                level);
         return out -> {
             out.putBytes(head.view()).putSection(StateFormat.TRACKS, rows);
             ids.accept(saved -> out.putSection(StateFormat.LEDGER, ledger.with(saved)::write));
@@ -192,6 +196,7 @@ final class ShardState {
     }
 
     private void applyLedger(Ledger ledger) {
+        level = ledger.level();
         tracksBorn = ledger.tracksBorn();
         outbox.trim(ledger.delivered());
         ledger.transfers().forEach(outbox::add);
