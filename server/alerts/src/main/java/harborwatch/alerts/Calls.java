@@ -48,7 +48,7 @@ final class Calls {
     Ruling hear(Signal call, long track, String source, Fleet fleet, long nowMs) {
         List<Case> related = relatedTo(call, track);
         Case current = related.stream()
-                .filter(one -> one.isOpen() && one.cancelledMs == 0 && (one.isActive() || one.alert.isLost))
+                .filter(Case::stands)
                 .max(Comparator.comparing(Case::isActive).thenComparing(one -> one.track != 0))
                 .orElse(null);
         if (current != null && goesOn(current, call)) {
@@ -70,6 +70,7 @@ final class Calls {
         }
         if (current != null) {
             current.alert.isActive = false;
+            current.alert.isLost = false;
             current.note(Alert.SYSTEM, "A later call has an alert of its own.", nowMs);
             cases.touch(current);
         }
@@ -105,7 +106,7 @@ final class Calls {
         boolean hasNewWords = call.type() == Signal.Type.MENTION
                 && current.alert.emergency == call.emergency()
                 && !Objects.equals(call.text(), current.alert.text);
-        boolean isFresh = !current.alert.isStale && !current.alert.isLost && !hasNewWords;
+        boolean isFresh = !current.alert.isStale && !hasNewWords;
         return isFresh || current.alert.acknowledged == null || !isNews(current, call);
     }
 
@@ -133,8 +134,10 @@ final class Calls {
             current.heardMs = nowMs;
             current.witnesses.add(call);
         }
-        if (current.track == 0 && current.isActive()) {
-            current.track = track;
+        if (current.track == 0 && track != 0) {
+            current.placeOn(track);
+        } else if (current.track == 0 && current.isActive()) {
+            current.alert.track = 0;
         }
         if (current.calledAs == Identity.NONE) {
             current.calledAs = call.identityKey();

@@ -85,6 +85,18 @@ final class Case {
         return isOpen() && alert.isActive;
     }
 
+    /** Nobody has cancelled or closed it, and no later alert has taken its place. */
+    boolean stands() {
+        return isOpen() && (alert.isActive || alert.isLost);
+    }
+
+    /** Gives it a track, or a new one if it had lost its own. */
+    void placeOn(long found) {
+        track = found;
+        alert.isActive = true;
+        alert.isLost = false;
+    }
+
     /** It stands for the calls that had no room. */
     boolean isStorm() {
         return alert.count > 0;

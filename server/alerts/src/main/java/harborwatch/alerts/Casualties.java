@@ -42,7 +42,7 @@ final class Casualties {
     /** Leaves one of some active alerts for one call. */
     void unite(List<Case> related, long nowMs) {
         List<Case> active =
-                related.stream().filter(Case::isActive).sorted(OLDEST_FIRST).toList();
+                related.stream().filter(Case::stands).sorted(OLDEST_FIRST).toList();
         active.stream().skip(1).forEach(younger -> absorb(active.getFirst(), younger, nowMs));
     }
 
@@ -72,6 +72,7 @@ final class Casualties {
             one.alert.identity = craft.identity() == null ? one.alert.identity : craft.identity();
             one.alert.place = one.alert.place == null ? craft.place() : one.alert.place;
             one.sends = craft.sentIdentity();
+            one.calledAs = one.calledAs == Identity.NONE ? one.sends : one.calledAs;
             one.given = craft.identity() == null ? Identity.NONE : Identity.keyOf(craft.identity());
         }
         cases.touch(one);
@@ -100,6 +101,8 @@ final class Casualties {
             older.alert.acknowledged = younger.alert.acknowledged;
         }
         younger.alert.notes.forEach(note -> older.note(note.by(), note.text(), note.timeMs()));
+        older.alert.isActive |= younger.alert.isActive;
+        older.alert.isLost &= younger.alert.isLost;
         older.alert.isStale &= younger.alert.isStale;
         older.alert.doubt = younger.alert.doubt == null ? null : older.alert.doubt;
         older.alert.text = older.alert.text == null ? younger.alert.text : older.alert.text;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Takes an alert that has no track to its craft. Its shard asks all others again and again, and sends the alert to one that has
+ * Takes an alert that has no track, or has lost it, to its craft. Its shard asks all others again and again, and sends the alert to one that has
  * found the identity. Nothing here has to outlast a takeover.
  */
 final class Search {
@@ -31,14 +31,14 @@ final class Search {
     }
 
     static boolean seeks(Case one) {
-        return one.isActive() && one.track == 0 && one.calledAs != Identity.NONE;
+        return one.stands() && one.track == 0 && one.calledAs != Identity.NONE;
     }
 
     /** Gives a case the track of its craft, if that is here. */
     void lookHere(Case one, Fleet fleet) {
         List<Craft> found = seeks(one) ? Craft.distinct(fleet.answeringTo(one.calledAs)) : List.of();
         if (!found.isEmpty()) {
-            one.track = found.getFirst().track();
+            one.placeOn(found.getFirst().track());
             cases.touch(one);
         }
     }

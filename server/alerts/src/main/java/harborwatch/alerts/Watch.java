@@ -169,8 +169,8 @@ public final class Watch {
         for (Case one : all) {
             search.lookHere(one, fleet);
             boolean wasAhead = one.bringBackTo(nowMs);
-            boolean isStale = one.isActive() && nowMs - one.heardMs >= Casualties.HOLD_MS;
-            if (wasAhead || one.published == null || (one.isActive() && isStale != one.alert.isStale)) {
+            boolean isStale = one.stands() && nowMs - one.heardMs >= Casualties.HOLD_MS;
+            if (wasAhead || one.published == null || (one.stands() && isStale != one.alert.isStale)) {
                 one.alert.isStale = isStale;
                 cases.touch(one);
             }

@@ -147,7 +147,7 @@ final class WatchTest {
     }
 
     @Test
-    void anAlertWhoseTrackEndsIsLostAndItsCraftRevivesItUnlessItWasAcknowledged() {
+    void anAlertWhoseTrackEndsIsLostAndGoesOnWhereverItsCraftIsFoundAgain() {
         Ship ship = coast.ship(0, SHIP, 0);
         ship.reports("ais", DISTRESS);
         coast.step();
@@ -155,16 +155,25 @@ final class WatchTest {
         coast.pass(MINUTE_MS);
         assertThat(coast.only()).matches(alert -> alert.isLost() && !alert.isActive() && !alert.isClosed());
 
-        Ship again = coast.ship(0, SHIP, 0);
-        again.reports("ais", DISTRESS);
-        coast.step();
-        assertThat(coast.only()).matches(alert -> !alert.isLost() && alert.isActive() && alert.track() == again.id);
-
         act(0, Action.ACKNOWLEDGE, coast.only());
-        again.ends();
+        Ship again = coast.ship(1, SHIP, 0);
+        again.reports("ais", DISTRESS);
+        coast.pass(1_000);
+        assertThat(coast.only()).matches(alert -> !alert.isLost() && alert.isActive() && alert.track() == again.id);
+        assertThat(coast.only().acknowledged()).isNotNull();
+    }
+
+    @Test
+    void anAcknowledgementDoesNotCoverACallAfterALongSilence() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        ship.reports("ais", DISTRESS);
         coast.step();
-        coast.ship(0, SHIP, 0).reports("ais", DISTRESS);
+        act(0, Action.ACKNOWLEDGE, coast.only());
+        coast.pass(16 * MINUTE_MS);
+
+        ship.reports("ais", DISTRESS);
         coast.step();
+
         assertThat(coast.active()).singleElement().matches(alert -> alert.acknowledged() == null);
         assertThat(coast.alerts).hasSize(2);
     }
