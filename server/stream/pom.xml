@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-alerts</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
       <artifactId>harbor-watch-test-support</artifactId>
     </dependency>
   </dependencies>

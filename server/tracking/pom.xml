@@ -19,6 +19,12 @@
     </dependency>
     <dependency>
       <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-alerts</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
       <artifactId>harbor-watch-test-support</artifactId>
     </dependency>
   </dependencies>

@@ -24,7 +24,8 @@ class ArchitectureTest {
     private static final Map<String, List<String>> MAY_USE = Map.ofEntries(
             entry("model", List.of()),
             entry("tracking", List.of()),
-            entry("stream", List.of("tracking")),
+            entry("alerts", List.of()),
+            entry("stream", List.of("alerts", "tracking")),
             entry("raft", List.of()),
             entry("storage", List.of("raft", "stream")),
             entry("picture", List.of("tracking", "stream")),
@@ -33,12 +34,13 @@ class ArchitectureTest {
             entry("api", List.of("tracking", "stream", "picture", "history", "control", "feeds")),
             entry("node", List.of("tracking", "stream", "storage", "picture", "history", "control", "api")),
             entry("client", List.of()),
-            entry("feeds", List.of("client", "tracking")),
+            entry("feeds", List.of("alerts", "client", "tracking")),
             entry("simulator", List.of("client", "feeds")),
             entry("checker", List.of("client", "simulator", "tracking")));
 
     private static final String[] LOGIC = {
         "harborwatch.raft..",
+        "harborwatch.alerts..",
         "harborwatch.tracking..",
         "harborwatch.stream..",
         "harborwatch.picture..",

@@ -5,6 +5,7 @@ import static harborwatch.tracking.Tuning.REVIEW_MS;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Fleet;
 import harborwatch.tracking.association.Associator;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.edges.Edges;
@@ -25,6 +26,7 @@ import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Outage;
+import harborwatch.tracking.state.OwnFleet;
 import harborwatch.tracking.state.RestoreOrder;
 import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
@@ -51,6 +53,7 @@ public final class Tracker implements Tracking {
     private final ScanQueue queue = new ScanQueue(sensors, clock);
     private final Vigilance vigilance = new Vigilance(tracks, sensors, clock);
     private final Changes changes;
+    private final OwnFleet fleet;
     private final Edges edges;
     private final Lifecycle lifecycle;
     private final LateReports lateReports;
@@ -79,6 +82,7 @@ public final class Tracker implements Tracking {
     private Tracker(Territory territory, LongSupplier newTrackIds, DoubleOdds doubleOdds, Headroom headroom) {
         room = new Room(tracks, headroom);
         changes = new Changes(tracks, queue, newTrackIds);
+        fleet = new OwnFleet(tracks, changes);
         budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, queue, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, vigilance, doubleOdds, clock);
@@ -170,6 +174,7 @@ public final class Tracker implements Tracking {
     @Override
     public Step finishStep(long nowMs) {
         enter(nowMs);
+        fleet.publishMarks();
         tracks.index.followSilentTracks();
         reviewWhatIsDue();
         queue.drain(this::take);
@@ -188,7 +193,13 @@ public final class Tracker implements Tracking {
                 changes.observations(),
                 edges.takeParcels(),
                 edges.ghosts.take(),
-                snapshotIfDue());
+                snapshotIfDue(),
+                changes.successions);
+    }
+
+    @Override
+    public Fleet fleet() {
+        return fleet;
     }
 
     @Override

@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Fleet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
@@ -51,6 +52,9 @@ public interface Tracking {
 
     /** Does the upkeep that is due, and ends the step. */
     Step finishStep(long nowMs);
+
+    /** For the alerts, which alone decide when a track has ceased to be a casualty. Using it leaves the last step valid. */
+    Fleet fleet();
 
     /** More reports are coming than can be taken, so parts of each sensor's time are being skipped. */
     default void noteOverload() {}

@@ -3,11 +3,12 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Emergency;
-import harborwatch.testing.KnownBug;
+import harborwatch.model.alert.Alert;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** However late and often calls and cancellations come, the one that was made last decides. */
@@ -36,7 +37,6 @@ class CallOrderTest {
     }
 
     @Test
-    @KnownBug("early-cancellation-forgotten")
     void itOutlastsATakeover() {
         assertThat(alarmsAfterALateCall(0, 0, true)).isEmpty();
     }
@@ -64,9 +64,24 @@ class CallOrderTest {
     }
 
     @Test
-    @KnownBug("slow-source-call-hidden")
-    void aNewCallFromASlowClockRaisesTheAlarm() {
-        var desk = new Desk(391_000_000, 232_000_000, 1, (_, _) -> 0);
+    void aNewCallFromASlowClockRaisesAnAlertWithTheDoubt() {
+        List<Alert> alerts = alertsAfterASlowCall(desk -> desk.backdate(20_000));
+
+        assertThat(alerts).hasSize(2);
+        assertThat(alerts.getLast()).matches(alert -> alert.isActive() && alert.doubt() != null);
+    }
+
+    /** In every field this is the cancelled call, passed on 20 s late. */
+    @Test
+    void oneWhoseAgeComesFromThatClockIsShownOnTheCancelledAlert() {
+        assertThat(alertsAfterASlowCall(desk -> desk.said(desk.nowMs - 20_000)))
+                .singleElement()
+                .matches(alert ->
+                        !alert.isClosed() && String.valueOf(alert.doubt()).contains("slow dates this call"));
+    }
+
+    private static List<Alert> alertsAfterASlowCall(Consumer<Desk> dating) {
+        var desk = new Desk();
         desk.play(0, 50, second -> {
             desk.fix("ais", SHIP, 0, 0, 0, 90);
             if (second == 20 || second == 30 || second == 40) {
@@ -78,20 +93,23 @@ class CallOrderTest {
                 } else {
                     desk.signal(Emergency.DISTRESS);
                 }
-                desk.said(desk.nowMs - (second == 40 ? 20_000 : 0));
+                if (second == 40) {
+                    dating.accept(desk);
+                } else {
+                    desk.said(desk.nowMs);
+                }
             }
         });
-
-        assertThat(desk.alarms()).hasSize(1);
+        return desk.alerts();
     }
 
     @Test
-    void aCallIsANewEpisodeOnlyAfterACancellation() {
+    void aCallIsANewAlertOnlyAfterACancellation() {
         var desk = new Desk();
-        var episodes = new ArrayList<Integer>();
+        var raised = new ArrayList<Long>();
         desk.play(0, 50, second -> {
             if (second % 10 == 5) {
-                desk.alarms().forEach(row -> episodes.add(desk.picture.rows().episode(row)));
+                desk.alerts().stream().filter(Alert::isActive).forEach(alert -> raised.add(alert.id()));
                 desk.failOver(0);
             }
             if (second == 30) {
@@ -105,7 +123,7 @@ class CallOrderTest {
             }
         });
 
-        assertThat(episodes).containsExactly(1, 1, 2, 2);
+        assertThat(raised).containsExactly(1L, 1L, 2L, 2L);
     }
 
     /** A border lies across the way of every other ship. */
@@ -120,6 +138,10 @@ class CallOrderTest {
                 boolean isInDistress = isCall(
                         words.stream().filter(word -> word.arrivalS < second).toList());
                 assertThat(desk.alarms()).as("seed %d, second %d", seed, second).hasSize(isInDistress ? 1 : 0);
+                assertThat(desk.alerts())
+                        .as("seed %d, second %d", seed, second)
+                        .filteredOn(Alert::isActive)
+                        .hasSize(isInDistress ? 1 : 0);
             }
             if (second % 97 == seed % 97) {
                 desk.failOver(0);

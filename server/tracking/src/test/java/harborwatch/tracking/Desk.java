@@ -13,6 +13,7 @@ import harborwatch.model.Status;
 import harborwatch.model.Thinning;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.model.alert.Alert;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
@@ -46,6 +47,7 @@ final class Desk {
     int handoffs;
     long nowMs = START_MS;
 
+    private final Watches watches;
     private final Owners owners;
     private final Position origin;
     private final List<Tracker> trackers = new ArrayList<>();
@@ -76,6 +78,7 @@ final class Desk {
 
     Desk(int latE7, int lonE7, int count, Owners owners) {
         this.owners = owners;
+        watches = new Watches(count);
         origin = new Position().set(latE7, lonE7);
         IntStream.range(0, count).forEach(number -> trackers.add(newTracker(number)));
     }
@@ -177,7 +180,9 @@ final class Desk {
                 }
             }
             trackers.get(number).observe(own, nowMs);
-            publish(number, trackers.get(number).finishStep(nowMs));
+            Step step = trackers.get(number).finishStep(nowMs);
+            inTransit.add(watches.step(number, step, trackers.get(number).fleet(), nowMs));
+            publish(number, step);
         }
         pending.clear();
         nowMs += lengthMs;
@@ -193,6 +198,7 @@ final class Desk {
                 }
             }
             trackers.set(number, newTracker(number));
+            watches.failOver(number, own);
             trackers.get(number)
                     .restore(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
         }
@@ -233,6 +239,11 @@ final class Desk {
                 .filter(row -> Condition.emergency(picture.rows().condition(row)) != Emergency.NONE)
                 .boxed()
                 .toList();
+    }
+
+    /** Every alert that was ever raised, as it is now. */
+    List<Alert> alerts() {
+        return List.copyOf(watches.alerts.values());
     }
 
     List<Integer> unconfirmedRows() {

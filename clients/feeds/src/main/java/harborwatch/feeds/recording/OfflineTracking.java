@@ -1,5 +1,6 @@
 package harborwatch.feeds.recording;
 
+import harborwatch.alerts.LoneWatch;
 import harborwatch.model.Observations;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
@@ -8,6 +9,7 @@ import harborwatch.tracking.Tracking;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Runs one tracker over a recording, with the recording's times for its clock. */
 public final class OfflineTracking {
@@ -21,6 +23,12 @@ public final class OfflineTracking {
 
     public static void run(Timeline timeline, Consumer<Step> steps) throws IOException {
         Tracking tracker = new Tracker(Territory.EVERYWHERE, new AtomicLong()::incrementAndGet);
+        var watch = new LoneWatch();
+        LongConsumer finishStep = atMs -> {
+            Step step = tracker.finishStep(atMs);
+            watch.step(step.changes(), step.observations(), step.successions(), tracker.fleet(), atMs);
+            steps.accept(step);
+        };
         var batch = new Observations();
         while (timeline.hasNext()) {
             long nowMs = Math.ceilDiv(timeline.nextTimeMs(), STEP_MS) * STEP_MS;
@@ -29,11 +37,11 @@ public final class OfflineTracking {
                 timeline.next(batch);
             }
             tracker.observe(batch, nowMs);
-            steps.accept(tracker.finishStep(nowMs));
+            finishStep.accept(nowMs);
             long silentUntilMs =
                     timeline.hasNext() ? Math.min(timeline.nextTimeMs(), nowMs + LONGEST_WATCHED_SILENCE_MS) : nowMs;
             for (long idleMs = nowMs + IDLE_STEP_MS; idleMs < silentUntilMs; idleMs += IDLE_STEP_MS) {
-                steps.accept(tracker.finishStep(idleMs));
+                finishStep.accept(idleMs);
             }
         }
     }

@@ -1,5 +1,7 @@
 package harborwatch.stream.shard;
 
+import harborwatch.alerts.Turn;
+import harborwatch.alerts.Watch;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
@@ -12,6 +14,7 @@ import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.UnknownFormatException;
+import harborwatch.model.alert.Fleet;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -61,6 +64,7 @@ final class Composer {
     private final ShardTerritory territory;
     private final CellMoves moves;
     private final Tables tables;
+    private final Watch watch;
     private final TableKeeper keeper;
     private final RowShipping shipping;
     /** The log time of the last record before this composer's first. */
@@ -101,6 +105,12 @@ final class Composer {
         territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
         territory.useHint(context.directory().cells());
         tables = new Tables(state.tables());
+        watch = new Watch(
+                shard,
+                tables,
+                context.directory()::shardCount,
+                this::newTrackId,
+                alert -> log.warn("closed-alert-dropped shard={} alert={}", shard, alert));
         keeper = context.keepers().get();
         shipping = new RowShipping(tables, territory);
         received = state.received;
@@ -121,7 +131,7 @@ final class Composer {
         Step step = Step.of(rewrite.renumbers() ? repair.renumber(rewrite.rows()) : rewrite.rows());
         repair.finish(step);
         repair.listNewIds(newIds);
-        finishTables(step);
+        finishTables(record, step);
         // These went to another shard in records that are lost, and their rows with them.
         rewrite.released().forEach((long track) -> shipping.takeOn(track));
         return encode(record, step, rewrite.released().toLongArray());
@@ -170,7 +180,7 @@ final class Composer {
         }
         repair.finish(step);
         repair.listNewIds(newIds);
-        finishTables(step);
+        finishTables(record, step);
         long[] released = writeToNeighbours(record, step);
         for (CellMove move : releasing) {
             List<TableRow> rows = shipping.takeIn(move.cells);
@@ -196,7 +206,7 @@ final class Composer {
             // The quarantine has its bytes. Holding it back would stop all later transfers from its shard.
             log.error("transfer-unreadable shard={} from={}", shard, delivery.fromShard(), unreadable);
         }
-        finishTables(step);
+        finishTables(record, step);
         return encode(record, step, new long[0]);
     }
 
@@ -271,11 +281,9 @@ final class Composer {
     private Tracking tracker() {
         if (tracker == null) {
             tracker = context.trackers().apply(territory, this::newTrackId);
-            tracker.restore(
-                    onTrial == null ? state.tracks() : onTrial,
-                    forgetsSensors ? new byte[0] : state.sensorModels,
-                    stoppedAt,
-                    logTime);
+            TrackRows tracks = onTrial == null ? state.tracks() : onTrial;
+            watch.resume(tracks);
+            tracker.restore(tracks, forgetsSensors ? new byte[0] : state.sensorModels, stoppedAt, logTime);
             state.newIds.tell(tracker);
         }
         return tracker;
@@ -297,8 +305,17 @@ final class Composer {
         received = received.raise(record.repair.confirmed());
     }
 
-    private void finishTables(Step step) {
+    private void finishTables(Pending record, Step step) {
         tables.follow(step.changes(), step.successions());
+        var turn = new Turn(
+                record.sequence,
+                logTime,
+                step.changes(),
+                step.observations(),
+                step.successions(),
+                List.of(),
+                record.repair.versionSkip());
+        var _ = watch.step(turn, tracker == null ? Fleet.UNKNOWN : tracker.fleet());
         keeper.step(tables, step, logTime);
     }
 

@@ -344,7 +344,7 @@ public final class Corrections {
                 || !survivor.isLabelled(track.identity)) {
             return false;
         }
-        changes.passAlarm(survivor, track);
+        changes.passDistress(survivor, track);
         return true;
     }
 

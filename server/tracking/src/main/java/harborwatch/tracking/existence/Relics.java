@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
+import harborwatch.model.Succession;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
@@ -81,7 +82,9 @@ final class Relics {
         tracks.detections.copy(survivor, relic);
         tracks.holders.bind(relic, heard.identity(), heard.text());
         tracks.labels.set(relic, wasLent ? null : survivor.label);
-        changes.passAlarm(survivor, relic);
+        changes.passDistress(survivor, relic);
+        changes.touch(relic);
+        changes.successions.add(new Succession(survivor.id, relic.id));
         changes.finish(survivor, Status.ENDED, 0);
         tracks.index.follow(relic);
     }

@@ -3,7 +3,6 @@ package harborwatch.tracking.identity;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +13,10 @@ final class CorrectedCallers {
     private static final double SHARP_CALL_M = 200;
 
     private final Tracks tracks;
-    private final Changes changes;
     private final Edges edges;
     private final Gate gate;
 
-    CorrectedCallers(Tracks tracks, Changes changes, Edges edges) {
-        this.changes = changes;
+    CorrectedCallers(Tracks tracks, Edges edges) {
         this.tracks = tracks;
         this.edges = edges;
         gate = new Gate(tracks);
@@ -47,15 +44,6 @@ final class CorrectedCallers {
             }
         }
         return nearest == null || nearest.identity == call.identity ? null : nearest;
-    }
-
-    /** Call it for what a track that was found here has taken. A call may have got a track of its own before the order. */
-    void cancelStrayCalls(Report report) {
-        for (Track holder = tracks.holders.first(report.identity); holder != null; holder = holder.nextWithIdentity) {
-            if (report.cancels() && holder.isOnlyCalled && holder.isInDistress() && !holder.isGhost()) {
-                changes.cancelDistress(holder, report);
-            }
-        }
     }
 
     private boolean mayHaveMade(Track track, Report call) {

@@ -44,7 +44,6 @@ public final class FixAssociator {
     private final Antennas antennas;
     private final LastWord lastWord;
     private final CorrectedCallers correctedCallers;
-    private final EarlyCancellations earlyCancellations = new EarlyCancellations();
     private final Contest contest = new Contest();
     private boolean isRelayed;
     /** The fix in hand is one that its track took long ago, and so says nothing of where the ship is. */
@@ -58,7 +57,7 @@ public final class FixAssociator {
         this.births = births;
         gate = new Gate(tracks);
         antennas = new Antennas(tracks);
-        correctedCallers = new CorrectedCallers(tracks, changes, edges);
+        correctedCallers = new CorrectedCallers(tracks, edges);
         lastWord = new LastWord(tracks, changes, updater);
     }
 
@@ -66,34 +65,15 @@ public final class FixAssociator {
         Track corrected = correctedCallers.find(fix);
         if (corrected != null) {
             updater.list(corrected, fix);
-            correctedCallers.cancelStrayCalls(fix);
             return;
         }
         isRelayed = isSurelyOld = false;
-        Track fitted = bestTrack(fix, newTrackCost);
-        Track track = fitted;
+        Track track = bestTrack(fix, newTrackCost);
         if (track == null && (fix.signals() || fix.cancels())) {
             track = callerOf(fix);
             isRelayed = true;
         } else if (track != null && fix.signals()) {
             track = endIfARelays(track, fix);
-        }
-        if (track == null && fix.cancels()) {
-            earlyCancellations.remember(fix);
-        }
-        boolean hadAlarm = track != null && track.isInDistress();
-        // Its ship may lie too far from an edge to have a ghost here.
-        if (track == null && fix.cancels() && edges.passAround(fix)) {
-            return;
-        }
-        Track casualty =
-                fix.cancels() && track != null && !track.hasCalledLately(fix.timeMs) ? casualtyOf(fix, fitted) : null;
-        if (track != null && casualty != null) {
-            if (!track.isGhost()) {
-                changes.cancelDistress(track, fix);
-            }
-            track = casualty;
-            isRelayed = true;
         }
         // A cancellation that is passed on only repeats a position, and is no sign of life.
         isRelayed |= fix.cancels() && fix.statesSignalAge && !fix.hasVelocity();
@@ -112,13 +92,7 @@ public final class FixAssociator {
             // Its owner did not hear the first reception, and would take this one for news.
             births.startAndEnd(fix);
         }
-        long endMs = fix.signals() && !hadAlarm ? earlyCancellations.endOf(fix) : 0;
-        if (endMs != 0 && tracks.holds(track) && !track.isGhost()) {
-            changes.cancelDistress(track, endMs);
-        }
-        if (fix.cancels()) {
-            cancelForNamesakes(track, fix, fitted);
-        } else if (!track.isGhost() && !isSurelyOld) {
+        if (!fix.cancels() && !track.isGhost() && !isSurelyOld) {
             lastWord.review(fix, track, fixBefore);
         }
     }
@@ -128,7 +102,7 @@ public final class FixAssociator {
         Track caller = null;
         for (Track holder = tracks.holders.first(call.identity); holder != null; holder = holder.nextWithIdentity) {
             if (edges.mayTake(holder, call)
-                    && (call.cancels() ? !isAnotherShips(call, null, holder) : tracks.relays.mayBeCallOf(holder, call))
+                    && tracks.relays.mayBeCallOf(holder, call)
                     && (caller == null || missM(holder, call) < missM(caller, call))) {
                 caller = holder;
             }
@@ -142,54 +116,14 @@ public final class FixAssociator {
         if (casualty == null || casualty.isGhost() || !Relays.trails(track, call, casualty)) {
             return track;
         }
-        changes.passAlarm(track, casualty);
+        changes.passDistress(track, casualty);
         changes.finish(track, Status.MERGED, casualty.id);
         isRelayed = true;
         return casualty;
     }
 
-    /** A ship that has no alarm to cancel means that of its call, which a wrong position has given a track of its own. */
-    private @Nullable Track casualtyOf(Report cancellation, @Nullable Track fitted) {
-        Track casualty = null;
-        for (Track holder = tracks.holders.first(cancellation.identity);
-                holder != null;
-                holder = holder.nextWithIdentity) {
-            if (holder.isInDistress()
-                    && edges.mayTake(holder, cancellation)
-                    && !isAnotherShips(cancellation, fitted, holder)
-                    && (casualty == null || missM(holder, cancellation) < missM(casualty, cancellation))) {
-                casualty = holder;
-            }
-        }
-        return casualty;
-    }
-
-    /** True if a transponder has placed both the casualty and the sender of a cancellation, and it cannot be the same one. */
-    private static boolean isAnotherShips(Report cancellation, @Nullable Track fitted, Track casualty) {
-        boolean isPlaced = fitted == null ? cancellation.hasVelocity() : !fitted.isOnlyCalled;
-        return isPlaced
-                && !casualty.isOnlyCalled
-                && (!Casualties.mayHaveSent(casualty, cancellation)
-                        || (fitted != null && Identities.areTwoTransponders(casualty, fitted)));
-    }
-
     private double missM(Track track, Report fix) {
         return gate.compare(track, fix).length();
-    }
-
-    /** A call may have got a track of its own, beside its ship's. */
-    private void cancelForNamesakes(Track taker, Report cancellation, @Nullable Track fitted) {
-        for (Track holder = tracks.holders.first(cancellation.identity);
-                holder != null;
-                holder = holder.nextWithIdentity) {
-            if (holder != taker
-                    && holder.isInDistress()
-                    && !holder.isGhost()
-                    && !Identities.areTwoTransponders(holder, taker)
-                    && !isAnotherShips(cancellation, fitted, holder)) {
-                changes.cancelDistress(holder, cancellation);
-            }
-        }
     }
 
     /** On a slow link every fix is behind a track that radars feed. It cannot move the track, but it names it. */

@@ -6,6 +6,7 @@ import harborwatch.model.Lineage;
 import harborwatch.model.Outline;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
+import harborwatch.model.Succession;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.tracking.existence.Casualties;
@@ -32,6 +33,7 @@ public final class Changes {
     public final TrackRows rows = new TrackRows();
     public final Lineage lineage = new Lineage();
     public final Revisions revisions = new Revisions();
+    public final List<Succession> successions = new ArrayList<>();
 
     private final Tracks tracks;
     private final ScanQueue queue;
@@ -44,8 +46,8 @@ public final class Changes {
     /** A track's row and an observation's, for each entry of the lineage. */
     private final LongArrayList applied = new LongArrayList();
 
-    /** The tracks whose alarms have been signalled, passed on or ended in this step. */
-    private final List<Track> alarmed = new ArrayList<>();
+    /** The tracks whose distress has been signalled, passed on or ended in this step. */
+    private final List<Track> casualties = new ArrayList<>();
 
     /** The ids that are not to go on with whatever is found at their tracks' places. */
     private final LongSet idsInDoubt = new LongOpenHashSet();
@@ -76,6 +78,7 @@ public final class Changes {
             rows.clear();
             lineage.clear();
             revisions.clear();
+            successions.clear();
             queue.clear();
             appliedTo.clear();
             sealed = false;
@@ -119,7 +122,7 @@ public final class Changes {
         applied.add((long) rowOf(listerOf(track, report)) << Integer.SIZE | report.row);
         report.takerId = track.id;
         if (Distress.hear(track, report)) {
-            noteAlarm(track);
+            noteCasualty(track);
         }
     }
 
@@ -142,6 +145,7 @@ public final class Changes {
         closeId(track, Status.ENDED, 0);
         track.version = 0;
         touch(track);
+        successions.add(new Succession(oldId, track.id));
         // What was merged into it stays so, unless the two then part.
         tracks.heirs.note(oldId, track.id, Track.NONE);
     }
@@ -160,38 +164,27 @@ public final class Changes {
         return whole;
     }
 
-    /** For a track that a cancellation names, though it is listed on another. */
-    public void cancelDistress(Track track, Report cancellation) {
-        Distress.cancel(track, cancellation);
-        noteAlarm(track);
-    }
-
-    /** For a cancellation that came before its track began. */
-    public void cancelDistress(Track track, long saidMs) {
-        Distress.cancel(track, saidMs);
-        noteAlarm(track);
-    }
-
-    public void passAlarm(Track from, Track to) {
-        Distress.pass(from, to);
+    /** Makes a track a casualty if another on its object is one. */
+    public void passDistress(Track from, Track to) {
         if (from.isInDistress()) {
-            noteAlarm(to);
+            Distress.raise(to, Condition.emergency(from.condition), from.distressMs);
+            noteCasualty(to);
         }
     }
 
-    private void noteAlarm(Track track) {
+    void noteCasualty(Track track) {
         touch(track);
-        alarmed.add(track);
+        casualties.add(track);
     }
 
-    /** Gives each of our tracks whose alarm may have changed since the last call. */
+    /** Gives each of our tracks that may have become a casualty, or ceased to be one, since the last call. */
     public void takeAlarmed(Consumer<Track> visitor) {
-        for (Track track : alarmed) {
+        for (Track track : casualties) {
             if (tracks.holds(track) && !track.isGhost()) {
                 visitor.accept(track);
             }
         }
-        alarmed.clear();
+        casualties.clear();
     }
 
     public TrackedObservations observations() {
@@ -260,7 +253,7 @@ public final class Changes {
 
     /**
      * Takes the id and the identity from a track that plots have carried off its transponder's object. It goes on under
-     * a new id. The old one goes to an heir that is on that object, or else ends. Its alarm goes to the heir too, so
+     * a new id. The old one goes to an heir that is on that object, or else ends. Its distress goes to the heir too, so
      * a track in distress needs one that is ours.
      */
     public void disown(Track holder, @Nullable Track heir) {
@@ -293,7 +286,10 @@ public final class Changes {
             holder.removal = null;
         }
         if (heir != null && !heir.isGhost()) {
-            passAlarm(holder, heir);
+            passDistress(holder, heir);
+            if (heir.id != oldId && !heir.isCandidate()) {
+                successions.add(new Succession(oldId, heir.id));
+            }
         }
         tracks.holders.unbind(holder);
         tracks.labels.set(holder, null);
@@ -308,7 +304,7 @@ public final class Changes {
         holder.vouchedUntilAwakeMs = 0;
         holder.transponder.intervalS = 0;
         holder.condition = Condition.NONE;
-        holder.distressMs = holder.saidMs = 0;
+        holder.distressMs = 0;
         holder.hasCompany = false;
         // A ship left with an aircraft's kind or height could never be merged with its double.
         holder.kind = Kind.UNKNOWN;
@@ -430,7 +426,7 @@ public final class Changes {
         if (Conditions.statesAny(merged.condition)) {
             Conditions.hear(survivor, merged.condition, merged.conditionTimeMs);
         }
-        passAlarm(merged, survivor);
+        passDistress(merged, survivor);
         survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
         survivor.score = Math.max(survivor.score, merged.score);
         survivor.vouchedUntilAwakeMs = Math.max(survivor.vouchedUntilAwakeMs, merged.vouchedUntilAwakeMs);

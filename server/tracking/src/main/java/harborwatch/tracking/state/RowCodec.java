@@ -95,8 +95,7 @@ public final class RowCodec {
                 | (track.hasCompany ? 2 : 0)
                 | (track.wasEverLive ? 1 : 0);
         long stamp = HashCommon.murmurHash3(
-                HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs + (track.saidMs << 21))
-                        + (period << 32 | standing));
+                HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs) + (period << 32 | standing));
         // A version that was published by another tracker meanwhile breaks the count. A row that is written again
         // in one step needs a memo if it did the first time.
         long versionsSince = stamp + track.version - track.memoStamp;
@@ -162,7 +161,7 @@ public final class RowCodec {
         rows.setMergedInto(row, removal == null ? 0 : removal.survivorId);
         rows.setSentIdentity(row, track.label != null && removal == null ? track.identity : Identity.NONE);
         boolean keepsAlarm = AlarmNotes.areKept(track);
-        rows.setAlarm(row, keepsAlarm ? track.episode : 0, keepsAlarm && track.isOnlyCalled);
+        rows.setAlarm(row, 0, keepsAlarm && track.isOnlyCalled);
     }
 
     private void writeCovariance(Track track) {
@@ -249,7 +248,6 @@ public final class RowCodec {
         track.notesId = 0;
         track.memoIsDue();
         readCorrections(track, rows, row);
-        track.episode = (char) rows.episode(row);
         track.isOnlyCalled = rows.isOnlyCalled(row);
 
         track.transponder.firstMs = track.birthMs = readBirth(core[2], track.timeMs);
