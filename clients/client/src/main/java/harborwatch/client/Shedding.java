@@ -3,8 +3,10 @@ package harborwatch.client;
 import harborwatch.client.Packet.Part;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Cells;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.net.URI;
@@ -59,7 +61,10 @@ final class Shedding {
             while (!waiting.isEmpty() && ids.words() < MOST_WORDS) {
                 asked.add(waiting.remove());
                 Observations rows = asked.getLast().part.packet().observations;
-                asked.getLast().part.rows().forEach(row -> ids.add(rows.sensor[row], rows.seq[row]));
+                asked.getLast().part.rows().forEach(row -> {
+                    ids.add(rows.sensor[row], rows.seq[row]);
+                    ids.addArea(Thinning.areaOf(Cells.leafAt(rows.latE7[row], rows.lonE7[row])));
+                });
             }
             URI node = nodes.choose(null);
             var _ = nodes.sendAsync(() -> question(node, ids), TIMEOUT)

@@ -3,10 +3,12 @@ package harborwatch.model;
 import harborwatch.model.CellSet.Range;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -91,6 +93,11 @@ public final class CellMap {
             runs.add(runFrom(at, range.end()));
         }
         return runs;
+    }
+
+    /** Calls the action with each of some {@link Thinning#areaOf areas}, and each shard that owns a part of it. */
+    public void forOwners(IntSet areas, BiConsumer<Integer, Integer> action) {
+        areas.forEach(area -> runsIn(Range.of(Thinning.cellOf(area))).forEach(run -> action.accept(area, run.owner())));
     }
 
     /** The largest cell around a leaf, up to the base cell, that has one owner. */

@@ -1,5 +1,7 @@
 package harborwatch.model;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
@@ -9,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ids without their reports, for asking whether they are saved. Each <em>word</em> is a bitmap of 64 neighbouring numbers, so
- * a sensor that counts up takes about two bits a report. Any threads may read one that no longer changes.
+ * a sensor that counts up takes about two bits a report. The set also says in which {@link Thinning#areaOf areas} the reports lie, so
+ * that only their owners need be asked. Any threads may read one that no longer changes.
  */
 public final class ObservationIds {
     /** The type of a body that holds {@link #write}'s bytes. */
@@ -33,6 +36,8 @@ public final class ObservationIds {
     }
 
     private final Map<String, Numbers> bySensor = new HashMap<>();
+    private final IntSet areas = new IntOpenHashSet(0);
+    private boolean isAnywhere;
     private int words;
 
     public void add(String sensor, long seq) {
@@ -49,6 +54,20 @@ public final class ObservationIds {
         numbers.lowestWord = Math.min(numbers.lowestWord, word);
         numbers.highestWord = Math.max(numbers.highestWord, word);
         words += before == 0 ? 1 : 0;
+    }
+
+    public void addArea(int area) {
+        areas.add(area);
+    }
+
+    /** For a report whose position is not known. */
+    public void addAnywhere() {
+        isAnywhere = true;
+    }
+
+    /** Empty if the reports may lie anywhere. */
+    public IntSet areas() {
+        return isAnywhere ? IntSet.of() : areas;
     }
 
     /** Adds the ids of the first {@code count} rows, but for those with no sensor. */
@@ -68,6 +87,7 @@ public final class ObservationIds {
         }
     }
 
+    /** Without their areas. */
     public void addAll(ObservationIds other) {
         other.bySensor.forEach((sensor, numbers) -> numbers.bitsByWord
                 .long2LongEntrySet()
@@ -124,6 +144,8 @@ public final class ObservationIds {
                     .long2LongEntrySet()
                     .fastForEach(word -> out.putVarint(word.getLongKey()).putLong(word.getLongValue()));
         });
+        out.putVarint(areas().size());
+        areas().forEach(out::putVarint);
         return out;
     }
 
@@ -134,6 +156,13 @@ public final class ObservationIds {
             for (int left = in.getCount(); left > 0; left--) {
                 ids.add(sensor, in.getVarint(), in.getLong());
             }
+        }
+        for (int left = in.remaining() == 0 ? 0 : in.getCount(); left > 0; left--) {
+            long area = in.getVarint();
+            if (area < 0 || area >= Thinning.AREAS) {
+                throw new FormatException("there is no area " + area);
+            }
+            ids.addArea((int) area);
         }
         return ids;
     }

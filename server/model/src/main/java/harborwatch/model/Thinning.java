@@ -26,6 +26,9 @@ public record Thinning(Int2IntMap halvings, IntSet closed) {
     /** Of the reports that it could refuse, a client still sends one in this many, so the worker knows what it is missing. */
     public static final int PROBE_EVERY = 32;
 
+    /** How many {@link #areaOf areas} the Earth has. */
+    public static final int AREAS = 6 << 20;
+
     /** An area is a cell of level 10, about 9 km across. */
     private static final int BITS_BELOW_AN_AREA = 41;
     /** A source with no scan numbers is heard for a part of each such cycle. */

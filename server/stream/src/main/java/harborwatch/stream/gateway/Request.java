@@ -13,8 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One caller's wait for all the parts that its batch was split into. */
 final class Request {
-    /** The sequence is that of the commit that answered last. */
-    record Result(Outcome outcome, long sequence) {}
+    record Result(Outcome outcome, Answered lastAnswer) {}
 
     final CompletableFuture<Result> result = new CompletableFuture<>();
     final int sender;
@@ -22,8 +21,6 @@ final class Request {
     final long arrivedAtMs;
     final long deadlineMs;
     final ObservationIds sought;
-    /** Whole once the result has come. */
-    final ObservationIds found = new ObservationIds();
 
     private final List<Refusal> refusals = new ArrayList<>();
     private final Map<Integer, Thinning> thinning = new HashMap<>(0);
@@ -44,7 +41,6 @@ final class Request {
     void close(int shard, List<Refusal> refused, Answered answer) {
         synchronized (this) {
             refusals.addAll(refused);
-            found.addAll(answer.found());
             if (!answer.thinning().isEmpty()) {
                 thinning.put(shard, answer.thinning());
             }
@@ -53,7 +49,7 @@ final class Request {
             }
             refusals.sort(Comparator.comparingInt(Refusal::row));
         }
-        result.complete(new Result(new Outcome(refusals, thinning), answer.sequence()));
+        result.complete(new Result(new Outcome(refusals, thinning), answer));
     }
 
     void fail(String reason) {

@@ -25,7 +25,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Takes observations to the workers that own their cells, through elections, cell moves and lost messages. Thread-safe: whoever
@@ -55,6 +54,7 @@ public final class Router {
     private final Network network;
     private final LongSupplier nanoTime;
     private final AtomicLong requestIds;
+    private final RepeatFinder repeats;
     /** In order, so that a new worker is sent the oldest first. */
     private final Map<Long, Attempt> attempts = new ConcurrentSkipListMap<>();
 
@@ -69,6 +69,7 @@ public final class Router {
         this.network = network;
         this.nanoTime = nanoTime;
         requestIds = new AtomicLong(firstRequestId);
+        repeats = new RepeatFinder(directory, this::ask, this::nowMs);
     }
 
     /** For a caller that polls only on demand: one of these is run whenever one more poll is needed. */
@@ -111,23 +112,19 @@ public final class Router {
 
     /** The sequence of a commit that was appended after this call, and so covers all that any client has seen. */
     public CompletableFuture<Long> barrier(int shard) {
-        var request = emptyRequest(new ObservationIds());
-        start(request, List.of(Part.empty(request, shard)));
-        return request.result.thenApply(Request.Result::sequence);
+        return ask(shard, new ObservationIds()).thenApply(Answered::sequence);
     }
 
     /**
-     * Those of the ids that any worker had saved before this call, and still knows as repeats. An id does not tell its cell, so
-     * every shard is asked. The caller must not change them afterwards.
+     * Those of the ids that any worker had saved before this call, and still knows as repeats. It waits only for the owners of their
+     * areas. The caller must not change them afterwards.
      */
     public CompletableFuture<ObservationIds> savedAmong(ObservationIds sought) {
-        var request = emptyRequest(sought);
-        start(
-                request,
-                IntStream.range(0, Math.max(1, directory.shardCount()))
-                        .mapToObj(shard -> Part.empty(request, shard))
-                        .toList());
-        return request.result.thenApply(_ -> request.found);
+        return sought.isEmpty() ? CompletableFuture.completedFuture(sought) : repeats.find(sought);
+    }
+
+    public int shardCount() {
+        return directory.shardCount();
     }
 
     public void receive(Message.ToRouter reply) {
@@ -179,8 +176,10 @@ public final class Router {
                 network.send(directory.leader(shard).node(), new Inquiry(shard, node, ids.toLongArray())));
     }
 
-    private Request emptyRequest(ObservationIds sought) {
-        return new Request(Submit.UNKNOWN_SENDER, false, nowMs(), nowMs() + DEADLINE_MS, sought);
+    private CompletableFuture<Answered> ask(int shard, ObservationIds sought) {
+        var request = new Request(Submit.UNKNOWN_SENDER, false, nowMs(), nowMs() + DEADLINE_MS, sought);
+        start(request, List.of(Part.empty(request, shard)));
+        return request.result.thenApply(Request.Result::lastAnswer);
     }
 
     private void start(Request request, List<Part> parts) {
@@ -244,7 +243,7 @@ public final class Router {
             part.request().fail("shard " + part.shard() + " may have saved these observations in an earlier attempt");
             return;
         }
-        if (refusals.size() < answered.rows().length) {
+        if (refusals.size() < answered.rows().length && part.observations().size() > 0) {
             start(part.request(), redirected(part, answered));
         }
         part.request().close(part.shard(), refusals, answered);

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.CellMap;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Thinning;
 import harborwatch.stream.message.Message.Answered;
@@ -40,6 +41,16 @@ final class Batch {
 
     int rows() {
         return submit.observations().size();
+    }
+
+    /** Has the answer to a question name the other owners of its areas, each after its area. */
+    void referToOwners(CellMap ownership) {
+        ownership.forOwners(submit.sought().areas(), (area, owner) -> {
+            if (owner != submit.shard()) {
+                unsavedRows.add((int) area);
+                answers.add(Answered.redirectTo(owner));
+            }
+        });
     }
 
     void noteCommitted(IntList rows, IntList theirAnswers) {

@@ -141,7 +141,7 @@ final class Intake {
         }
     }
 
-    void add(Submit submit, ObservationIds found, long logTime, long nowMs) {
+    Batch add(Submit submit, ObservationIds found, long logTime, long nowMs) {
         long waitedMs = transit.waitedMs(submit, nowMs);
         var batch = new Batch(submit, found, nowMs - waitedMs, logTime - waitedMs);
         demand.add(batch, plan.forSender(submit.sender()), familiar, nowMs);
@@ -150,6 +150,7 @@ final class Intake {
         queue.addedAtMs = nowMs;
         warmAtMs = batch.rows() > 0 ? Math.min(warmAtMs, nowMs + COLD_FOR_MS) : warmAtMs;
         count(batch, 1);
+        return batch;
     }
 
     boolean isEmpty() {

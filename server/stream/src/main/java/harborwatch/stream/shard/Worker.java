@@ -237,7 +237,8 @@ final class Worker {
         if (recovery.isWaiting() && !(submit.leaves().length == 0 && recovery.isEmptyForAllItKnows())) {
             held.add(new Held(submit, context.monotonicMs()));
         } else {
-            queue.add(submit, savedAmong(submit.sought()), context.time().nowMs(), context.monotonicMs());
+            queue.add(submit, savedAmong(submit.sought()), context.time().nowMs(), context.monotonicMs())
+                    .referToOwners(state.ownership);
         }
     }
 
