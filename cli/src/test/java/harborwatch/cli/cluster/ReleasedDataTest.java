@@ -42,9 +42,23 @@ final class ReleasedDataTest {
     private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)[0-9]+");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"})
+    @ValueSource(
+            strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.9.0+distress"
+            })
     @Timeout(120)
     void aNodeFindsAllThatAReleaseSaved(String release) throws Exception {
+        open(release, false);
+    }
+
+    /** No file is converted in place. What is old is converted as it is read, until the next checkpoint replaces it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.4.0", "0.9.0+distress"})
+    @Timeout(180)
+    void aNodeThatIsKilledInItsFirstStartsFindsItAllTheSame(String release) throws Exception {
+        open(release, true);
+    }
+
+    private static void open(String release, boolean isKilled) throws Exception {
         ClusterFolder folder = unpack(release);
         // Every run on this machine has the fixture's cluster id. Another's progress marks would show this disk as old.
         Path marks = LogServer.markFolder(folder.config(1).clusterId(), 1);
@@ -53,6 +67,10 @@ final class ReleasedDataTest {
                 var _ = lock.lock()) {
             DurableFiles.delete(marks);
             try {
+                for (String moment :
+                        isKilled ? List.of("leading group=-1", "leading group=0", "serving") : List.<String>of()) {
+                    startAndKill(folder, moment);
+                }
                 startAndFindEverything(folder, release);
             } finally {
                 folder.delete();
@@ -89,6 +107,20 @@ final class ReleasedDataTest {
         }
     }
 
+    private static void startAndKill(ClusterFolder folder, String logged) throws Exception {
+        Process node = new ProcessBuilder(NodeProcess.command(folder.nodeFile(1)))
+                .redirectErrorStream(true)
+                .start();
+        try (var lines = node.inputReader(StandardCharsets.UTF_8)) {
+            assertThat(lines.lines().anyMatch(line -> line.contains(logged)))
+                    .as(logged)
+                    .isTrue();
+            node.destroyForcibly();
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+    }
+
     private static void startAndFindEverything(ClusterFolder folder, String release) throws Exception {
         JsonNode saved = JSON.readTree(folder.path().resolve("track.json"));
         JsonNode trail = saved.required("trail");
@@ -113,6 +145,7 @@ final class ReleasedDataTest {
                         .isGreaterThanOrEqualTo(saved.required("version").asLong());
                 assertThat(found.required("identity").asString()).isEqualTo("mmsi:240000123");
                 assertThat(found.required("name").asString()).isEqualTo("ARGO");
+                findTheCasualtiesAndCorrections(folder, officer);
                 findTheObservations(officer, release, saved.required("time").asLong());
                 if (!release.equals("0.1.0")) {
                     assertThat(found.required("callsign").asString()).isEqualTo("SVAB");
@@ -121,6 +154,29 @@ final class ReleasedDataTest {
                 }
             }
         }
+    }
+
+    /** The script has made these since 0.9.0. A supervisor's end or merge has long run out, but its id stays final. */
+    private static void findTheCasualtiesAndCorrections(ClusterFolder folder, HarborClient officer) throws Exception {
+        Path file = folder.path().resolve("ships.txt");
+        if (Files.exists(file)) {
+            List<String> ships = Files.readAllLines(file);
+            ClusterLifeTest.eventually(() -> JSON.readTree(officer.get("/v1/emergencies"))
+                            .required("emergencies")
+                            .size()
+                    == 2);
+            assertThat(JSON.readTree(officer.get("/v1/emergencies"))
+                            .required("emergencies")
+                            .findValuesAsString("track"))
+                    .containsExactlyInAnyOrder(ships.getFirst(), ships.getLast());
+            assertThat(fieldOf(officer, ships.get(1), "identity")).isEqualTo("mmsi:240002999");
+            assertThat(fieldOf(officer, ships.get(2), "status")).isEqualTo("ended");
+            assertThat(fieldOf(officer, ships.get(3), "merged_into")).isEqualTo(ships.get(4));
+        }
+    }
+
+    private static String fieldOf(HarborClient officer, String track, String field) throws IOException {
+        return JSON.readTree(officer.get("/v1/tracks/" + track)).required(field).asString();
     }
 
     private static void findTheObservations(HarborClient officer, String release, long lastReportMs)

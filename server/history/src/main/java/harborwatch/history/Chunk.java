@@ -40,7 +40,6 @@ public record Chunk(
     /** No update has it. */
     static final long NO_VERSION = 0;
 
-    /** Version 1 has no sensors, and one identity for all of a chunk's points. Version 2 has no phases, and 3 only firm points. */
     private static final int VERSION = 4;
 
     public Chunk(int shard, long epoch, TrackRows last, List<Point> points, List<Contribution> sensors) {
@@ -238,17 +237,17 @@ public record Chunk(
         }
     }
 
-    static List<Chunk> read(ByteReader in, LongPredicate wanted) {
-        int version = in.getVersion("a block of history", VERSION);
-        List<String> sensorNames = Stream.generate(in::getString)
-                .limit(version == 1 ? 0 : in.getCount())
-                .toList();
+    static List<Chunk> read(ByteReader stored, LongPredicate wanted) {
+        int version = stored.getVersion("a block of history", VERSION);
+        ByteReader in = version < VERSION ? OldFormats.block(version, stored) : stored;
+        List<String> sensorNames =
+                Stream.generate(in::getString).limit(in.getCount()).toList();
         var chunks = new ArrayList<Chunk>();
         for (int left = in.getCount(); left > 0; left--) {
             long id = in.getLong();
             int length = in.getCount();
             if (wanted.test(id)) {
-                chunks.add(readBody(in, version, sensorNames));
+                chunks.add(readBody(in, sensorNames));
             } else {
                 in.take(length);
             }
@@ -267,23 +266,19 @@ public record Chunk(
         out.putVarint(0);
     }
 
-    private static Chunk readBody(ByteReader in, int version, List<String> sensorNames) {
+    private static Chunk readBody(ByteReader in, List<String> sensorNames) {
         var head = new Chunk(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in), List.of(), List.of());
         List<Point> points = Point.read(in, head.identity());
         var sensors = new ArrayList<Contribution>();
-        if (version > 1) {
-            for (int next = in.getVarintAsInt(); next > 0; next = in.getVarintAsInt()) {
-                points.set(next - 1, points.get(next - 1).withIdentity(Strings.emptyToNull(in.getString())));
-            }
-            for (int left = in.getCount(); left > 0; left--) {
-                sensors.add(new Contribution(
-                        sensorNames.get(in.getVarintAsInt()),
-                        in.getVarintAsInt(),
-                        head.last.time(0) + in.getSignedVarint()));
-            }
+        for (int next = in.getVarintAsInt(); next > 0; next = in.getVarintAsInt()) {
+            points.set(next - 1, points.get(next - 1).withIdentity(Strings.emptyToNull(in.getString())));
         }
-        List<Phase> phases = version > 2 ? Phase.read(in) : List.of();
-        long firmUntil = version > 3 ? in.getVarint() : lastTimeOf(points);
-        return new Chunk(head.shard, head.epoch, head.last, points, sensors, phases, firmUntil);
+        for (int left = in.getCount(); left > 0; left--) {
+            sensors.add(new Contribution(
+                    sensorNames.get(in.getVarintAsInt()),
+                    in.getVarintAsInt(),
+                    head.last.time(0) + in.getSignedVarint()));
+        }
+        return new Chunk(head.shard, head.epoch, head.last, points, sensors, Phase.read(in), in.getVarint());
     }
 }

@@ -43,7 +43,7 @@ final class Minute {
     /** In place of an identity: the track's rows must be recorded whole, until one is. */
     private static final int UNUSUAL = -1;
 
-    private static final int[] EMPTY_SLOT = {NONE, -TrailSpacing.LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE, 0, 0};
+    static final int[] EMPTY_SLOT = {NONE, -TrailSpacing.LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE, 0, 0};
     private static final int POINT_INTS = 7;
 
     /** Minutes since 1970. */
@@ -369,17 +369,14 @@ final class Minute {
             contributors.readSlot(in, slot, source);
             formerIdentities.readSlot(in, slot);
         }
-        // The summaries of releases before 0.7.0 end here.
-        if (in.remaining() > 0) {
-            phases.read(in, row -> slotOf(changes.id(row)));
-            for (int left = in.getCount(); left > 0; left--) {
-                int row = in.getVarintAsInt();
-                setKept(
-                        slotOf(changes.id(row)),
-                        (int) in.getSignedVarint(),
-                        (int) in.getSignedVarint() + changes.latE7(row) / 10,
-                        (int) in.getSignedVarint() + changes.lonE7(row) / 10);
-            }
+        phases.read(in, row -> slotOf(changes.id(row)));
+        for (int left = in.getCount(); left > 0; left--) {
+            int row = in.getVarintAsInt();
+            setKept(
+                    slotOf(changes.id(row)),
+                    (int) in.getSignedVarint(),
+                    (int) in.getSignedVarint() + changes.latE7(row) / 10,
+                    (int) in.getSignedVarint() + changes.lonE7(row) / 10);
         }
     }
 
@@ -453,7 +450,7 @@ final class Minute {
         out.putByte(isFromEarlierRelease ? 1 : 0);
     }
 
-    static Minute read(int shard, ByteReader in, int version) {
+    static Minute read(int shard, ByteReader in) {
         var minute = new Minute(shard, in.getLong());
         TrackRows rows = TrackRows.read(in);
         for (int row = 0; row < rows.size(); row++) {
@@ -463,24 +460,10 @@ final class Minute {
             list.size(in.getCount());
             in.getInts(list.elements(), list.size());
         }
-        if (version < 5) {
-            // Each slot had one or two other numbers after its epoch, and no more.
-            int[] old = minute.slots.toIntArray();
-            minute.slots.size(0);
-            for (int at = 0; at < old.length; at += USUAL_IDENTITY + (version == 1 ? 1 : 2)) {
-                minute.slots.addElements(minute.slots.size(), old, at, USUAL_IDENTITY);
-                minute.slots.addElements(
-                        minute.slots.size(), EMPTY_SLOT, USUAL_IDENTITY, EMPTY_SLOT.length - USUAL_IDENTITY);
-            }
-        }
-        if (version > 1) {
-            minute.contributors.read(in, rows.size());
-            minute.formerIdentities.read(in);
-        }
-        if (version >= 5) {
-            minute.phases.read(in, slot -> slot);
-        }
-        minute.isFromEarlierRelease = version < 6 || in.getByte() != 0;
+        minute.contributors.read(in, rows.size());
+        minute.formerIdentities.read(in);
+        minute.phases.read(in, slot -> slot);
+        minute.isFromEarlierRelease = in.getByte() != 0;
         return minute;
     }
 

@@ -140,21 +140,15 @@ final class OpenMinutes implements Backlog.Table {
         unshown.write(out);
     }
 
-    static OpenMinutes read(int shard, ByteReader in, int version) {
+    static OpenMinutes read(int shard, ByteReader in) {
         var open = new OpenMinutes(shard);
         open.sequence = in.getVarint();
         open.logTime = in.getLong();
-        if (version == 1) {
-            // The ids of the tracks that had been live.
-            in.take((long) in.getCount() * Long.BYTES);
-        }
         for (int left = in.getCount(); left > 0; left--) {
-            Minute minute = Minute.read(shard, in, version);
+            Minute minute = Minute.read(shard, in);
             open.minutes.put(minute.number, minute);
         }
-        if (version > 1) {
-            open.unshown.read(in);
-        }
+        open.unshown.read(in);
         open.closeThrough(lastFinalAt(open.logTime));
         return open;
     }

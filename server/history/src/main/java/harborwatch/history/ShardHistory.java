@@ -5,7 +5,6 @@ import harborwatch.history.gaps.Origin;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Holdings;
 import harborwatch.history.observations.ObservationStore;
-import harborwatch.history.observations.OldCheckpoint;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -275,22 +274,15 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public void restore(byte[] checkpoint) {
-            var in = new ByteReader(checkpoint);
-            int version = in.getVersion("a checkpoint with history", VERSION);
-            byte[] ofReplica = new byte[version < 4 ? in.getCount() : in.getInt()];
+            var stored = new ByteReader(checkpoint);
+            int version = stored.getVersion("a checkpoint with history", VERSION);
+            ByteReader in = version < VERSION ? OldFormats.checkpoint(version, stored, observations) : stored;
+            byte[] ofReplica = new byte[in.getInt()];
             in.getBytes(ofReplica, ofReplica.length);
-            OpenMinutes restored = OpenMinutes.read(shard, in, version);
-            Holdings held;
-            if (version < 5) {
-                var old = new OldCheckpoint(in, version, restored.logTime());
-                timeline = Timeline.read(in, restored.logTime());
-                held = observations.migrate(old, timeline);
-                origin = new Origin(new Gaps(old.holes(), List.of()), 0);
-            } else {
-                held = Holdings.read(in);
-                timeline = Timeline.read(in, restored.logTime());
-                origin = Origin.read(in);
-            }
+            OpenMinutes restored = OpenMinutes.read(shard, in);
+            Holdings held = Holdings.read(in);
+            timeline = Timeline.read(in, restored.logTime());
+            origin = Origin.read(in);
             archive.load();
             archiveLoaded = true;
             // After the archive, since this can mark the store as damaged, which ends all reading.

@@ -112,16 +112,13 @@ public final class Timeline implements ShardClock {
         earlier.forEach(stretch -> out.putVarint(stretch.endMs()).putLong(stretch.offsetMs()));
     }
 
-    /** A checkpoint from before this was kept has ended by now. */
     static Timeline read(ByteReader in, long logTime) {
         var timeline = new Timeline(logTime);
-        if (in.remaining() > 0) {
-            timeline.runningMs = in.getVarint();
-            timeline.stepsBack = in.getVarint();
-            timeline.lastMinuteLeft = in.getVarint();
-            for (int left = in.getCount(); left > 0; left--) {
-                timeline.earlier.add(new Stretch(in.getVarint(), in.getLong()));
-            }
+        timeline.runningMs = in.getVarint();
+        timeline.stepsBack = in.getVarint();
+        timeline.lastMinuteLeft = in.getVarint();
+        for (int left = in.getCount(); left > 0; left--) {
+            timeline.earlier.add(new Stretch(in.getVarint(), in.getLong()));
         }
         return timeline;
     }

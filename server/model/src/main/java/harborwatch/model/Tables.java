@@ -157,6 +157,11 @@ public final class Tables {
         }
     }
 
+    /** Leaves a row as it is committed, and out of sight. */
+    public void withhold(TableRow.Key key) {
+        remove(key);
+    }
+
     /** Ends the step. */
     public TableChanges takeChanges() {
         var changes = new TableChanges(List.copyOf(puts.values()), List.copyOf(deleted), List.copyOf(released));

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param keptFrom no observation from this time on was saved by a release that kept none
  */
 public record Holdings(List<Segment> stored, Segment open, ByteBuffer[] openLanes, Expired expired, long keptFrom) {
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         out.putVarint(stored.size());
         stored.forEach(segment -> segment.write(out));
         open.write(out);

@@ -64,7 +64,6 @@ final class Composer {
     private final ShardTerritory territory;
     private final CellMoves moves;
     private final Tables tables;
-    private final Watch watch;
     private final TableKeeper keeper;
     private final RowShipping shipping;
     /** The log time of the last record before this composer's first. */
@@ -78,6 +77,7 @@ final class Composer {
     /** What a repair has renumbered, until the tracker is told. */
     private Long2LongMap newIds = new Long2LongOpenHashMap(0);
 
+    private @Nullable Watch watch;
     private @Nullable Tracking tracker;
     private @Nullable TrackRows onTrial;
     private ShardCounters received;
@@ -105,12 +105,6 @@ final class Composer {
         territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
         territory.useHint(context.directory().cells());
         tables = new Tables(state.tables());
-        watch = new Watch(
-                shard,
-                tables,
-                context.directory()::shardCount,
-                this::newTrackId,
-                alert -> log.warn("closed-alert-dropped shard={} alert={}", shard, alert));
         keeper = context.keepers().get();
         shipping = new RowShipping(tables, territory);
         received = state.received;
@@ -193,8 +187,8 @@ final class Composer {
         return encode(record, step, released);
     }
 
-    /** The log entry of a record that takes one transfer without the tracker. Only before the first step. */
-    ByteBuffer salvage(Pending record, long clusterTimeMs, Delivery delivery, List<IdSet> earlierIds) {
+    /** The log entry of a record that takes one transfer without the tracker, and perhaps without the tables' keepers. Only before the first step. */
+    ByteBuffer salvage(Pending record, long clusterTimeMs, Delivery delivery, List<IdSet> earlierIds, boolean isKept) {
         begin(record, clusterTimeMs);
         Step step = Step.of(new TrackRows());
         try {
@@ -206,7 +200,11 @@ final class Composer {
             // The quarantine has its bytes. Holding it back would stop all later transfers from its shard.
             log.error("transfer-unreadable shard={} from={}", shard, delivery.fromShard(), unreadable);
         }
-        finishTables(record, step);
+        if (isKept) {
+            finishTables(record, step);
+        } else {
+            tables.follow(step.changes(), step.successions());
+        }
         return encode(record, step, new long[0]);
     }
 
@@ -220,6 +218,12 @@ final class Composer {
     Composer restoringOnly(TrackRows tracks) {
         forgetsSensors = true;
         onTrial = tracks;
+        return this;
+    }
+
+    /** For rows that their keeper fails on. They stay as they are. Only before the first step. */
+    Composer withholding(List<TableRow> rows) {
+        rows.forEach(row -> tables.withhold(row.key()));
         return this;
     }
 
@@ -282,11 +286,24 @@ final class Composer {
         if (tracker == null) {
             tracker = context.trackers().apply(territory, this::newTrackId);
             TrackRows tracks = onTrial == null ? state.tracks() : onTrial;
-            watch.resume(tracks);
+            watch().resume(tracks);
             tracker.restore(tracks, forgetsSensors ? new byte[0] : state.sensorModels, stoppedAt, logTime);
             state.newIds.tell(tracker);
         }
         return tracker;
+    }
+
+    /** Made within a step, since it reads the tables and may fail on them. */
+    private Watch watch() {
+        if (watch == null) {
+            watch = new Watch(
+                    shard,
+                    tables,
+                    context.directory()::shardCount,
+                    this::newTrackId,
+                    alert -> log.warn("closed-alert-dropped shard={} alert={}", shard, alert));
+        }
+        return watch;
     }
 
     private long newTrackId() {
@@ -315,7 +332,7 @@ final class Composer {
                 step.successions(),
                 List.of(),
                 record.repair.versionSkip());
-        var _ = watch.step(turn, tracker == null ? Fleet.UNKNOWN : tracker.fleet());
+        var _ = watch().step(turn, tracker == null ? Fleet.UNKNOWN : tracker.fleet());
         keeper.step(tables, step, logTime);
     }
 

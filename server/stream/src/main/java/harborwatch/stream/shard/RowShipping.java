@@ -14,8 +14,8 @@ import java.util.TreeSet;
 
 /** Takes out of a shard's tables the rows whose anchors are another shard's, for the transfers of the same record. */
 final class RowShipping {
-    /** More wait for the next record. */
-    private static final int MOST_STRAY_BYTES = 1 << 20;
+    /** In one move, or among one record's strays. More wait for the next record. */
+    private static final int MOST_BYTES = 1 << 20;
 
     private final Tables tables;
     private final ShardTerritory territory;
@@ -42,10 +42,17 @@ final class RowShipping {
         return take(tables.onTrack(track));
     }
 
+    /** Those that do not fit are strays from now on, and follow their cells. */
     List<TableRow> takeIn(CellSet cells) {
-        return take(tables.rows().stream()
-                .filter(row -> row.isInCell() && cells.contains(row.leaf()))
-                .toList());
+        var rows = new ArrayList<TableRow>();
+        int bytes = 0;
+        for (TableRow row : tables.rows()) {
+            if (bytes < MOST_BYTES && row.isInCell() && cells.contains(row.leaf())) {
+                rows.add(row);
+                bytes += sizeOf(row);
+            }
+        }
+        return take(rows);
     }
 
     /** By receiver. A row stays while its shard cannot be reached, since it could not be changed on the way. */
@@ -59,13 +66,13 @@ final class RowShipping {
         }
         var strays = new TreeMap<Integer, List<TableRow>>();
         int bytes = 0;
-        for (Iterator<TableRow.Key> each = suspects.iterator(); each.hasNext() && bytes < MOST_STRAY_BYTES; ) {
+        for (Iterator<TableRow.Key> each = suspects.iterator(); each.hasNext() && bytes < MOST_BYTES; ) {
             TableRow row = tables.get(each.next());
             if (row == null || homeOf(row) == territory.self()) {
                 each.remove();
             } else if (territory.isReachable(homeOf(row))) {
                 strays.computeIfAbsent(homeOf(row), _ -> new ArrayList<>()).add(row);
-                bytes += row.payload().length + 4 * Long.BYTES;
+                bytes += sizeOf(row);
                 each.remove();
             }
         }
@@ -79,6 +86,10 @@ final class RowShipping {
             return territory.self();
         }
         return row.isInCell() ? territory.ownership().ownerOf(row.leaf()) : row.shard();
+    }
+
+    private static int sizeOf(TableRow row) {
+        return row.payload().length + 4 * Long.BYTES;
     }
 
     private List<TableRow> take(List<TableRow> rows) {

@@ -1,6 +1,7 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.ByteWriter;
+import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UnknownFormatException;
 import harborwatch.stream.commit.Cargo;
@@ -14,10 +15,14 @@ import harborwatch.stream.shard.Quarantine.Trial;
 import harborwatch.tracking.Parcel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +41,7 @@ final class Stepper {
     private final Supplier<Composer> composers;
     private final Quarantine quarantine;
     private final Deque<Rewrite> rewrites = new ArrayDeque<>();
+    private final List<TableRow> withheld = new ArrayList<>();
     private TransferReceiver incoming;
     private Composer composer;
     private @Nullable StepInput failed;
@@ -46,7 +52,7 @@ final class Stepper {
         this.shard = shard;
         this.state = state;
         this.context = context;
-        this.composers = composers;
+        this.composers = () -> composers.get().withholding(withheld);
         quarantine = new Quarantine(shard, context.evidence());
         incoming = new TransferReceiver(state.received);
         composer = composers.get();
@@ -100,7 +106,7 @@ final class Stepper {
             }
         }
         if (!rewrites.isEmpty()) {
-            return composer.compose(record, clusterTime, rewrites.remove());
+            return takeRewrite(record, clusterTime);
         }
         List<Delivery> deliveries = record.takesTransfers ? incoming.takeTransfers() : List.of();
         StepInput input = quarantine.screen(
@@ -128,6 +134,45 @@ final class Stepper {
         return null;
     }
 
+    private @Nullable ByteBuffer takeRewrite(Pending record, long clusterTime) {
+        try {
+            ByteBuffer entry = composer.compose(record, clusterTime, rewrites.element());
+            rewrites.remove();
+            return entry;
+        } catch (RuntimeException failure) {
+            if (failure instanceof UnknownFormatException || !withholdFaultyRows(record, clusterTime)) {
+                throw failure;
+            }
+            return null;
+        }
+    }
+
+    /** For a step that fails with no input. False if that is not for the tables' rows. It leaves a new composer. */
+    private boolean withholdFaultyRows(Pending record, long clusterTime) {
+        List<TableRow> rows =
+                state.tables().stream().filter(row -> !withheld.contains(row)).toList();
+        Predicate<BitSet> passes = kept ->
+                trial(composers.get().withholding(without(rows, kept)), StepInput.of(List.of()), record, clusterTime)
+                        == Trial.PASSED;
+        List<TableRow> faulty = rows.isEmpty() || !passes.test(new BitSet())
+                ? List.of()
+                : without(rows, Sieve.soundOf(rows.size(), passes));
+        if (!faulty.isEmpty()) {
+            log.error("withholding-rows shard={} rows={} of={}", shard, faulty.size(), rows.size());
+            context.evidence().keep("rows-" + shard, ByteWriter.bytesOf(out -> TableRow.write(out, faulty)));
+            withheld.addAll(faulty);
+        }
+        composer = composers.get();
+        return !faulty.isEmpty();
+    }
+
+    private static List<TableRow> without(List<TableRow> rows, BitSet places) {
+        return IntStream.range(0, rows.size())
+                .filter(row -> !places.get(row))
+                .mapToObj(rows::get)
+                .toList();
+    }
+
     /** Returns the transfer to salvage, if any. Those that are left out come again, since they get no receipt. */
     private @Nullable Delivery isolate(StepInput input, Pending record, long clusterTime) {
         Finding finding = quarantine.isolate(
@@ -135,6 +180,9 @@ final class Stepper {
         composer = composers.get();
         incoming = new TransferReceiver(state.received);
         if (finding == null) {
+            if (withholdFaultyRows(record, clusterTime)) {
+                return null;
+            }
             TrackRows faulty = faultyTracks(record, clusterTime);
             log.error(
                     "ending-tracks shard={} tracks={} of={}",
@@ -172,10 +220,14 @@ final class Stepper {
                         Salvage.items(cargo.parcel()),
                         kept -> trial(composers.get(), partOf(poisoned, cargo, kept), record, clusterTime)
                                 == Trial.PASSED);
-        composer = composers.get();
         if (cargo == null || sound.isEmpty()) {
-            return composer.salvage(record, clusterTime, poisoned, earlierIds);
+            boolean isKept =
+                    trial(record, scratch -> composers.get().salvage(scratch, clusterTime, poisoned, earlierIds, true))
+                            == Trial.PASSED;
+            composer = composers.get();
+            return composer.salvage(record, clusterTime, poisoned, earlierIds, isKept);
         }
+        composer = composers.get();
         Parcel faulty = Salvage.part(cargo.parcel(), item -> !sound.get(item));
         return composer.compose(record, clusterTime, partOf(poisoned, cargo, sound), earlierIds, faulty);
     }
@@ -202,9 +254,12 @@ final class Stepper {
     }
 
     private Trial trial(Composer fresh, StepInput input, Pending record, long clusterTime) {
+        return trial(record, scratch -> fresh.compose(scratch, clusterTime, input, List.of(state.savedIds())));
+    }
+
+    private static Trial trial(Pending record, Function<Pending, ByteBuffer> step) {
         try {
-            var scratch = new Pending(record.previous, record.sequence);
-            ByteBuffer entry = fresh.compose(scratch, clusterTime, input, List.of(state.savedIds()));
+            ByteBuffer entry = step.apply(new Pending(record.previous, record.sequence));
             return entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES ? Trial.PASSED : Trial.TOO_LARGE;
         } catch (UnknownFormatException later) {
             throw later;

@@ -49,6 +49,10 @@ final class ShardRig implements ReplicatedLog {
     }
 
     ShardRig(BiFunction<Territory, LongSupplier, Tracking> trackers) {
+        this(trackers, TableKeeper.NONE);
+    }
+
+    ShardRig(BiFunction<Territory, LongSupplier, Tracking> trackers, TableKeeper keeper) {
         var context = new ShardContext(
                 () -> nowMs * 1_000_000,
                 () -> nowMs + clockErrorMs,
@@ -58,7 +62,8 @@ final class ShardRig implements ReplicatedLog {
                 evidence::put,
                 () -> publishingLagMs,
                 () -> deliveryLagMs,
-                Runnable::run);
+                Runnable::run,
+                () -> keeper);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
 

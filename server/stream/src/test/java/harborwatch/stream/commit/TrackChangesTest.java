@@ -1,0 +1,113 @@
+package harborwatch.stream.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Kind;
+import harborwatch.model.PackedRows;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class TrackChangesTest {
+    private static final ByteBuffer NONE = ByteBuffer.allocate(0);
+
+    private record Kept(long version, String memo, String notes) {}
+
+    private final Map<Long, Kept> expected = new HashMap<>();
+    private final long[] ids = new long[150];
+    private long sequence;
+    private long births;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void aSummaryLeavesEachTrackItsLastMemoAndItsLastNotes(long seed) {
+        var random = new Random(seed);
+        var table = new TrackTable();
+        for (int turn = 0; turn < 60; turn++) {
+            var commits = new ArrayList<Commit>();
+            for (int left = random.nextInt(1, 12); left > 0; left--) {
+                commits.add(nextCommit(random));
+            }
+            TrackChanges changes = TrackChanges.read(
+                    new ByteReader(TrackChanges.summarise(commits).changes()));
+            Arrays.stream(changes.released()).forEach(table::remove);
+            table.apply(changes.rows());
+
+            var found = new HashMap<Long, Kept>();
+            TrackRows rows = TrackRows.readWhole(
+                    new ByteReader(ByteWriter.bytesOf(table.rows().copy()::writeWhole)));
+            for (int row = 0; row < rows.size(); row++) {
+                found.put(
+                        rows.id(row),
+                        new Kept(
+                                rows.version(row),
+                                Arrays.toString(rows.memo(row).getRest()),
+                                Arrays.toString(rows.notes(row))));
+            }
+            assertThat(found).isEqualTo(expected);
+        }
+    }
+
+    /** Tracks are born, end, leave and come back. Memos grow and shrink, and few rows have notes. */
+    private Commit nextCommit(Random random) {
+        var rows = new TrackRows();
+        var released = new ArrayList<Long>();
+        sequence++;
+        for (int place = 0; place < ids.length; place += random.nextInt(1, 4)) {
+            ids[place] = ids[place] == 0 ? ++births : ids[place];
+            int row = rows.add(ids[place]);
+            Kept before = expected.getOrDefault(ids[place], new Kept(0, "", "null"));
+            byte[] memo = before.version() == 0 || random.nextInt(4) == 0 ? anyBytes(random, 1) : new byte[0];
+            rows.setMemo(row, new ByteWriter().putBytes(memo, memo.length));
+            if (random.nextInt(15) == 0) {
+                rows.setNotes(row, anyBytes(random, 0));
+            }
+            expected.put(
+                    ids[place],
+                    new Kept(
+                            sequence,
+                            memo.length == 0 ? before.memo() : Arrays.toString(memo),
+                            rows.notes(row) == null ? before.notes() : Arrays.toString(rows.notes(row))));
+            int fate = random.nextInt(40);
+            rows.setHead(row, sequence, fate == 0 ? Status.ENDED : Status.LIVE, Kind.VESSEL, 0);
+            if (fate == 0) {
+                expected.remove(ids[place]);
+                ids[place] = 0;
+            } else if (fate == 1) {
+                expected.remove(ids[place]);
+                released.add(ids[place]);
+            }
+        }
+        return new Commit(
+                0,
+                sequence - 1,
+                new LogPosition(sequence, sequence),
+                1,
+                sequence,
+                ShardCounters.ZERO,
+                PackedRows.of(rows),
+                released.stream().mapToLong(Long::longValue).toArray(),
+                NONE,
+                NONE,
+                NONE,
+                NONE,
+                NONE,
+                NONE);
+    }
+
+    private static byte[] anyBytes(Random random, int least) {
+        byte[] bytes = new byte[least + random.nextInt(2) * random.nextInt(300)];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}

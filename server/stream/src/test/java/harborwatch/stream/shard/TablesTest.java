@@ -1,0 +1,120 @@
+package harborwatch.stream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Cells;
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.Succession;
+import harborwatch.model.TableRow;
+import harborwatch.model.Tables;
+import harborwatch.model.TrackRows;
+import harborwatch.model.Verdict;
+import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.Transfer;
+import harborwatch.stream.message.Message.Delivery;
+import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Tracker;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The cluster simulation follows rows through handoffs, moves and faults. These are the cases that it does not reach. */
+final class TablesTest {
+    private static final int TABLE = 100;
+    private static final long PLACE = Cells.leafAt(0, 0);
+    private static final byte[] PAYLOAD = {7};
+
+    private TableKeeper keeper = TableKeeper.NONE;
+    private final ShardRig rig =
+            new ShardRig(Tracker::new, (tables, step, logTime) -> keeper.step(tables, step, logTime));
+
+    @Test
+    void aRowFollowsAChainOfSuccessorsAndStaysInTheLastPlaceIfNoneIsHere() {
+        var tables = new Tables(List.of(onTrack(1, 11), onTrack(2, 12), onTrack(3, 13), onTrack(4, 14)));
+        var changes = new TrackRows();
+        add(changes, 11, Status.ENDED, 0);
+        add(changes, 21, Status.MERGED, 31);
+        add(changes, 31, Status.LIVE, 0);
+        add(changes, 12, Status.MERGED, 99);
+        add(changes, 13, Status.MERGED, 23);
+        add(changes, 23, Status.MERGED, 13);
+
+        tables.follow(changes, List.of(new Succession(11, 21)));
+
+        assertThat(tables.rows()).containsExactly(onTrack(1, 31), inCell(2), inCell(3), onTrack(4, 14));
+        assertThat(tables.moved()).containsExactly(onTrack(1, 11), onTrack(2, 12), onTrack(3, 13));
+    }
+
+    @Test
+    void aRowOutlivesATrackThatTheTrackerFailsOn() {
+        var withoutMemo = new TrackRows();
+        add(withoutMemo, 4_097, Status.LIVE, 0);
+        rig.replica.onLeader(1);
+        deliver(5, withoutMemo, onTrack(1, 4_097));
+        serve(1, 1);
+
+        assertThat(rig.replica.snapshot().tables()).containsExactly(inCell(1));
+    }
+
+    @Test
+    void aRowThatArrivesUnderATakenKeyGoesToTheKeeper() {
+        keeper = (tables, _, _) ->
+                tables.collided().forEach(row -> tables.put(inCell(2).with(row.payload())));
+        rig.replica.onLeader(1);
+        deliver(5, new TrackRows(), inCell(1), inCell(1).with(new byte[] {8}));
+        serve(1, 1);
+
+        assertThat(rig.replica.snapshot().tables())
+                .containsExactly(inCell(1), inCell(2).with(new byte[] {8}));
+    }
+
+    @Test
+    void aRowThatItsKeeperFailsOnIsKeptAndCostsNoTrackAndNoOtherRow() {
+        rig.replica.onLeader(1);
+        serve(1, 1);
+        keeper = (tables, _, _) -> {
+            if (tables.get(inCell(2).key()) != null) {
+                throw new ArithmeticException("planted");
+            }
+            List.copyOf(tables.rows(TABLE)).forEach(row -> tables.put(row.with(new byte[] {9})));
+        };
+        deliver(5, new TrackRows(), inCell(1), inCell(2), inCell(3));
+        serve(1, 2);
+        serve(1, 3);
+        rig.replica.onLeader(2);
+        serve(2, 4);
+
+        assertThat(rig.replica.snapshot().received().get(1)).isEqualTo(5);
+        assertThat(rig.replica.snapshot().tracks().size()).isEqualTo(4);
+        assertThat(rig.replica.snapshot().tables())
+                .containsExactly(
+                        inCell(1).with(new byte[] {9}), inCell(2), inCell(3).with(new byte[] {9}));
+        assertThat(rig.evidence).containsKey("rows-0");
+    }
+
+    private void serve(long term, int request) {
+        rig.submit(request, rig.reports("ais", request, 1, 0));
+        assertThat(rig.verdicts(term, request, 1)).containsOnly(Verdict.SAVED);
+    }
+
+    private void deliver(long number, TrackRows tracks, TableRow... rows) {
+        var cargo = new Cargo.Tracks(Parcel.bare(tracks, new Observations()), ShardCounters.ZERO, List.of(rows));
+        rig.replica.receive(new Delivery(1, 0, new Transfer(0, number, cargo.encode())));
+    }
+
+    private static void add(TrackRows rows, long id, Status status, long survivor) {
+        int row = rows.add(id);
+        rows.setHead(row, 1, status, Kind.VESSEL, 0);
+        rows.setMergedInto(row, survivor);
+    }
+
+    private static TableRow onTrack(long key, long track) {
+        return TableRow.onTrack(new TableRow.Key(TABLE, key, 0), track, PAYLOAD);
+    }
+
+    private static TableRow inCell(long key) {
+        return TableRow.inCell(new TableRow.Key(TABLE, key, 0), PLACE, PAYLOAD);
+    }
+}
