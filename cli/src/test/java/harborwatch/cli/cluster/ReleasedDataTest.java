@@ -171,7 +171,7 @@ final class ReleasedDataTest {
                     .containsExactlyInAnyOrder(ships.getFirst(), ships.getLast());
             assertThat(fieldOf(officer, ships.get(1), "identity")).isEqualTo("mmsi:240002999");
             assertThat(fieldOf(officer, ships.get(2), "status")).isEqualTo("ended");
-            assertThat(fieldOf(officer, ships.get(3), "merged_into")).isEqualTo(ships.get(4));
+            assertThat(fieldOf(officer, ships.get(3), "into")).isEqualTo(ships.get(4));
         }
     }
 
