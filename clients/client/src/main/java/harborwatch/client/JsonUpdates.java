@@ -7,6 +7,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
 import harborwatch.model.NavStatus;
+import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame.Updates;
@@ -84,6 +85,9 @@ final class JsonUpdates {
                 case "identity_corrected" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_IDENTITY_CORRECTED : 0;
                 case "coasting" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_COASTING : 0;
                 case "identity_conflict" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0;
+                case "heard" -> line.heardMs = in.getLongValue();
+                case "seen" -> line.seenMs = in.getLongValue();
+                case "parted" -> line.isParted = in.getBooleanValue();
                 case "shard" -> line.shard = in.getIntValue();
                 case "epoch" -> line.epoch = in.getLongValue();
                 case "applied" -> readApplied();
@@ -118,6 +122,9 @@ final class JsonUpdates {
         long version;
         long into;
         long time;
+        long heardMs = Sources.NEVER;
+        long seenMs = Sources.NEVER;
+        boolean isParted;
         long epoch;
         int shard;
         int flags;
@@ -136,6 +143,7 @@ final class JsonUpdates {
             rows.setMergedInto(row, into);
             rows.setPosition(row, time, latE7, lonE7, errM, altM);
             rows.setCondition(row, condition);
+            Sources.set(rows, row, heardMs, seenMs, isParted);
             double course = Math.toRadians(courseDeg);
             rows.setVelocity(row, (float) (speedMps * Math.sin(course)), (float) (speedMps * Math.cos(course)));
             if (identity != null) {

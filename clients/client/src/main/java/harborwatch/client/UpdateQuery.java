@@ -27,7 +27,7 @@ public record UpdateQuery(
 
     String toPath() {
         return "/v1/updates?lineage=" + lineage
-                + (format == Format.BINARY ? "&format=binary&version=2" : "&compress=true")
+                + (format == Format.BINARY ? "&format=binary&version=3" : "&compress=true")
                 + (shards.isEmpty() ? "" : shards.stream().map(String::valueOf).collect(joining(",", "&shards=", "")))
                 + (after == null ? "" : "&after=" + URLEncoder.encode(after, UTF_8));
     }

@@ -9,13 +9,14 @@ final class RowDetails {
 
     private static final int MEMOS = 2;
     private static final int NOTES = 3;
+    private static final int SOURCES = 4;
 
     private final ByteBuffer encoded;
     private final Sections sections;
 
     private RowDetails(ByteBuffer encoded) {
         this.encoded = encoded;
-        sections = Sections.read("a batch of tracks", new ByteReader(encoded), NOTES);
+        sections = Sections.read("a batch of tracks", new ByteReader(encoded), SOURCES);
     }
 
     static RowDetails take(ByteReader in) {
@@ -28,6 +29,7 @@ final class RowDetails {
         out.putSection(COLUMNS, body -> writeColumns(body, rows, withSurvivors));
         out.putSection(MEMOS, body -> rows.memos().writeMemos(body, rows.size()));
         out.putSection(NOTES, body -> rows.memos().writeNotes(body, rows.size()));
+        out.putSection(SOURCES, body -> Sources.write(body, rows));
         out.endSection(begun);
     }
 
@@ -42,6 +44,12 @@ final class RowDetails {
                 rows.words()[at + word] = in.getVarint();
             }
         }
+        Sources.read(sections.reader(SOURCES), rows);
+    }
+
+    /** These clients are told too. */
+    ByteBuffer sources() {
+        return sections.bytes(SOURCES);
     }
 
     /** {@code wanted} has a word of bits for each 64 rows, from {@code firstWord} on. */
@@ -62,7 +70,8 @@ final class RowDetails {
         for (int row = 0; row < rows.size(); row++) {
             int at = row * TrackRows.WORDS;
             boolean hasSurvivor = rows.mergedInto(row) != 0 && (withSurvivors || rows.status(row) != Status.MERGED);
-            if (hasSurvivor || (rows.suppressedFor(row) | rows.sentIdentity(row) | words[at + TrackRows.MARKS]) != 0) {
+            long marks = words[at + TrackRows.MARKS] & ~Sources.BITS;
+            if (hasSurvivor || (rows.suppressedFor(row) | rows.sentIdentity(row) | marks) != 0) {
                 out.putVarint(row);
                 for (int word = TrackRows.SURVIVOR; word < TrackRows.WORDS; word++) {
                     out.putVarint(words[at + word]);

@@ -11,9 +11,12 @@ public sealed interface UpdateFrame {
     int FIXED_ROWS = 1;
     /**
      * Rows of under 30 bytes, which a node need not unpack. It is not the default only because released clients that
-     * name no version expect the other; every new client should ask for it. See journal/update-stream.md.
+     * name no version expect the other; every new client should ask for it or the next. See journal/update-stream.md.
      */
     int COMPACT = 2;
+
+    /** The same, and after the lineage each row's {@link Sources}. */
+    int WITH_SOURCES = 3;
 
     /** The updates of one commit. The lineage is empty unless it was asked for. */
     record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) implements UpdateFrame {
@@ -25,12 +28,15 @@ public sealed interface UpdateFrame {
                 return withFixedRows(shard, epoch, rows.unpackInto(new TrackRows(0)), lineage);
             }
             ByteBuffer published = rows.published();
-            int bytes = published.remaining() + lineage.remaining();
-            return end(begin(COMPACT, TAG, bytes)
+            ByteBuffer sources =
+                    version == COMPACT ? ByteBuffer.allocate(0) : rows.details().sources();
+            int bytes = published.remaining() + lineage.remaining() + sources.remaining();
+            return end(begin(version, TAG, bytes)
                     .putVarint(shard)
                     .putVarint(epoch)
                     .putBytes(published)
-                    .putBytes(lineage));
+                    .putBytes(lineage)
+                    .putBytes(sources));
         }
 
         private static byte[] withFixedRows(int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
@@ -49,12 +55,12 @@ public sealed interface UpdateFrame {
     default byte[] toBytes(int version) {
         return switch (this) {
             case Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) ->
-                version == COMPACT
+                version >= COMPACT
                         ? Updates.toBytes(version, shard, epoch, PackedRows.of(tracks), lineage.encode())
                         : Updates.withFixedRows(shard, epoch, tracks, lineage.encode());
             case Cursor(String text, long logTime) -> {
                 ByteWriter out = begin(version, Cursor.TAG, text.length()).putString(text);
-                yield end(version == COMPACT ? out.putVarint(logTime) : out);
+                yield end(version >= COMPACT ? out.putVarint(logTime) : out);
             }
         };
     }
@@ -71,15 +77,21 @@ public sealed interface UpdateFrame {
     /** Reads the bytes that follow a frame's length. */
     static UpdateFrame decode(ByteBuffer body) {
         var in = new ByteReader(body);
-        boolean isCompact = in.getVersion("an update frame", COMPACT) == COMPACT;
+        int version = in.getVersion("an update frame", WITH_SOURCES);
+        boolean isCompact = version >= COMPACT;
         int tag = in.getByte();
         return switch (tag) {
-            case Updates.TAG ->
-                new Updates(
+            case Updates.TAG -> {
+                var updates = new Updates(
                         in.getVarintAsInt(),
                         in.getVarint(),
                         isCompact ? PackedRows.readPublished(in) : FixedRows.read(in),
                         Lineage.read(in));
+                if (version == WITH_SOURCES) {
+                    Sources.read(in, updates.tracks());
+                }
+                yield updates;
+            }
             case Cursor.TAG -> new Cursor(in.getString(), isCompact ? in.getVarint() : 0);
             default -> throw new FormatException("an update frame has the unknown type " + tag);
         };

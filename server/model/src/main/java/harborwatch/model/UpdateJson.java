@@ -35,6 +35,9 @@ public final class UpdateJson {
     private static final Words HEADING = key("heading_deg");
     private static final Words NAV_STATUS = key("nav_status");
     private static final Words EMERGENCY = key("emergency");
+    private static final Words HEARD = key("heard");
+    private static final Words SEEN = key("seen");
+    private static final Words PARTED = Words.of(",\"parted\":true");
     private static final Words COASTING = Words.of(",\"coasting\":true");
     private static final Words CONFLICT = Words.of(",\"identity_conflict\":true");
     private static final Words CORRECTED = Words.of(",\"identity_corrected\":true");
@@ -97,6 +100,11 @@ public final class UpdateJson {
         if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0) {
             out.put(CONFLICT);
         }
+        writeIfKnown(out, HEARD, Sources.heardMs(rows, row));
+        writeIfKnown(out, SEEN, Sources.seenMs(rows, row));
+        if (Sources.haveParted(rows, row)) {
+            out.put(PARTED);
+        }
         out.put(SHARD).putNumber(shard);
         out.put(EPOCH).putNumber(epoch);
     }
@@ -135,7 +143,7 @@ public final class UpdateJson {
         }
     }
 
-    private static void writeIfKnown(JsonBytes out, Words key, int value) {
+    private static void writeIfKnown(JsonBytes out, Words key, long value) {
         if (value != 0) {
             out.put(key).putNumber(value);
         }

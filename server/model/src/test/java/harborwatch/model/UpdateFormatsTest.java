@@ -130,6 +130,40 @@ class UpdateFormatsTest {
     }
 
     @Test
+    void whenATrackWasHeardAndSeenReachesRecordsAndBothStreams() {
+        long timeMs = 1_800_000_000_750L;
+        long[][] agesMs = {{0, 0}, {9_400, 700}, {-40_000, 3_000}, {129_000_000, 14_000_000}};
+        var rows = new TrackRows();
+        for (int row = 0; row < 200; row++) {
+            rows.setHead(rows.add(row + 1), 1, Status.LIVE, Kind.VESSEL, 0);
+            rows.setPosition(row, timeMs, 0, 0, 5, Float.NaN);
+            rows.setSentIdentity(row, row % 7);
+            if (row % 5 < agesMs.length) {
+                Sources.set(rows, row, timeMs - agesMs[row % 5][0], timeMs - agesMs[row % 5][1], row % 5 == 2);
+            }
+        }
+        Sources.set(rows, 8, timeMs - 140_000_000, timeMs - 17_000_000, false);
+        var lineage = new Lineage();
+        lineage.add(3, "radar", 7);
+        var updates = new UpdateFrame.Updates(5, 9, rows, lineage);
+
+        List<String> lines = json(rows, lineage).lines().toList();
+
+        assertThat(lines.get(1)).contains("\"heard\":1799999991000,\"seen\":1800000000000,\"shard");
+        assertThat(lines.get(2)).contains("\"heard\":1800000040000,\"seen\":1799999997000,\"parted\":true");
+        assertThat(lines.get(3)).contains("\"heard\":1799871000000,\"seen\":1799986000000");
+        assertThat(lines.get(4) + lines.get(8)).doesNotContain("heard", "seen");
+        assertThat(json(PackedRows.of(rows).unpacked(), lineage)).isEqualTo(json(rows, lineage));
+        assertThat(json(decode(updates, UpdateFrame.WITH_SOURCES), lineage)).isEqualTo(json(rows, lineage));
+        assertThat(json(decode(updates, UpdateFrame.COMPACT), lineage)).doesNotContain("heard");
+    }
+
+    private static TrackRows decode(UpdateFrame.Updates updates, int version) {
+        byte[] bytes = updates.toBytes(version);
+        return ((UpdateFrame.Updates) UpdateFrame.decode(ByteBuffer.wrap(bytes, 4, bytes.length - 4))).tracks();
+    }
+
+    @Test
     void coursesAgreeWithTheLibrarys() {
         var random = new Random(1);
         for (int i = 0; i < 100_000; i++) {

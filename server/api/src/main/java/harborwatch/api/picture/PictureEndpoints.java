@@ -67,7 +67,7 @@ public final class PictureEndpoints implements Endpoints {
         var query = new UpdateQuery(
                 isBinary(request),
                 (int) Params.number(
-                        request, "version", UpdateFrame.FIXED_ROWS, UpdateFrame.COMPACT, UpdateFrame.FIXED_ROWS),
+                        request, "version", UpdateFrame.FIXED_ROWS, UpdateFrame.WITH_SOURCES, UpdateFrame.FIXED_ROWS),
                 Params.flag(request, "lineage"),
                 shards(request),
                 after == null ? null : Cursor.parse(after.strip()));

@@ -8,7 +8,7 @@ paths:
         arrives. When the stream ends, resume from the last cursor, on any node.
       parameters:
         - {name: after, in: query, description: A cursor to resume from., schema: {type: string}}
-        - {name: version, in: query, description: Of the binary form. 2 is about a quarter of the size., schema: {type: integer, minimum: 1, maximum: 2, default: 1}}
+        - {name: version, in: query, description: 'Of the binary form. 2 is about a quarter of the size, and 3 adds `heard`, `seen` and `parted`.', schema: {type: integer, minimum: 1, maximum: 3, default: 1}}
         - {name: lineage, in: query, description: Adds `applied`., schema: {type: boolean, default: false}}
         - {name: shards, in: query, description: 'Only these shards, as in `1,4`.', schema: {type: string}}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
@@ -198,6 +198,9 @@ components:
         callsign: {type: string}
         unconfirmed: {type: boolean}
         identity_corrected: {type: boolean}
+        heard: {type: integer, format: int64, description: 'When its transponder last reported, to the second, if within 36 hours of `time`.'}
+        seen: {type: integer, format: int64, description: 'When a plot last saw it, to the second, if within 4 hours of `time`.'}
+        parted: {type: boolean, description: Scans hold it here while its transponder says that it is elsewhere.}
         coasting: {type: boolean}
         identity_conflict: {type: boolean}
         emergency: {type: string}
