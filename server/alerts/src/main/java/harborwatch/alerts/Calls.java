@@ -51,8 +51,11 @@ final class Calls {
                 .filter(Case::stands)
                 .max(Comparator.comparing(Case::isActive).thenComparing(one -> one.track != 0))
                 .orElse(null);
-        if (current != null && goesOn(current, call)) {
-            return join(current, call, track, nowMs);
+        if (current != null) {
+            current.putBefore(call.saidMs(), nowMs);
+            if (goesOn(current, call)) {
+                return join(current, call, track, nowMs);
+            }
         }
 
         End end = endAfter(call, related, fleet.craft(track), nowMs);
@@ -159,7 +162,7 @@ final class Calls {
         Stream<End> ofCases = related.stream()
                 .filter(one -> one.cancelledMs != 0 || wasClosedOn(one, call))
                 .map(one -> new End(Math.max(one.cancelledMs, one.saidMs + 1), one.cancelledBy, true));
-        Stream<End> remembered = cancellations.of(call.identityKey(), nowMs).stream()
+        Stream<End> remembered = cancellations.of(call.identityKey()).stream()
                 .filter(one -> one.isFrom(caller))
                 .map(one -> new End(
                         one.saidMs(),
@@ -167,6 +170,8 @@ final class Calls {
                         (caller != null && caller.track() == one.track()) || one.isNear(call.place(), nowMs)));
         return Stream.concat(ofCases, remembered)
                 .filter(end -> end.saidMs > call.saidMs())
+                // One that a wrong clock has dated would hide every call until then.
+                .filter(end -> !Case.isAhead(end.saidMs, nowMs) || Case.isAhead(call.saidMs(), nowMs))
                 .max(Comparator.comparing(End::isSurelyItsOwn).thenComparingLong(End::saidMs))
                 .orElse(null);
     }

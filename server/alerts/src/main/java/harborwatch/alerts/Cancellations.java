@@ -25,17 +25,14 @@ final class Cancellations {
     }
 
     /** The last that was heard comes last. */
-    List<Cancellation> of(long identity, long nowMs) {
+    List<Cancellation> of(long identity) {
         TableRow row = tables.get(keyOf(identity));
-        List<Cancellation> known = row == null ? new ArrayList<>() : decode(row);
-        // One that a wrong clock has dated would hide every call until then.
-        known.removeIf(one -> one.saidMs() > nowMs + Case.MOST_AHEAD_MS);
-        return known;
+        return row == null ? new ArrayList<>() : decode(row);
     }
 
     /** Returns false for one that is known already. */
-    boolean remember(Cancellation news, long nowMs) {
-        List<Cancellation> known = of(news.identity(), nowMs);
+    boolean remember(Cancellation news) {
+        List<Cancellation> known = of(news.identity());
         if (known.stream().anyMatch(one -> isFromOneSender(one, news) && one.saidMs() == news.saidMs())) {
             return false;
         }
@@ -47,7 +44,7 @@ final class Cancellations {
         }
         byte[] payload = ByteWriter.bytesOf(out -> known.forEach(one -> one.write(out)));
         tables.put(TableRow.onShard(keyOf(news.identity()), shard, payload));
-        return known.contains(news);
+        return true;
     }
 
     /** Forgets the identities that have not cancelled for longest. */

@@ -51,32 +51,37 @@ final class Canceller {
 
     /** Returns false for one that has come before. */
     boolean take(Cancellation cancellation, Fleet fleet, long nowMs) {
-        if (cancellation.identity() != Identity.NONE && !cancellations.remember(cancellation, nowMs)) {
+        if (cancellation.identity() != Identity.NONE && !cancellations.remember(cancellation)) {
             return false;
         }
         var concerned = new LinkedHashSet<>(cases.onTrack(cancellation.track()));
         concerned.addAll(cases.answeringTo(cancellation.identity()));
-        concerned.forEach(one -> apply(cancellation, one, fleet));
+        concerned.forEach(one -> apply(cancellation, one, fleet, nowMs));
         return true;
     }
 
     /** For a case that has come from another shard. */
     void catchUp(Case arrived, Fleet fleet, long nowMs) {
         for (long identity : new long[] {arrived.calledAs, arrived.sends, arrived.given}) {
-            cancellations.of(identity, nowMs).stream()
+            cancellations.of(identity).stream()
+                    .filter(one -> !Case.isAhead(one.saidMs(), nowMs))
                     .filter(one -> one.place() == null || nowMs - one.heardMs() < CROSSING_MS)
-                    .forEach(one -> apply(one, arrived, fleet));
+                    .forEach(one -> apply(one, arrived, fleet, nowMs));
         }
     }
 
-    private void apply(Cancellation cancellation, Case called, Fleet fleet) {
+    private void apply(Cancellation cancellation, Case called, Fleet fleet, long nowMs) {
         Craft caller = fleet.craft(called.track);
         // Where its track has just left, the next shard can tell.
         boolean hasLeft = caller == null && called.track != 0;
         boolean isItsOwn = hasLeft
                 ? cancellation.place() == null || cancellation.track() == called.track
                 : cancellation.isFrom(caller);
-        if (isItsOwn && called.isOpen() && cancellation.follows(called) && cancellation.saidMs() > called.cancelledMs) {
+        if (!isItsOwn || !called.isOpen()) {
+            return;
+        }
+        called.putBefore(cancellation.saidMs(), nowMs);
+        if (cancellation.follows(called) && cancellation.saidMs() > called.cancelledMs) {
             // Further reports of the call that it ends must stay behind it.
             called.cancelledMs = Math.max(cancellation.saidMs(), called.saidMs + 1);
             called.cancelledBy = cancellation.sensor();

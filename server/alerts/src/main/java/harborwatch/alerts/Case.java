@@ -11,7 +11,6 @@ import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Priority;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An alert of distress, with all that is needed to decide on it and that no reader sees. */
@@ -19,8 +18,8 @@ final class Case {
     /** The oldest of the system's own go first, and then the oldest. */
     static final int MOST_NOTES = 100;
 
-    /** No report is saved from further ahead. A later time is that of a cluster's clock that has since been corrected. */
-    static final long MOST_AHEAD_MS = 10_000;
+    /** No report is saved from further ahead. */
+    private static final long MOST_AHEAD_MS = 10_000;
 
     private static final long TURN_MS = 60_000;
     private static final List<Emergency> GRAVEST_FIRST = List.of(
@@ -106,17 +105,16 @@ final class Case {
         return identity != Identity.NONE && (identity == calledAs || identity == sends || identity == given);
     }
 
-    /** Returns true if it had times from a wrong clock. */
-    boolean bringBackTo(long nowMs) {
-        boolean isAhead =
-                LongStream.of(saidMs, heardMs, cancelledMs, heldUntilMs).anyMatch(ms -> ms > nowMs + MOST_AHEAD_MS);
-        if (isAhead) {
-            saidMs = Math.min(saidMs, nowMs - 1);
-            heardMs = Math.min(heardMs, nowMs);
-            cancelledMs = Math.min(cancelledMs, nowMs);
-            heldUntilMs = 0;
+    /** True for a time that the cluster's clock has since gone back from. */
+    static boolean isAhead(long timeMs, long nowMs) {
+        return timeMs > nowMs + MOST_AHEAD_MS;
+    }
+
+    /** A word that is heard now follows the calls which a wrong clock has dated. */
+    void putBefore(long wordMs, long nowMs) {
+        if (isAhead(saidMs, nowMs) && !isAhead(wordMs, nowMs)) {
+            saidMs = wordMs - 1;
         }
-        return isAhead;
     }
 
     /** A new kind is shown at once. If the one before then comes again, both are being sent, and the graver stays. */

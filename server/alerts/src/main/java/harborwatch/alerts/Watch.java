@@ -40,6 +40,7 @@ public final class Watch {
     public static final int MOST_CLOSED = 20_000;
 
     private static final long REVIEW_MS = 500;
+    private static final long LEAP_MS = 60_000;
     private static final long TRIM_MS = 30_000;
 
     private final int shard;
@@ -58,16 +59,25 @@ public final class Watch {
     /** The tracks that may be out of step with their alerts. */
     private final SortedSet<Long> unsettled = new TreeSet<>();
 
+    private long steppedMs;
     private long reviewedMs;
     private long trimmedMs;
 
     /**
+     * @param stoppedMs the time of the record before
      * @param newIds gives ids that no shard has used
      * @param onCrowdedOut gets each closed alert that is dropped to keep {@link #MOST_CLOSED}
      */
-    public Watch(int shard, Tables tables, IntSupplier shardCount, LongSupplier newIds, Consumer<Alert> onCrowdedOut) {
+    public Watch(
+            int shard,
+            Tables tables,
+            long stoppedMs,
+            IntSupplier shardCount,
+            LongSupplier newIds,
+            Consumer<Alert> onCrowdedOut) {
         this.shard = shard;
         this.tables = tables;
+        steppedMs = stoppedMs;
         this.onCrowdedOut = onCrowdedOut;
         cases = new Cases(shard, tables);
         mail = new Mail(shard, tables, shardCount);
@@ -90,6 +100,10 @@ public final class Watch {
     /** Call it once the tables have followed the step's tracks. Returns a finding for each query. */
     public List<Finding> step(Turn turn, Fleet fleet) {
         long nowMs = turn.nowMs();
+        if (Math.abs(nowMs - steppedMs) > LEAP_MS) {
+            skipTime(nowMs - steppedMs);
+        }
+        steppedMs = nowMs;
         takeArrivals(fleet, nowMs);
         if (nowMs - reviewedMs >= REVIEW_MS) {
             review(fleet, nowMs);
@@ -115,6 +129,16 @@ public final class Watch {
         cases.save(new Origin(shard, turn.sequence(), nowMs));
         mail.post();
         return findings.stream().map(Supplier::get).toList();
+    }
+
+    /** An outage or a wrong clock is no silence of the casualties. */
+    private void skipTime(long leapMs) {
+        for (Case one : cases.all()) {
+            if (one.stands()) {
+                one.heardMs += leapMs;
+                cases.touch(one);
+            }
+        }
     }
 
     private void takeArrivals(Fleet fleet, long nowMs) {
@@ -168,9 +192,13 @@ public final class Watch {
         List<Case> all = cases.all();
         for (Case one : all) {
             search.lookHere(one, fleet);
-            boolean wasAhead = one.bringBackTo(nowMs);
+            if (one.stands() && Case.isAhead(Math.max(one.heardMs, one.heldUntilMs), nowMs)) {
+                one.heardMs = nowMs;
+                one.heldUntilMs = 0;
+                cases.touch(one);
+            }
             boolean isStale = one.stands() && nowMs - one.heardMs >= Casualties.HOLD_MS;
-            if (wasAhead || one.published == null || (one.stands() && isStale != one.alert.isStale)) {
+            if (one.published == null || (one.stands() && isStale != one.alert.isStale)) {
                 one.alert.isStale = isStale;
                 cases.touch(one);
             }

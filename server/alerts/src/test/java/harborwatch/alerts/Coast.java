@@ -158,11 +158,11 @@ final class Coast {
         nowMs += STEP_MS;
     }
 
-    /** Only the last seconds have steps. */
+    /** Only the last seconds have all their steps. */
     void pass(long durationMs) {
         long endMs = nowMs + durationMs;
-        nowMs = Math.max(nowMs, endMs - 3_000);
         while (nowMs < endMs) {
+            nowMs += Math.clamp(endMs - nowMs - 3_000, 0, 30_000);
             step();
         }
     }
@@ -190,6 +190,7 @@ final class Coast {
         private final List<Query> queries = new ArrayList<>();
         private final List<TableRow> inbox = new ArrayList<>();
         private final Tables tables = new Tables(List.of());
+        private long steppedMs;
         private @Nullable Watch watch;
         private List<Finding> findings = List.of();
 
@@ -199,9 +200,10 @@ final class Coast {
 
         void step() {
             if (watch == null || forgets) {
-                watch = new Watch(number, tables, () -> SHARDS, () -> ++lastId, crowdedOut::add);
+                watch = new Watch(number, tables, steppedMs, () -> SHARDS, () -> ++lastId, crowdedOut::add);
                 watch.resume(new TrackRows());
             }
+            steppedMs = nowMs;
             inbox.forEach(tables::adopt);
             inbox.clear();
             tables.follow(changes, successions);

@@ -43,7 +43,7 @@ final class WatchTest {
     void aCallWithNoPositionGoesStaleAndStaysUntilAPersonClosesIt() {
         Hear call = call("dsc", 0);
         assertThat(coast.tell(0, call).result()).isEqualTo(Result.LISTED);
-        coast.pass(40 * 24 * 60 * MINUTE_MS);
+        coast.pass(24 * 60 * MINUTE_MS);
         assertThat(coast.only()).matches(alert -> alert.isActive() && alert.isStale() && alert.place() == null);
 
         act(0, Action.CLOSE, coast.only());
@@ -361,6 +361,20 @@ final class WatchTest {
     }
 
     @Test
+    void aLeapOfTheClockIsNoSilence() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        ship.reports("ais", DISTRESS);
+        coast.step();
+
+        coast.nowMs += 60 * MINUTE_MS;
+        ship.reports("ais", NONE);
+        coast.pass(1_000);
+
+        assertThat(coast.only().isStale()).isFalse();
+        assertThat(ship.emergency).isEqualTo(DISTRESS);
+    }
+
+    @Test
     void aMentionIsALesserAlertWithItsWordsWhichACallEscalates() {
         Ship ship = coast.ship(0, SHIP, 0);
         var signal =
@@ -424,7 +438,7 @@ final class WatchTest {
                             return new Restore(copy.toAlert());
                         })
                         .toList());
-        coast.nowMs += MINUTE_MS;
+        coast.nowMs += MINUTE_MS / 2;
         coast.step();
 
         assertThat(coast.crowdedOut).containsExactly(oldest);

@@ -22,6 +22,7 @@ final class Watches {
     private final List<Tables> tables = new ArrayList<>();
     private final List<Watch> watches = new ArrayList<>();
     private long lastId;
+    private long steppedMs;
 
     Watches(int count) {
         for (int number = 0; number < count; number++) {
@@ -37,6 +38,7 @@ final class Watches {
 
     /** Returns the delivery of the rows that leave. */
     Runnable step(int number, Step step, Fleet fleet, long nowMs) {
+        steppedMs = nowMs;
         Tables own = tables.get(number);
         own.follow(step.changes(), step.successions());
         var turn = new Turn(nowMs, nowMs, step.changes(), step.observations(), step.successions(), List.of(), 0);
@@ -56,6 +58,6 @@ final class Watches {
     }
 
     private Watch newWatch(int number) {
-        return new Watch(number, tables.get(number), tables::size, () -> ++lastId, _ -> {});
+        return new Watch(number, tables.get(number), steppedMs, tables::size, () -> ++lastId, _ -> {});
     }
 }

@@ -5,6 +5,7 @@ import harborwatch.model.Cells;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
+import harborwatch.model.alert.AlertOutcome;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.gateway.Outcome.Refusal;
@@ -13,6 +14,7 @@ import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.message.Message.Told;
 import harborwatch.stream.message.Network;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -54,6 +57,7 @@ public final class Router {
     private final Network network;
     private final LongSupplier nanoTime;
     private final AtomicLong requestIds;
+    private final Enquiries enquiries;
     private final RepeatFinder repeats;
     /** In order, so that a new worker is sent the oldest first. */
     private final Map<Long, Attempt> attempts = new ConcurrentSkipListMap<>();
@@ -69,6 +73,7 @@ public final class Router {
         this.network = network;
         this.nanoTime = nanoTime;
         requestIds = new AtomicLong(firstRequestId);
+        enquiries = new Enquiries(node, directory, network, this::nowMs, requestIds::incrementAndGet);
         repeats = new RepeatFinder(directory, this::ask, this::nowMs);
     }
 
@@ -127,16 +132,38 @@ public final class Router {
         return directory.shardCount();
     }
 
+    /** For what concerns alerts and is no observation. */
+    public AlertDesk alerts() {
+        return commands -> {
+            List<CompletableFuture<AlertOutcome>> outcomes = commands.stream()
+                    .map(command -> Errand.run(command, enquiries, directory))
+                    .toList();
+            enquiries.flush();
+            wantPoll.run();
+            return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(
+                            _ -> outcomes.stream().map(CompletableFuture::join).toList());
+        };
+    }
+
     public void receive(Message.ToRouter reply) {
-        Attempt attempt = attempts.remove(reply.requestId());
-        if (attempt == null) {
-            return;
-        }
-        Part part = attempt.part();
         switch (reply) {
-            case Answered answered -> settle(part.answeredIn(attempt.epoch()), answered);
+            case Told told -> enquiries.receive(told);
+            case Answered answered ->
+                end(reply, attempt -> settle(attempt.part().answeredIn(attempt.epoch()), answered));
             case Dropped dropped ->
-                hold(dropped.appended() ? part.doubtedUntil(attempt.epoch()) : part, attempt.epoch());
+                end(
+                        reply,
+                        attempt -> hold(
+                                dropped.appended() ? attempt.part().doubtedUntil(attempt.epoch()) : attempt.part(),
+                                attempt.epoch()));
+        }
+    }
+
+    private void end(Message.ToRouter reply, Consumer<Attempt> next) {
+        Attempt attempt = attempts.remove(reply.requestId());
+        if (attempt != null) {
+            next.accept(attempt);
         }
     }
 
@@ -157,6 +184,10 @@ public final class Router {
         if (now >= inquireAtMs && !attempts.isEmpty()) {
             inquireAtMs = now + INQUIRE_EVERY_MS;
             inquire(now);
+        }
+        enquiries.poll();
+        if (enquiries.wantsPoll()) {
+            wantPoll.run();
         }
     }
 

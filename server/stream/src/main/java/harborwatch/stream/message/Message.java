@@ -4,10 +4,13 @@ import harborwatch.model.CellMap;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
+import harborwatch.model.alert.Finding;
+import harborwatch.model.alert.Query;
 import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
+import java.util.List;
 
 /** What routers and workers say to each other. A message is never changed once sent. */
 public sealed interface Message {
@@ -91,6 +94,12 @@ public sealed interface Message {
             return ~answer;
         }
     }
+
+    /** Queries for a shard's alerts. A worker answers each one that reaches it, and nobody else does. */
+    record Ask(int shard, int replyNode, long requestId, List<Query> queries) implements ToShard {}
+
+    /** The committed answer to an {@link Ask}: a finding for each query. */
+    record Told(long requestId, List<Finding> findings) implements ToRouter {}
 
     /** No answer will come. If {@code appended}, the observations may be saved all the same. */
     record Dropped(long requestId, boolean appended) implements ToRouter {}

@@ -8,10 +8,12 @@ import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
+import harborwatch.model.alert.QueryCodec;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.Ask;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.Claims;
 import harborwatch.stream.message.Message.Delivery;
@@ -23,7 +25,11 @@ import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.SharedIds;
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.message.Message.Told;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The form that messages take between nodes. */
 public final class MessageCodec {
@@ -55,6 +61,15 @@ public final class MessageCodec {
                 out.putVarint(m.rows().length).putInts(m.rows(), m.rows().length);
                 out.putInts(m.answers(), m.rows().length);
                 m.found().write(out);
+            }
+            case Ask m -> {
+                out.putByte('K').putVarint(m.shard()).putVarint(m.replyNode()).putLong(m.requestId());
+                out.putVarint(m.queries().size());
+                m.queries().forEach(query -> out.putBlob(QueryCodec.encode(query)));
+            }
+            case Told m -> {
+                out.putByte('T').putLong(m.requestId()).putVarint(m.findings().size());
+                m.findings().forEach(finding -> out.putBlob(QueryCodec.encode(finding)));
             }
             case Dropped m -> out.putByte('D').putLong(m.requestId()).putByte(m.appended() ? 1 : 0);
             case Delivery m ->
@@ -99,6 +114,9 @@ public final class MessageCodec {
             case 'S' -> readSubmit(in);
             case 'I' -> new Inquiry(in.getVarintAsInt(), in.getVarintAsInt(), readLongs(in));
             case 'A' -> readAnswered(in);
+            case 'K' ->
+                new Ask(in.getVarintAsInt(), in.getVarintAsInt(), in.getLong(), readBlobs(in, QueryCodec::decodeQuery));
+            case 'T' -> new Told(in.getLong(), readBlobs(in, QueryCodec::decodeFinding));
             case 'D' -> new Dropped(in.getLong(), in.getByte() != 0);
             case 'M' -> new Delivery(in.getVarintAsInt(), in.getVarint(), Transfer.read(in));
             case 'R' -> new Receipt(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
@@ -159,6 +177,10 @@ public final class MessageCodec {
                 observations,
                 leaves,
                 ObservationIds.read(in));
+    }
+
+    private static <T> List<T> readBlobs(ByteReader in, Function<byte[], T> decoder) {
+        return Stream.generate(in::getBlob).limit(in.getCount()).map(decoder).toList();
     }
 
     private static long[] readLongs(ByteReader in) {

@@ -299,6 +299,7 @@ final class Composer {
             watch = new Watch(
                     shard,
                     tables,
+                    state.logTime,
                     context.directory()::shardCount,
                     this::newTrackId,
                     alert -> log.warn("closed-alert-dropped shard={} alert={}", shard, alert));
@@ -314,7 +315,7 @@ final class Composer {
         logTime = Math.max(logTime, clusterTimeMs);
         sharedCells.expire(logTime);
         tracksBorn += (record.sequence - record.previous - 1) * IDS_PER_SKIPPED_RECORD;
-        if (record.restored != null) {
+        if (record.restored != null || record.restoresAnAlert()) {
             // No cluster can have given out more ids than this by now, so none of the backup's is used again.
             tracksBorn = Math.max(tracksBorn, logTime * IDS_PER_SKIPPED_RECORD);
         }
@@ -330,9 +331,9 @@ final class Composer {
                 step.changes(),
                 step.observations(),
                 step.successions(),
-                List.of(),
+                tracker == null ? List.of() : record.queries(),
                 record.repair.versionSkip());
-        var _ = watch().step(turn, tracker == null ? Fleet.UNKNOWN : tracker.fleet());
+        record.findings.addAll(watch().step(turn, tracker == null ? Fleet.UNKNOWN : tracker.fleet()));
         keeper.step(tables, step, logTime);
     }
 

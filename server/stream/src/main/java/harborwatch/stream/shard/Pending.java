@@ -1,10 +1,14 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.alert.AlertCommand.Restore;
+import harborwatch.model.alert.Finding;
+import harborwatch.model.alert.Query;
 import harborwatch.stream.commit.Doubt;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Relays;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
+import harborwatch.stream.message.Message.Ask;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.ToShard;
@@ -30,6 +34,10 @@ final class Pending {
     final IdSet savedIds = new IdSet();
     final List<Transfer> transfers = new ArrayList<>();
     final List<Reply> replies = new ArrayList<>();
+    final List<Ask> asks = new ArrayList<>();
+    /** One for each query of those, in order, once the record has had its step. */
+    final List<Finding> findings = new ArrayList<>();
+
     final List<ToShard> notices = new ArrayList<>();
     final List<ClaimQuery> claimQueries = new ArrayList<>();
     /** See {@link TransferSender#onAppend}. */
@@ -59,5 +67,13 @@ final class Pending {
     Pending(long previous, long sequence) {
         this.previous = previous;
         this.sequence = sequence;
+    }
+
+    List<Query> queries() {
+        return asks.stream().flatMap(ask -> ask.queries().stream()).toList();
+    }
+
+    boolean restoresAnAlert() {
+        return !asks.isEmpty() && queries().stream().anyMatch(query -> query.command() instanceof Restore);
     }
 }

@@ -11,7 +11,7 @@ import harborwatch.model.CellMap;
 public record ShardConfig(int shard, CellMap foundingCells, long tickMs) {
     public static final long DEFAULT_TICK_MS = 25;
     /** A track id ends in the number of the shard where it was born. */
-    static final int SHARD_BITS = 12;
+    public static final int SHARD_BITS = 12;
 
     public static final int MAX_SHARDS = 1 << SHARD_BITS;
 

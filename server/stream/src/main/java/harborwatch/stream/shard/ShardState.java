@@ -117,6 +117,20 @@ final class ShardState {
     }
 
     ShardSnapshot snapshot(int shard) {
+        return new ShardSnapshot(
+                shard,
+                position,
+                epoch,
+                logTime,
+                dependencies,
+                tracks().withoutMemos(),
+                inTransit(),
+                received,
+                ownership,
+                List.copyOf(tables()));
+    }
+
+    List<InTransit> inTransit() {
         var inTransit = new ArrayList<InTransit>();
         for (Transfer transfer : outbox.transfers()) {
             Cargo cargo = Cargo.decode(transfer.cargo());
@@ -127,17 +141,7 @@ final class ShardState {
                         new InTransit(transfer.toShard(), transfer.number(), leaving.withoutMemos(), cargo.rows()));
             }
         }
-        return new ShardSnapshot(
-                shard,
-                position,
-                epoch,
-                logTime,
-                dependencies,
-                tracks().withoutMemos(),
-                inTransit,
-                received,
-                ownership,
-                List.copyOf(tables()));
+        return inTransit;
     }
 
     /** Writes the whole state as it is now, on any thread, as the one record that would build it from nothing. */

@@ -10,6 +10,7 @@ import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.SummaryPieces;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
+import harborwatch.stream.message.Message.Ask;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.Claims;
 import harborwatch.stream.message.Message.Delivery;
@@ -69,6 +70,7 @@ final class Worker {
     private final LogRoom room;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private final Deque<Held> held = new ArrayDeque<>();
+    private final Asks asks = new Asks();
     private final Stepper stepper;
     private final Recovery recovery;
     private Pending.@Nullable Restored restored;
@@ -109,6 +111,7 @@ final class Worker {
         lastMessageAtMs = context.monotonicMs();
         switch (message) {
             case Submit submit -> accept(submit);
+            case Ask ask -> asks.add(ask);
             case Inquiry inquiry -> reportLost(inquiry);
             case Delivery delivery -> stepper.incoming().add(delivery);
             case Ghosts ghosts -> stepper.incoming().add(ghosts);
@@ -170,6 +173,7 @@ final class Worker {
                                         queue.plan().forSender(batch.submit.sender())));
             }
         }
+        asks.answer(record, state, context.network());
         outgoing.onCommit(record.announced);
         outgoing.send(progressAtMs);
         record.notices.forEach(context::send);
@@ -281,6 +285,7 @@ final class Worker {
         }
         if (!queue.isEmpty()
                 || !held.isEmpty()
+                || !asks.isEmpty()
                 || restored != null
                 || stepper.hasWork()
                 || recovery.wantsRecord()
@@ -330,6 +335,9 @@ final class Worker {
         record.summaryPiece = summaries.next();
         record.cutAtMs = lastRecordAtMs;
         record.overlaps = !pending.isEmpty();
+        if (recovery.mayAdmit(lastRecordAtMs)) {
+            asks.offerTo(record);
+        }
         if (queue.isStrained()) {
             stepper.composer().noteOverload(queue.plan().thinning().closed());
         }

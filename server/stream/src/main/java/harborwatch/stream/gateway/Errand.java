@@ -1,0 +1,241 @@
+package harborwatch.stream.gateway;
+
+import harborwatch.model.Cells;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertCommand.Hear;
+import harborwatch.model.alert.AlertCommand.Restore;
+import harborwatch.model.alert.AlertOutcome;
+import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Craft;
+import harborwatch.model.alert.Finding;
+import harborwatch.model.alert.Finding.Holding;
+import harborwatch.model.alert.Query;
+import harborwatch.model.alert.Query.Mode;
+import harborwatch.model.alert.Signal;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.shard.ShardConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out one command. Alerts move with their tracks, so it asks every shard. What is on its way between two may be missed by
+ * both, so "none has it" is believed only when all have said so twice.
+ *
+ * <p>A shard that is down must not hold up a call. After a takeover's time the call goes to another, and if the silent shard had an
+ * alert for it, the two are merged later.
+ */
+final class Errand {
+    private static final long DEADLINE_MS = 4_500;
+    private static final long TAKEOVER_MS = 2_500;
+
+    /** The wait for the other shards, once one has found the craft. */
+    private static final long STRAGGLERS_MS = 300;
+
+    private static final long RETRY_MS = 50;
+
+    private final Enquiries enquiries;
+    private final Directory directory;
+    private final CompletableFuture<AlertOutcome> result = new CompletableFuture<>();
+    private final CompletableFuture<Void> impatient;
+
+    private Errand(Enquiries enquiries, Directory directory) {
+        this.enquiries = enquiries;
+        this.directory = directory;
+        impatient = after(TAKEOVER_MS);
+    }
+
+    static CompletableFuture<AlertOutcome> run(AlertCommand command, Enquiries enquiries, Directory directory) {
+        var errand = new Errand(enquiries, directory);
+        CompletableFuture<AlertOutcome> result = errand.result;
+        var _ = errand.after(DEADLINE_MS)
+                .thenRun(() -> result.completeExceptionally(
+                        new UnavailableException("a shard that may have this alert gave no answer in time")));
+        CompletableFuture<AlertOutcome> outcome = switch (command) {
+            case Hear hear -> errand.hear(hear, false);
+            case Act act -> errand.act(act);
+            case Restore restore -> errand.restore(restore);
+        };
+        var _ = outcome.whenComplete((done, failure) -> {
+            var _ = failure == null ? result.complete(done) : result.completeExceptionally(failure);
+        });
+        return result;
+    }
+
+    private CompletableFuture<AlertOutcome> act(Act act) {
+        return wherever(act, false).thenCompose(outcome -> {
+            Alert merged = outcome.alert();
+            boolean goesOn = act.action() != Action.CLOSE && outcome.result() == Result.DONE;
+            return merged != null && merged.into() != 0 && goesOn ? actOnSurvivor(act, merged) : done(outcome);
+        });
+    }
+
+    /** An acknowledgement holds for the survivor only if that is the emergency which its officer saw. */
+    private CompletableFuture<AlertOutcome> actOnSurvivor(Act act, Alert merged) {
+        return act(new Act(Action.NOTE, merged.into(), 0, act.by(), null)).thenCompose(read -> {
+            Alert survivor = read.alert();
+            if (survivor == null) {
+                return done(new AlertOutcome(Result.DONE, merged));
+            }
+            return survivor.emergency() != merged.emergency() && act.action() != Action.NOTE
+                    ? done(new AlertOutcome(Result.ESCALATED, survivor))
+                    : act(new Act(act.action(), survivor.id(), survivor.version(), act.by(), act.note()));
+        });
+    }
+
+    /** It goes to the shard whose ids it is one of, so that the shard gives that id to no other. */
+    private CompletableFuture<AlertOutcome> restore(Restore restore) {
+        int giver = (int) (restore.alert().id() & ((1 << ShardConfig.SHARD_BITS) - 1));
+        return wherever(restore, false)
+                .thenCompose(known -> known.result() == Result.UNKNOWN ? at(giver % shards(), restore) : done(known));
+    }
+
+    private CompletableFuture<AlertOutcome> wherever(AlertCommand command, boolean wasMissed) {
+        return askAll(new Query(command, Mode.IF_HERE), finding -> finding.outcome() != null, 0, null)
+                .thenCompose(findings -> {
+                    List<AlertOutcome> outcomes =
+                            outcomesOf(findings.values().stream().toList());
+                    if (!outcomes.isEmpty()) {
+                        return done(outcomes.getFirst());
+                    }
+                    boolean isMissed = holding(findings, Holding.LEAVING).isEmpty();
+                    return isMissed && wasMissed
+                            ? done(AlertOutcome.of(Result.UNKNOWN))
+                            : after(isMissed ? 0 : RETRY_MS).thenCompose(_ -> wherever(command, isMissed));
+                });
+    }
+
+    private CompletableFuture<AlertOutcome> hear(Hear hear, boolean wasMissed) {
+        Signal signal = hear.signal();
+        CompletableFuture<Void> patience = impatient.isDone() ? after(STRAGGLERS_MS) : impatient;
+        Predicate<Finding> showsIt = finding -> finding.craft().stream().anyMatch(Craft::isOnScreen);
+        return askAll(new Query(hear, Mode.LOOK), showsIt, STRAGGLERS_MS, patience)
+                .thenCompose(findings -> {
+                    List<Craft> callers = Craft.distinct(findings.values().stream()
+                            .flatMap(finding -> finding.craft().stream())
+                            .toList());
+                    if (signal.type() == Signal.Type.CANCELLATION && signal.place() == null && callers.size() > 1) {
+                        return done(AlertOutcome.of(Result.AMBIGUOUS));
+                    }
+                    List<Integer> holders = holdersOf(findings, callers);
+                    boolean isLeaving = !holding(findings, Holding.LEAVING).isEmpty();
+                    boolean isSure = impatient.isDone() || (!isLeaving && (wasMissed || !holders.isEmpty()));
+                    if (!isSure || findings.isEmpty()) {
+                        return after(isLeaving ? RETRY_MS : 0).thenCompose(_ -> hear(hear, !isLeaving));
+                    }
+                    int home = homeOf(signal);
+                    return holders.isEmpty()
+                            ? at(findings.containsKey(home) ? home : findings.firstKey(), hear)
+                            : atEach(holders, hear);
+                });
+    }
+
+    /** The shards with its craft, or else the one with its alert. */
+    private static List<Integer> holdersOf(SortedMap<Integer, Finding> findings, List<Craft> callers) {
+        if (!callers.isEmpty()) {
+            return findings.entrySet().stream()
+                    .filter(entry -> entry.getValue().craft().stream().anyMatch(callers::contains))
+                    .map(Map.Entry::getKey)
+                    .toList();
+        }
+        var holders = new ArrayList<>(holding(findings, Holding.ACTIVE_ALERT));
+        holders.addAll(holding(findings, Holding.PAST_ALERT));
+        return holders.stream().limit(1).toList();
+    }
+
+    /** Every gateway picks the same, so that two which have one call at once raise one alert. */
+    private int homeOf(Signal signal) {
+        return directory
+                .cells()
+                .ownerOf(
+                        signal.identity() == null
+                                ? Objects.requireNonNull(signal.place()).leaf()
+                                : Cells.leafFor(signal.identityKey()));
+    }
+
+    private CompletableFuture<AlertOutcome> atEach(List<Integer> shards, Hear hear) {
+        List<CompletableFuture<Finding>> asked = shards.stream()
+                .map(shard -> ask(shard, new Query(hear, Mode.IF_HERE)))
+                .toList();
+        return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> {
+                    List<AlertOutcome> outcomes = outcomesOf(
+                            asked.stream().map(CompletableFuture::join).toList());
+                    // Its track has moved on since the shard was asked.
+                    return outcomes.size() < shards.size() ? hear(hear, false) : done(outcomes.getFirst());
+                });
+    }
+
+    private CompletableFuture<AlertOutcome> at(int shard, AlertCommand command) {
+        return ask(shard, new Query(command, Mode.ANYWAY))
+                .thenApply(finding -> Objects.requireNonNull(finding.outcome()));
+    }
+
+    /**
+     * The findings by shard: of all, or of those that have answered {@code graceMs} after one that is enough, or by the end of
+     * {@code patience}.
+     */
+    private CompletableFuture<SortedMap<Integer, Finding>> askAll(
+            Query query, Predicate<Finding> isEnough, long graceMs, @Nullable CompletableFuture<Void> patience) {
+        int shards = shards();
+        var findings = new ConcurrentSkipListMap<Integer, Finding>();
+        var over = new CompletableFuture<Void>();
+        IntStream.range(0, shards).forEach(shard -> {
+            var _ = ask(shard, query).thenAccept(finding -> {
+                findings.put(shard, finding);
+                if (findings.size() == shards || (graceMs == 0 && isEnough.test(finding))) {
+                    over.complete(null);
+                } else if (isEnough.test(finding)) {
+                    var _ = after(graceMs).thenRun(() -> over.complete(null));
+                }
+            });
+        });
+        if (patience != null) {
+            var _ = patience.thenRun(() -> over.complete(null));
+        }
+        return over.thenApply(_ -> new TreeMap<>(findings));
+    }
+
+    private static List<Integer> holding(SortedMap<Integer, Finding> findings, Holding holding) {
+        return findings.entrySet().stream()
+                .filter(entry -> entry.getValue().holding() == holding)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static List<AlertOutcome> outcomesOf(List<Finding> findings) {
+        return findings.stream().map(Finding::outcome).filter(Objects::nonNull).toList();
+    }
+
+    private int shards() {
+        return Math.max(1, directory.shardCount());
+    }
+
+    private CompletableFuture<Finding> ask(int shard, Query query) {
+        return untilDone(enquiries.ask(shard, query));
+    }
+
+    private CompletableFuture<Void> after(long delayMs) {
+        return delayMs == 0 ? CompletableFuture.allOf() : untilDone(enquiries.after(delayMs));
+    }
+
+    private <T> CompletableFuture<T> untilDone(CompletableFuture<T> part) {
+        var _ = result.whenComplete((_, _) -> part.cancel(false));
+        return part;
+    }
+
+    private static CompletableFuture<AlertOutcome> done(AlertOutcome outcome) {
+        return CompletableFuture.completedFuture(outcome);
+    }
+}
