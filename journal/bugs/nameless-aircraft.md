@@ -1,6 +1,6 @@
 # A slow nameless aircraft that turns near another under a coarse radar can be found late, and a slow radar can still lose one
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent simulator
 - Test: `BrokenWorldsTest.slowNamelessAircraftThatTurnCloseTogetherAreFound`

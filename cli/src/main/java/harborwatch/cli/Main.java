@@ -7,6 +7,7 @@ import harborwatch.cli.cluster.ClusterCommands;
 import harborwatch.cli.feed.FeedCommands;
 import harborwatch.cli.quality.QualityCommand;
 import harborwatch.cli.quality.ScoreCommand;
+import harborwatch.cli.quality.SkiesCommand;
 import harborwatch.cli.quality.WorldsCommand;
 import harborwatch.cli.trial.TrialCommands;
 import harborwatch.model.FormatException;
@@ -58,6 +59,7 @@ public final class Main {
                                 RestoreCommand.class,
                                 QualityCommand.class,
                                 WorldsCommand.class,
+                                SkiesCommand.class,
                                 ScoreCommand.class))
                 .flatMap(List::stream)
                 .forEach(commandLine::addSubcommand);

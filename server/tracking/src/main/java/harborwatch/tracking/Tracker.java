@@ -16,7 +16,6 @@ import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Updater;
-import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
@@ -49,7 +48,7 @@ public final class Tracker implements Tracking {
 
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
-    private final Sensors sensors = new Sensors(clock);
+    private final Sensors sensors = tracks.sensors;
     private final ScanQueue queue = new ScanQueue(sensors, clock);
     private final Vigilance vigilance = new Vigilance(tracks, sensors, clock);
     private final Changes changes;
@@ -111,18 +110,8 @@ public final class Tracker implements Tracking {
         for (int place = 0; place < order.length; place++) {
             tracks.prefetch.forRestore(rows, order, place);
             Track track = codec.read(rows, order[place], clock);
-            track.watchedSinceMs = (int) nowMs;
-            track.wasDistinct = track.isPublishedLive()
-                    && track.hits >= Tuning.SETTLED_HITS
-                    && nowMs - stoppedMs <= Lifecycle.OUTAGE_MS;
-            track.wasScanned = track.wasDistinct && !Identities.hadAFixLast(track);
             track.patch = watched.get(Patch.TILING.tileAt(track.latE7, track.lonE7));
-            track.plotAwakeMs = clock.awakeMs();
-            track.countedAwakeMs = Integer.MIN_VALUE;
-            // A track's silence counts up to an outage, but not through it.
-            track.heardAwakeMs -= snapshot.outage().awakeMsBetween(track.timeMs, stoppedMs);
-            Steadiness.resume(
-                    track, clock.awakeMs() - snapshot.outage().awakeMsBetween(track.transponder.heardMs, stoppedMs));
+            Steadiness.resume(track, clock.awakeAt(track.transponder.heardMs));
         }
     }
 

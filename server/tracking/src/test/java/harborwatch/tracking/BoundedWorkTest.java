@@ -32,7 +32,7 @@ class BoundedWorkTest {
         var rows = new IntArrayList();
         desk.onlooker = step -> rows.add(step.changes().size());
 
-        for (int step = 0; step < 8; step++) {
+        for (int step = 0; step < 24; step++) {
             desk.nowMs += 4_500;
             desk.step();
         }

@@ -66,6 +66,11 @@ public final class Associator {
     /** In place of a column, for a track that has an uncontested plot. */
     private static final int WON = -2;
 
+    /** A sharper plot of an aircraft seldom falls on a ship. */
+    private static final double ROUGH_M = 25;
+    /** The log odds against a scan being the first of its sensor to see a flight, besides those of chance. */
+    private static final double STRANGER_COST = 1.5;
+
     private final Tracks tracks;
     private final Changes changes;
     private final Edges edges;
@@ -265,7 +270,7 @@ public final class Associator {
             track.column = Track.NONE;
             learnOfSensor(plot, true, true);
             tracks.census.note(plot, track);
-            contest.unopposed(asClutter(plot) - plot.fit.cost + Score.doubt(track));
+            contest.unopposed(asClutter(plot, track) - plot.fit.cost + Score.doubt(track));
             if (edges.wasForwarded(plot)) {
                 contest.allowForForwarding();
             }
@@ -288,6 +293,12 @@ public final class Associator {
         Track winner = winner(row);
         countRivals(row);
         tracks.census.note(plot, winner);
+        Track below = winner == null ? plot.explainedBy : winner;
+        if (below != null
+                && (winner == null ? plot.isCoarse() : mayLieBelow(winner, plot))
+                && births.startsFlight(plot, contest)) {
+            return;
+        }
         if (winner != null) {
             int chosen = winner.isInDistress() ? sparingTheCasualty(row, winner) : assignment.chosenEdge(row);
             Track taker = columns.track(assignment.column(chosen));
@@ -396,7 +407,8 @@ public final class Associator {
             if (cost < newTrackCost && ++fitting >= MOST_ON_ONE_SPOT && !track.isGhost()) {
                 plot.explainedBy = track;
             }
-            if (cost < newTrackCost
+            if (cost < Gate.NO_FIT
+                    && cost < (track.isFlight() ? mostCostAloft(track, plot, newTrackCost) : newTrackCost)
                     && edges.mayTake(track, plot)
                     && (mayTakeAnother(track, plot) || !tracks.detections.isTaken(track, plot))) {
                 count = keepIfAmongNearest(count, track, cost);
@@ -410,24 +422,61 @@ public final class Associator {
 
     private void addRow(Report plot, double newTrackCost, int count) {
         plots.add(plot);
-        assignment.addRow(newTrackCost);
+        boolean hasFlight = false;
         for (int i = 0; i < count; i++) {
-            assignment.addEdge(columns.numberOf(nearest[i]), nearestCosts[i]);
+            hasFlight |= nearest[i].isFlight();
+        }
+        assignment.addRow(hasFlight ? costWithoutFlight(plot, newTrackCost) : newTrackCost);
+        for (int i = 0; i < count; i++) {
+            boolean isBelow = hasFlight && mayLieBelow(nearest[i], plot);
+            assignment.addEdge(
+                    columns.numberOf(nearest[i]),
+                    isBelow ? Math.max(nearestCosts[i], plot.chanceCost()) : nearestCosts[i]);
         }
     }
 
-    private static boolean isUncontested(Track track, Report plot) {
+    /** True for a ship that a rough plot's sensor has not been seeing, so that the plot may be of an aircraft above it. */
+    private boolean mayLieBelow(Track ship, Report plot) {
+        return plot.errorM > ROUGH_M
+                && ship.wasEverLive
+                && !ship.isFlying()
+                && tracks.detections.isStranger(ship, plot);
+    }
+
+    private boolean isUncontested(Track track, Report plot) {
         return track.isAtEase
                 && track.column == Track.NONE
                 && track.isLive()
                 && !track.isGhost()
                 && !track.hasCompany
                 && plot.clutter == null
-                && plot.fit.distanceSquared < UNCONTESTED_SQUARED;
+                && plot.fit.distanceSquared < UNCONTESTED_SQUARED
+                && !mayLieBelow(track, plot);
     }
 
-    private static double asClutter(Report plot) {
+    private static double asClutter(Report plot, Track track) {
+        if (track.isFlight()) {
+            return plot.isCoarse() ? plot.chanceCost() : Math.max(plot.clutterCost(), plot.chanceCost());
+        }
         return Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.costAt(GOOD_FIT_SQUARED));
+    }
+
+    /**
+     * Radars that watch the sea never see most flights, and would each put a false plot in their gates. The sharper that
+     * is, the further it leads a flight off. Call it with the two in the gate.
+     */
+    private double mostCostAloft(Track flight, Report plot, double newTrackCost) {
+        if (!flight.wasEverLive || !tracks.detections.isStranger(flight, plot)) {
+            return costWithoutFlight(plot, newTrackCost);
+        }
+        double scans = Math.max(1, flight.usualGapMs * plot.sensor.rhythm.scansPerMs());
+        double sharpness = gate.residual.cost(0) - plot.costAt(0);
+        return plot.chanceCost() - STRANGER_COST - Numbers.roughLog(scans) - sharpness;
+    }
+
+    /** A flight's gate is too wide for a patch to tell how seldom chance, or a ship below, puts a plot in it. */
+    private static double costWithoutFlight(Report plot, double newTrackCost) {
+        return Math.max(newTrackCost, plot.chanceCost() + CLUTTER_MARGIN);
     }
 
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
@@ -468,7 +517,8 @@ public final class Associator {
         for (int row = 0; row < plots.size(); row++) {
             int chosen = assignment.chosenEdge(row);
             if (chosen != Assignment.NONE) {
-                worth[assignment.column(chosen)] = asClutter(plots.get(row)) - assignment.cost(chosen);
+                worth[assignment.column(chosen)] =
+                        asClutter(plots.get(row), columns.track(assignment.column(chosen))) - assignment.cost(chosen);
                 if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
                     contested.add(row);
                 }

@@ -2,9 +2,9 @@ package harborwatch.tracking.association;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tracking;
+import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Score;
@@ -16,6 +16,7 @@ import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.filtering.Updater;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.AwakeClock;
@@ -32,7 +33,6 @@ public final class Births {
     private static final double ANCHORAGE_STILLNESS = 0.9;
     private static final double UNDER_WAY_MPS = 2;
     private static final int YOUNG_HITS = 3;
-    private static final double COARSEST_RUN_M = 1_000;
     /** Bounds the memory of a caller that does not ask {@link Tracking#hasRoomFor}. */
     private static final int MOST_TRACKS = Tracking.MOST_TRACKS / 5 * 6;
 
@@ -40,7 +40,7 @@ public final class Births {
     private final Changes changes;
     private final Lifecycle lifecycle;
     private final Calibration calibration;
-    private final FastStarter fastStarter = new FastStarter();
+    private final Runs runs;
     private final LateReports lateReports;
     private final Updater updater;
     private final AwakeClock clock;
@@ -62,6 +62,7 @@ public final class Births {
         this.lateReports = lateReports;
         this.updater = updater;
         this.clock = clock;
+        runs = new Runs(clock);
     }
 
     /** The track may have ended at once. */
@@ -70,6 +71,15 @@ public final class Births {
             return startAndEnd(report);
         }
         calibration.learnFromStray(report);
+        Track track = open(report, contest);
+        if (tracks.holds(track) && !report.hasIdentity()) {
+            report.sensor.strayField.count(report);
+            adoptIfProven(follow(report), report, track);
+        }
+        return track;
+    }
+
+    private Track open(Report report, Contest contest) {
         Track track = tracks.add();
         track.anchorage = (float) contest.anchorage;
         track.crowding = (float) contest.crowding;
@@ -92,11 +102,7 @@ public final class Births {
 
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
-            report.sensor.strayField.count(report);
             tracks.detections.recordHit(track, report);
-            if (!findsRun(report, track)) {
-                proposeFastObject(report);
-            }
         }
         return track;
     }
@@ -113,33 +119,57 @@ public final class Births {
 
     /** Call it for a plot that has moved on a track which is not shown. A slow one can take a fast object's plots. */
     void noteUnshown(Report plot, Track track, boolean hadRivals) {
-        if ((updater.wasSurprised() || track.isFlying()) && !hadRivals) {
-            var _ = findsRun(plot, track);
-        } else if (track.hits <= YOUNG_HITS && (updater.wasSurprised() || !hadRivals)) {
-            fastStarter.remember(plot, track, null);
+        boolean isYoung = track.hits <= YOUNG_HITS;
+        if (isYoung) {
+            plot.sensor.strayField.count(plot);
+        }
+
+        if (((updater.wasSurprised() || track.isFlying()) && !hadRivals) || (isYoung && plot.isAmongFew())) {
+            adoptIfProven(follow(plot), plot, track);
+        } else if (isYoung && (updater.wasSurprised() || !hadRivals)) {
+            runs.remember(plot).track = track;
         }
     }
 
-    private boolean findsRun(Report plot, Track track) {
-        fastStarter.consider(plot, clock);
-        Run run = plot.isLate() || plot.isInDenseClutter() || plot.errorM > COARSEST_RUN_M
-                ? null
-                : fastStarter.bestRun(plot);
-        boolean isProven = run != null && run.isProven();
-        fastStarter.remember(plot, run != null && isProven ? adopt(run, plot, track) : track, run);
-        return isProven;
+    /** For a coarse plot that a ship can explain. An aircraft's plots fall on ships too, so it starts one if it proves one. */
+    boolean startsFlight(Report plot, Contest contest) {
+        plot.sensor.strayField.count(plot);
+        if (!plot.isAmongFew()) {
+            return false;
+        }
+        Stray stray = follow(plot);
+        if (stray.run == null || !stray.run.isProven() || !stray.run.surelyFlies()) {
+            return false;
+        }
+        Track track = open(plot, contest);
+        if (tracks.holds(track)) {
+            adoptIfProven(stray, plot, track);
+        }
+        return true;
     }
 
-    /** Makes a plot's new track that of a proven run, and returns what is left of it after joining the run's last. */
-    private Track adopt(Run run, Report plot, Track track) {
-        Track before = fastStarter.predecessor();
+    private Stray follow(Report plot) {
+
+        boolean isTelling = !plot.isLate() && !plot.isInDenseClutter() && plot.errorM <= Report.COARSEST_ALOFT_M;
+        return isTelling ? runs.follow(plot) : runs.remember(plot);
+    }
+
+    /** Makes a plot's track that of its run, if that is proven. It joins the track that showed the run's last plot. */
+    private void adoptIfProven(Stray stray, Report plot, Track track) {
+        Run run = stray.run;
+        stray.track = track;
+        if (run == null || run.before() == null || !run.isProven()) {
+            return;
+        }
         track.hits = run.plots() - 1;
         track.repeats = run.plots() - 1;
-        track.usualGapMs = (float) (1000 * run.periodS());
+        track.usualGapMs = (float) run.longestGapMs();
         track.score = (float) Math.min(run.score(), Score.TOP);
-        Steadiness.noteRun(track, plot, track.usualGapMs);
+        Steadiness.noteRun(track, plot, run.periodMs() > 0 ? run.periodMs() : track.usualGapMs);
+        Track before = run.before().last().track;
         Track kept = track;
-        if (before != track
+        if (before != null
+                && before != track
                 && tracks.holds(before)
                 && !before.isGhost()
                 && before.isOnScreen()
@@ -148,25 +178,19 @@ public final class Births {
             changes.mergeInto(track, before, true);
             kept = before;
         }
-        plot.sensor.rhythm.learn((int) track.usualGapMs);
-        updater.overrule(kept, plot, run.eastMps(), run.northMps(), run.velocityDoubt());
-        return kept;
-    }
-
-    /** The plot's own track allows for a vessel's speed. If it lines up with earlier strays, a second one flies. */
-    private void proposeFastObject(Report report) {
-        if (report.hasVelocity() || report.kind == Kind.VESSEL || report.isAirborne()) {
-            return;
-        }
-        FastStarter.Line line = fastStarter.bestLine(report);
-        if (line != null) {
-            Track track = tracks.add();
-            place(track, report, line.eastMps(), line.northMps(), line.variance());
-            track.hits = 2;
-            track.score = (float) line.score();
-            tracks.detections.recordHit(track, report);
-            tracks.index.follow(track);
-        }
+        plot.sensor.rhythm.learn(run.periodMs());
+        Foresight.grant(kept, plot.isAmongFew() || run.isOfOneSensor());
+        Gaussian found = run.belief();
+        updater.overrule(kept, plot, found.u, found.v, (found.uu + found.vv) / 2);
+        Position at = new Position().set(kept.latE7, kept.lonE7).move(found.x, found.y);
+        kept.latE7 = at.latE7;
+        kept.lonE7 = at.lonE7;
+        Gaussian centred = found.copy();
+        centred.x = centred.y = 0;
+        tracks.filters.start(kept, centred, Filters.USUAL_AGILITY, 0);
+        tracks.index.follow(kept);
+        stray.track = kept;
+        stray.run = run.spend();
     }
 
     private void place(Track track, Report report, double eastMps, double northMps, double velocityVariance) {

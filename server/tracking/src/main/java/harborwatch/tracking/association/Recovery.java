@@ -11,7 +11,6 @@ import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,8 +27,6 @@ final class Recovery {
     /** The most strays that chance may put as near to the track. */
     private static final double MOST_BY_CHANCE = 0.08;
 
-    private static final double MOST_BY_CHANCE_ALOFT = 0.3;
-
     private static final double SPARSE_PER_M2 = 1e-7;
     private static final double REAL_EVIDENCE = 3;
     private static final double SIGMAS = 3.5;
@@ -40,8 +37,6 @@ final class Recovery {
     private static final double CLEAR_M = 200;
 
     private static final double TURN_MPS2 = 8;
-    private static final double PACE_SHARE = 0.3;
-    private static final double PACE_MPS = 20;
 
     // Another tracker's output jumps by kilometres when it changes from one radar to another, while its velocity and
     // height carry on. Aircraft keep too far apart for that to be a second one.
@@ -127,35 +122,23 @@ final class Recovery {
                 && (plot.kind == Kind.UNKNOWN || track.kind == Kind.UNKNOWN || plot.kind == track.kind);
     }
 
-    /** The gate has just compared the two. */
+    /** The gate has just compared the two. A flight's own gate is as wide as chance allows. */
     private boolean hasTurnedTo(Track track, Report plot) {
         double missM = gate.residual.length();
         double turningS = secondsTo(track, plot) + track.usualGapMs * 1e-3;
         // Until a scan has missed a ship, its own plot may be still to come.
         boolean wasMissed = plot.timeMs - track.timeMs > 1.5 * plot.sensor.rhythm.periodMs();
-        double mostByChance = track.isFlying()
-                ? (plot.clutterPerM2() < SPARSE_PER_M2 ? 2 : MOST_BY_CHANCE_ALOFT)
-                : wasMissed ? MOST_BY_CHANCE : MOST_BY_CHANCE / 16;
+        double mostByChance = wasMissed ? MOST_BY_CHANCE : MOST_BY_CHANCE / 16;
         // A track in clutter may be made of it, and would live on such plots for ever.
         boolean isSurelyReal = plot.clutterPerM2() < SPARSE_PER_M2
                 || (track.hits >= Tuning.SETTLED_HITS && track.isLive() && track.lastingEvidence > REAL_EVIDENCE);
         return isSurelyReal
+                && !track.isFlying()
                 && !plot.isInDenseClutter()
-                && (!track.isFlying() || keepsItsPace(track, plot))
-                && Math.PI * square(missM) * plot.sensor.strayField.leastPerM2(plot) < MOST_BY_CHANCE_ALOFT
                 && Math.PI * square(missM) * Math.exp(-plot.clutterCost()) < mostByChance
                 && missM
                         < SIGMAS * Math.sqrt(plot.error.ee + plot.error.nn)
                                 + Motion.swerveM(track.speedMps(), turningS);
-    }
-
-    /** A turn changes a flight's course far more than its speed. */
-    private static boolean keepsItsPace(Track track, Report plot) {
-        double seconds = secondsTo(track, plot);
-        double runM = track.speedMps() * seconds;
-        double madeM = Course.of(track).distanceTo(track.timeMs, plot.position.latE7, plot.position.lonE7);
-        double errorM = Math.sqrt(plot.error.ee + plot.error.nn) + track.errM;
-        return Math.abs(madeM - runM) < PACE_SHARE * runM + PACE_MPS * seconds + 2 * errorM;
     }
 
     private static boolean fliesLike(Track track, Report plot) {

@@ -2,84 +2,134 @@ package harborwatch.tracking.association;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.sensor.Report;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stray plots of one sensor that one object could have made, judged by their positions alone. It is a Kalman filter
- * with round errors, whose place is measured from the newest of them.
+ * Strays of any sensors that one object could have made, judged by their positions alone.
  *
+ * @param before the same run without its last stray
+ * @param belief a Kalman filter's, whose place is measured from the last stray
  * @param score the log odds against their lining up by chance
  */
-record Run(
-        int plots,
-        double score,
-        double periodS,
-        double east,
-        double north,
-        double eastMps,
-        double northMps,
-        double placeVariance,
-        double covariance,
-        double velocityVariance) {
+record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double score) {
     private static final int PLOTS_TO_PROVE = 4;
-    private static final double SCORE_TO_PROVE = 9;
-    private static final double TURN_RATE = 0.025;
+    private static final int MOST_PLOTS = 16;
+
+    private static final double SPEED_SPREAD_MPS = 400;
+
+    /** Speeds are spread evenly over about this many e-folds. */
+    private static final double SPEED_RANGE = 2.5;
+
+    private static final double TURN_RATE = 0.02;
     private static final double LEAST_TURN_MPS2 = 0.3;
     private static final double HARDEST_TURN_MPS2 = 5;
     private static final double GATE_SQUARED = 14;
+    private static final double STRAIGHT_SHARE = 0.02;
+    private static final double EITHER_COST = Math.log(2);
 
-    /** Of two plots, given the way from the first to the second. */
-    static Run of(double east, double north, double seconds, double firstVariance, double variance) {
-        double velocityVariance = (firstVariance + variance) / square(seconds);
+    /** Of two strays, given the way from the first to the second. */
+    static Run of(Stray first, Stray second, double east, double north) {
+        var place = new Measurement();
+        Gaussian belief = new Gaussian().start(first.error(place, 0, 0), 0, 0, square(SPEED_SPREAD_MPS));
+        double seconds = second.secondsAfter(first);
+        belief.take(seconds, 0, second.error(place, east, north));
+        belief.x -= east;
+        belief.y -= north;
+        double area = 2 * Math.PI * SPEED_RANGE * (square(east) + square(north) + first.variance() + second.variance());
         return new Run(
-                2, 0, seconds, 0, 0, east / seconds, north / seconds, variance, variance / seconds, velocityVariance);
+                new Run(null, first, belief, 1, first.oddsAlone()),
+                second,
+                belief,
+                2,
+                second.oddsAfter(first) - Numbers.roughLog(area) + first.oddsAlone());
+    }
+
+    /** With one more stray, given the way to that; null if it does not fit. */
+    @Nullable
+    Run with(Stray next, double east, double north) {
+        double seconds = next.secondsAfter(last);
+        double noise = noise(seconds + (before != null && plots == 2 ? last.secondsAfter(before.last) : 0));
+        Measurement place = next.error(new Measurement(), east, north).widenAlong(belief.u, belief.v, next.mistiming());
+        Gaussian moved = belief.copy();
+        double cost = moved.take(seconds, noise, place) + EITHER_COST;
+        Gaussian straight = belief.copy();
+        double straightCost = straight.take(seconds, STRAIGHT_SHARE * noise, place) + EITHER_COST;
+        double straightShare = 1 / (1 + Math.exp(straightCost - cost));
+        double misfit = moved.misfit();
+        cost = Math.min(cost, straightCost) + Math.log(Math.max(straightShare, 1 - straightShare));
+        moved.mix(moved, straight, straightShare);
+        if (!(misfit < GATE_SQUARED) || plots == MOST_PLOTS) {
+            return null;
+        }
+        moved.x -= east;
+        moved.y -= north;
+        return new Run(this, next, moved, plots + 1, score + next.oddsAfter(last) - cost);
+    }
+
+    /** A quick test of whether a stray is too far from the line through two later ones to be of their run. */
+    static boolean isOffLine(double missSquared, double variance, double speedMps, double seconds) {
+        return missSquared > GATE_SQUARED * (variance + square(turnMps2(speedMps) * square(seconds) / 4));
     }
 
     boolean isProven() {
-        return plots >= PLOTS_TO_PROVE && score >= SCORE_TO_PROVE;
+        return plots >= PLOTS_TO_PROVE && score >= Score.TO_SHOW;
     }
 
-    /** The score that it would have with one more plot, given the way to that; negative if the plot does not fit. */
-    double scoreWith(double toEast, double toNorth, double seconds, double variance, double chancePerM2) {
-        double spread = placeVarianceAfter(seconds) + variance;
-        double squared =
-                (square(toEast - east - eastMps * seconds) + square(toNorth - north - northMps * seconds)) / spread;
-        return squared < GATE_SQUARED ? score - squared / 2 - Numbers.roughLog(2 * Math.PI * spread * chancePerM2) : -1;
+    /** True once one of its strays has gone to prove another run. */
+    boolean isSpentFor(Report plot) {
+        return last.isSpentFor(plot) || (before != null && before.isSpentFor(plot));
     }
 
-    Run with(double toEast, double toNorth, double seconds, double variance, double newScore) {
-        double turn = square(turnMps2() * seconds);
-        double place = placeVarianceAfter(seconds);
-        double shared = covariance + seconds * (velocityVariance + turn / 2);
-        double spread = place + variance;
-        double missEast = (toEast - east - eastMps * seconds) / spread;
-        double missNorth = (toNorth - north - northMps * seconds) / spread;
-        return new Run(
-                plots + 1,
-                newScore,
-                Math.min(periodS, seconds),
-                -variance * missEast,
-                -variance * missNorth,
-                eastMps + shared * missEast,
-                northMps + shared * missNorth,
-                place * variance / spread,
-                shared * variance / spread,
-                velocityVariance + turn - shared * shared / spread);
+    /** Spends all but its last stray, and returns what goes on from that. */
+    Run spend() {
+        for (Run run = before; run != null; run = run.before) {
+            run.last.spentOn = last;
+        }
+        return new Run(null, last, belief, Math.min(plots, PLOTS_TO_PROVE), score);
     }
 
-    /** With what a turn may have added since the middle of the last leg. */
-    double velocityDoubt() {
-        return velocityVariance + square(turnMps2() * periodS / 2);
+    boolean surelyFlies() {
+        return speedMps() > Motion.FASTEST_VESSEL_MPS + 2 * Math.sqrt(belief.uu + belief.vv);
     }
 
-    private double placeVarianceAfter(double seconds) {
-        return placeVariance
-                + seconds * (2 * covariance + seconds * velocityVariance)
-                + square(turnMps2() * seconds * (seconds + (plots == 2 ? periodS : 0)) / 2);
+    double speedMps() {
+        return Math.sqrt(square(belief.u) + square(belief.v));
     }
 
-    private double turnMps2() {
-        return Numbers.clamp(
-                TURN_RATE * Math.sqrt(square(eastMps) + square(northMps)), LEAST_TURN_MPS2, HARDEST_TURN_MPS2);
+    /** The shortest time between two of its strays of the last one's sensor, or zero if it has no other. */
+    int periodMs() {
+        long shortestMs = 0;
+        long laterMs = last.timeMs;
+        for (Run run = before; run != null; run = run.before) {
+            if (run.last.sensor == last.sensor) {
+                long gapMs = laterMs - run.last.timeMs;
+                shortestMs = shortestMs == 0 ? gapMs : Math.min(shortestMs, gapMs);
+                laterMs = run.last.timeMs;
+            }
+        }
+        return (int) shortestMs;
+    }
+
+    long longestGapMs() {
+        return before == null ? 0 : Math.max(last.timeMs - before.last.timeMs, before.longestGapMs());
+    }
+
+    boolean isOfOneSensor() {
+        return before == null || (before.last.sensor == last.sensor && before.isOfOneSensor());
+    }
+
+    /** The density of a white noise that moves it as far in some seconds as a turn does. */
+    private double noise(double seconds) {
+        return square(turnMps2(speedMps())) * Math.max(seconds, 2);
+    }
+
+    private static double turnMps2(double speedMps) {
+        return Numbers.clamp(TURN_RATE * speedMps, LEAST_TURN_MPS2, HARDEST_TURN_MPS2);
     }
 }

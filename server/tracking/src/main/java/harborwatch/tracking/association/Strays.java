@@ -1,10 +1,9 @@
 package harborwatch.tracking.association;
 
 import harborwatch.tracking.geometry.Earth;
+import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Track;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** The recent plots in one tile that no shown track explained, in the order that they came. */
 final class Strays {
@@ -17,16 +16,17 @@ final class Strays {
 
     static final float REACH_ERRORS = 4;
 
+    private static final int SAME_MOMENT_MS = 50;
+    private static final double SAME_PLACE_ERRORS = 2;
+
     private static final int LAT = 0;
     private static final int LON = 1;
     private static final int TIME = 2;
-    private static final int VARIANCE = 3;
-    private static final int SENSOR = 4;
-    private static final int STRIDE = 5;
+    private static final int STRIDE = 3;
 
+    private final Offset gap = new Offset();
     private int[] words = {};
-    private Track[] tracks = {};
-    private @Nullable Run[] runs = {};
+    private Stray[] strays = {};
     private int size;
     /** The time of the last that came. */
     long lastMs;
@@ -38,13 +38,21 @@ final class Strays {
     private int westE7 = Integer.MAX_VALUE;
     private int eastE7 = Integer.MIN_VALUE;
 
-    void add(Report plot, double variance, Track track, @Nullable Run run) {
+    /** Plots of one place and moment say no more of a course than one does, so only the first is kept. */
+    void add(Report plot, Stray stray) {
+        for (int other = size - 1; other >= 0 && Math.abs(ageMs(other, plot)) < SAME_MOMENT_MS; other--) {
+            if (gap.between(latE7(other), lonE7(other), plot.position.latE7, plot.position.lonE7)
+                            .length()
+                    < SAME_PLACE_ERRORS * plot.errorM) {
+                return;
+            }
+        }
         if (size == MOST) {
             remove(0, MOST / 4);
-        } else if (size == tracks.length) {
-            tracks = Arrays.copyOf(tracks, Math.min(2 * size + 4, MOST));
-            runs = Arrays.copyOf(runs, tracks.length);
-            words = Arrays.copyOf(words, tracks.length * STRIDE);
+        } else if (size == strays.length) {
+            strays = Arrays.copyOf(strays, Math.min(2 * size + 4, MOST));
+
+            words = Arrays.copyOf(words, strays.length * STRIDE);
         }
         lastMs = plot.timeMs;
         firstMs = Math.min(firstMs, plot.timeMs);
@@ -55,10 +63,7 @@ final class Strays {
         words[size * STRIDE + LAT] = plot.position.latE7;
         words[size * STRIDE + LON] = plot.position.lonE7;
         words[size * STRIDE + TIME] = (int) plot.timeMs;
-        words[size * STRIDE + VARIANCE] = Float.floatToRawIntBits((float) variance);
-        words[size * STRIDE + SENSOR] = plot.sensor.key;
-        runs[size] = run;
-        tracks[size++] = track;
+        strays[size++] = stray;
     }
 
     /** Lists, newest first, those from which an aircraft may have reached a plot in time. Returns how many. */
@@ -101,35 +106,14 @@ final class Strays {
         return (int) plot.timeMs - words[stray * STRIDE + TIME];
     }
 
-    float variance(int stray) {
-        return Float.intBitsToFloat(words[stray * STRIDE + VARIANCE]);
-    }
-
-    int sensorKey(int stray) {
-        return words[stray * STRIDE + SENSOR];
-    }
-
-    Track track(int stray) {
-        return tracks[stray];
-    }
-
-    /** The likeliest that ends with it. */
-    @Nullable
-    Run run(int stray) {
-        return runs[stray];
-    }
-
-    /** True once its track has been shown, and has found the next plots by itself. */
-    boolean isExplained(int stray) {
-        return tracks[stray].wasEverLive
-                && !tracks[stray].isShownUnproven()
-                && (runs[stray] == null || (int) tracks[stray].timeMs != words[stray * STRIDE + TIME]);
+    Stray get(int stray) {
+        return strays[stray];
     }
 
     void remove(int from, int to) {
         System.arraycopy(words, to * STRIDE, words, from * STRIDE, (size - to) * STRIDE);
-        System.arraycopy(tracks, to, tracks, from, size - to);
-        System.arraycopy(runs, to, runs, from, size - to);
+        System.arraycopy(strays, to, strays, from, size - to);
+
         size -= to - from;
     }
 }

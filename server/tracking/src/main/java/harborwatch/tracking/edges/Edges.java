@@ -29,7 +29,6 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that crosses a cell edge: {@link Ghosts}, forwarded observations, and tracks that change owner.
@@ -41,8 +40,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Edges {
-    /** A log of 0.5.0 can hold parcels of format 1, whose notes are only the detections. */
-    private static final int FORMAT = 2;
+
+    /** A log of a release before 0.10.0 can hold formats 1 and 2. All after their observations can be done without. */
+    private static final int FORMAT = 4;
 
     private static final int MOST_HOPS = 2;
     private static final long BLIND_MS = 1_800;
@@ -73,10 +73,10 @@ public final class Edges {
     private int handoffs;
     private int forwarded;
 
-    /** What is being gathered for one neighbour. Each track has a row, and a note that only a tracker reads. */
+    /** What is being gathered for one neighbour. Each track has a row, and the id of any that it is to be merged with. */
     private static final class Shipment {
         final TrackRows rows = new TrackRows();
-        final ByteWriter notes = new ByteWriter();
+        final ByteWriter twins = new ByteWriter();
         final Observations observations = new Observations(0);
         final ByteWriter hops = new ByteWriter(0);
         final LongSet movedTiles = new LongOpenHashSet(0);
@@ -206,8 +206,7 @@ public final class Edges {
         if (owner != territory.self()
                 && handoffs < MOST_HANDOFFS_PER_STEP
                 && territory.isReachable(owner)
-                && (whole != null || borders.isWellOutside(track, timeMs))
-                && !changes.endsInDoubt(track)) {
+                && (whole != null || borders.isWellOutside(track, timeMs))) {
             release(track, owner, 0);
         }
     }
@@ -241,9 +240,7 @@ public final class Edges {
         tracks.forEach(track -> {
             if (!track.isGhost() && !track.isCandidate() && cells.contains(Cells.leafAt(track.latE7, track.lonE7))) {
                 parcel.movedTiles.add(Patch.TILING.tileAt(track.latE7, track.lonE7));
-                if (!changes.endsInDoubt(track)) {
-                    release(track, neighbour, 0);
-                }
+                release(track, neighbour, 0);
             }
         });
         if (!parcel.movedTiles.isEmpty()) {
@@ -254,7 +251,7 @@ public final class Edges {
 
     public void acceptParcel(Parcel parcel) {
         var in = new ByteReader(parcel.detail());
-        int format = in.getVersion("the parcel", Parcel.BARE_FORMAT);
+        int format = in.getVersion("the parcel", FORMAT);
         queue.addForwarded(ObservationCodec.read(in), in.getBlob());
         for (int row = 0; row < parcel.tracks().size(); row++) {
             Track track = codec.read(parcel.tracks(), row, clock);
@@ -262,9 +259,9 @@ public final class Edges {
             if (parcel.tracks().isOnScreen(row) && (track.flags & TrackRows.FLAG_COASTING) == 0) {
                 track.handedOverMs = track.timeMs;
             }
-            track.countedAwakeMs = clock.awakeMs();
+
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
-            Track twin = format == Parcel.BARE_FORMAT ? null : readNote(track, format, in);
+            Track twin = format == FORMAT ? tracks.withId(in.getVarint()) : null;
             changes.touch(track);
             tracks.timers.alert(track);
             ghosts.announce(track);
@@ -273,20 +270,10 @@ public final class Edges {
                 changes.merge(track, twin);
             }
         }
-        SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
-        tracks.radarCover.read(in.getLastBlob());
-    }
-
-    /** Returns the track that this one was sent to be merged with. */
-    private @Nullable Track readNote(Track track, int format, ByteReader in) {
-        track.heardAwakeMs -= in.getVarint();
-        Track twin = tracks.withId(in.getVarint());
-        if (format == 1) {
-            tracks.detections.read(track, in);
-        } else {
-            ghosts.readNote(track, in);
+        if (format == FORMAT) {
+            SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
+            tracks.radarCover.read(in.getLastBlob());
         }
-        return twin;
     }
 
     public SortedMap<Integer, Parcel> takeParcels() {
@@ -294,7 +281,7 @@ public final class Edges {
         parcels.forEach((neighbour, parcel) -> {
             var out = new ByteWriter().putByte(FORMAT);
             ObservationCodec.write(out, parcel.observations);
-            out.putBlob(parcel.hops.toBytes()).putBytes(parcel.notes.toBytes(), parcel.notes.size());
+            out.putBlob(parcel.hops.toBytes()).putBytes(parcel.twins.toBytes(), parcel.twins.size());
             if (parcel.cover.length == 0) {
                 out.putLastBlob(parcel.sensorModels);
             } else {
@@ -312,8 +299,7 @@ public final class Edges {
         changes.flush(track);
         Shipment parcel = shipment(neighbour);
         codec.write(track, parcel.rows, parcel.rows.add(track.id));
-        parcel.notes.putVarint(clock.awakeMs() - track.heardAwakeMs).putVarint(twin);
-        ghosts.writeNote(track, parcel.notes);
+        parcel.twins.putVarint(twin);
         handoffs++;
         ghosts.keepAsGhost(track, neighbour);
         // The new owner's first version is higher, so ghosts that were sent before the handoff are ignored.

@@ -9,12 +9,8 @@ import harborwatch.model.Correction.Target;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.Counterparts;
-import harborwatch.tracking.existence.Detections;
-import harborwatch.tracking.existence.Hull;
-import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Vigilance;
-import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Sensors;
@@ -43,10 +39,7 @@ public final class Ghosts {
     /** It keeps its object off the screen, for as long as its course says where that is. */
     private static final long SUPPRESSED_ORPHAN_LIFE_MS = 60_000;
 
-    private static final int FORMAT = 5;
-    // Flags in a note.
-    private static final int BELIED = 1;
-    private static final int HAS_RECEIVERS = 2;
+    private static final int FORMAT = 6;
 
     private static final int MOST_GHOSTS = 250_000;
     private static final long NAMESAKE_SEARCH_MS = 12_000;
@@ -72,14 +65,14 @@ public final class Ghosts {
     private final Measurement alertReach = new Measurement().spread(ALERT_M * ALERT_M, 0, ALERT_M * ALERT_M);
     private final IntArrayList knownSlots = new IntArrayList();
 
-    /** What is being gathered for one neighbour. Each track has a row, and a note that only a tracker reads. */
+    /** What is being gathered for one neighbour. Each track has a row, and the time until its next. */
     private static final class Message {
         final LongArrayList withdrawn = new LongArrayList();
         /** For each suppressed track of the neighbour's whose survivor has moved on: its id, and that one's id and shard. */
         final LongArrayList redirections = new LongArrayList();
 
         final TrackRows rows = new TrackRows();
-        final ByteWriter notes = new ByteWriter();
+        final ByteWriter renewals = new ByteWriter();
         long radarsToldAwakeMs;
     }
 
@@ -149,14 +142,10 @@ public final class Ghosts {
         for (int row = 0; row < rows.size(); row++) {
             long renewalMs = in.getVarint();
             Track known = tracks.withId(rows.id(row));
-            if (known == null
-                    ? tracks.ghosts() >= MOST_GHOSTS
-                    : !known.isGhost() || known.version > rows.version(row)) {
-                skipNote(in);
-            } else {
+            if (known == null ? tracks.ghosts() < MOST_GHOSTS : known.isGhost() && known.version <= rows.version(row)) {
                 boolean wasLive = known != null && known.isLive();
                 Track ghost = codec.read(rows, row, clock);
-                readNote(ghost, in);
+
                 haunt(ghost, neighbour, renewalMs);
                 learnFrom(ghost, wasLive);
             }
@@ -190,42 +179,6 @@ public final class Ghosts {
         track.shownTo = Borders.NOBODY;
         track.restsUntilAwakeMs = 0;
         haunt(track, neighbour, REVIEW_MS);
-    }
-
-    /** What a neighbour needs of a track besides its row. */
-    void writeNote(Track track, ByteWriter out) {
-        long vouchedForMs = Math.max(0, track.vouchedUntilAwakeMs - clock.awakeMs());
-        out.putVarint(vouchedForMs << 2
-                | (track.transponder.receivers == 0 ? 0 : HAS_RECEIVERS)
-                | (track.believesVelocities() ? 0 : BELIED));
-        if (track.transponder.receivers != 0) {
-            out.putLong(track.transponder.receivers);
-        }
-        tracks.detections.write(
-                track, out.putVarint(Hull.pack(track)).putVarint(track.part == null ? 0 : track.part.peerId));
-    }
-
-    void readNote(Track track, ByteReader in) {
-        long standing = in.getVarint();
-        track.vouchedUntilAwakeMs = clock.awakeMs() + (standing >> 2);
-        track.transponder.receivers = (standing & HAS_RECEIVERS) == 0 ? 0 : in.getLong();
-        track.statedVelocity = (standing & BELIED) == 0 ? null : StatedVelocity.belied(track);
-        Hull.unpack(track, in.getVarint());
-        if (track.hasEcho()) {
-            tracks.index.follow(track);
-        }
-        long peerId = in.getVarint();
-        track.part = peerId == 0 ? null : new Part(peerId);
-        tracks.detections.read(track, in);
-    }
-
-    private static void skipNote(ByteReader in) {
-        if ((in.getVarint() & HAS_RECEIVERS) != 0) {
-            in.getLong();
-        }
-        in.getVarint();
-        in.getVarint();
-        Detections.skip(in);
     }
 
     private void haunt(Track ghost, int owner, long renewalMs) {
@@ -359,7 +312,7 @@ public final class Ghosts {
     private void write(Track track, int neighbour, long renewalMs) {
         Message message = messageFor(neighbour);
         codec.write(track, message.rows, message.rows.add(track.id));
-        writeNote(track, message.notes.putVarint(renewalMs));
+        message.renewals.putVarint(renewalMs);
     }
 
     private Message messageFor(int neighbour) {
@@ -367,13 +320,13 @@ public final class Ghosts {
     }
 
     private byte[] seal(Message message) {
-        var out = new ByteWriter(2 * message.notes.size() + 256).putByte(FORMAT);
+        var out = new ByteWriter(256 * (message.rows.size() + 1)).putByte(FORMAT);
         out.putVarint(message.withdrawn.size());
         message.withdrawn.forEach(out::putLong);
         out.putVarint(message.redirections.size() / 3);
         message.redirections.forEach(out::putLong);
         message.rows.writeWhole(out);
-        out.putBytes(message.notes.view());
+        out.putBytes(message.renewals.view());
         if (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS) {
             message.radarsToldAwakeMs = clock.awakeMs();
             out.putLastBlob(sensors.writeRadars());
@@ -381,7 +334,7 @@ public final class Ghosts {
         message.withdrawn.clear();
         message.redirections.clear();
         message.rows.clear();
-        message.notes.clear();
+        message.renewals.clear();
         return out.toBytes();
     }
 }

@@ -8,6 +8,7 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Rhythm;
 import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.MemoPiece;
 import harborwatch.tracking.state.Track;
 import java.util.Arrays;
 
@@ -33,9 +34,11 @@ public final class Detections {
 
     private static final double SCAN_SLACK = 0.1;
     private static final int MEMORY_MS = 3_600_000;
+    /** No comparison looks further back. */
+    private static final int WATCH_KEPT_MS = 600_000;
+
     private static final int EMPTY = 0;
-    /** The share of scans that see both of two objects. */
-    private static final double TOGETHER_SHARE = 0.8;
+    private static final int RECENT_SCANS = 8;
     /** After this many misses of a track that others still see, the track has left the sensor's cover. */
     private static final int MISSES_TO_LEAVE = 2;
     /** A radar's cover does not move, so its scans count for longer, and also after it has been silent. */
@@ -62,8 +65,7 @@ public final class Detections {
 
     public void copy(Track from, Track to) {
         to.watchedSinceMs = from.watchedSinceMs;
-        to.wasDistinct = from.wasDistinct;
-        to.wasScanned = from.wasScanned;
+
         System.arraycopy(entries, from.slot * STRIDE, entries, to.slot * STRIDE, STRIDE);
     }
 
@@ -100,9 +102,29 @@ public final class Detections {
         return at < 0 ? 0 : entries[at + SEEN];
     }
 
+    /** True unless a plot's sensor has lately seen the track twice, or is all that has seen it. */
+    public boolean isStranger(Track track, Report plot) {
+        int at = find(track, plot.sensor.key);
+        return at < 0
+                || isUnproven(track, at)
+                || plot.sensor.rhythm.scansIn((int) plot.sensorTimeMs - entries[at + TIME]) > RECENT_SCANS;
+    }
+
+    /** One plot may have been a false one, of a sensor that cannot see the object. */
+    private boolean isUnproven(Track track, int at) {
+        return Integer.bitCount(entries[at + SEEN] & ((1 << RECENT_SCANS) - 1)) < 2
+                && entries[track.slot * STRIDE + ENTRY + SENSOR] != EMPTY;
+    }
+
     /** True if a scan has seen the track since a time. */
     boolean hasSeenSince(Track track, long timeMs) {
         return seersSince(track, timeMs) > 0;
+    }
+
+    /** True if scans have lately seen one track, and not another. */
+    public boolean isSeenInPlaceOf(Track track, Track other) {
+        long sinceMs = track.timeMs - Sightings.WINDOW_MS;
+        return hasSeenSince(track, sinceMs) && !hasSeenSince(other, sinceMs);
     }
 
     /** How many sensors' scans have seen the track since a time. */
@@ -115,6 +137,20 @@ public final class Detections {
             }
         }
         return seers;
+    }
+
+    /** Of the sensors that have lately seen the track, or zero if none is known. */
+    double shortestPeriodMs(Track track, Sensors sensors) {
+        double shortestMs = 0;
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            Sensor sensor = sensors.withKey(entries[at + SENSOR]);
+            double periodMs = sensor == null ? 0 : sensor.rhythm.periodMs();
+            if (!isUnproven(track, at) && (int) track.timeMs - entries[at + TIME] < MISSES_TO_LEAVE * periodMs) {
+                shortestMs = shortestMs == 0 ? periodMs : Math.min(shortestMs, periodMs);
+            }
+        }
+        return shortestMs;
     }
 
     /** True if one of the sensors that cover the track has sent anything since a time. */
@@ -150,7 +186,7 @@ public final class Detections {
         }
         return report.scan == Observations.NO_SCAN
                 ? Math.abs(age) <= sensor.rhythm.sameScanMs()
-                : (entries[at + SCAN_AND_MISSES] & ~MISS_MASK) == scanBits(report);
+                : (entries[at + SCAN_AND_MISSES] & ~MISS_MASK) == scanBits(report.scan);
     }
 
     /** The weight of the scans by which a plot's sensor has just missed the track, and which no review has charged. */
@@ -190,7 +226,7 @@ public final class Detections {
         boolean follows = (entries[at + SEEN] & 1) != 0;
         moveOn(at, (int) report.sensorTimeMs, Math.max(1, report.sensor.rhythm.scansIn(elapsed)));
         entries[at + SEEN] |= 1;
-        entries[at + SCAN_AND_MISSES] = scanBits(report);
+        entries[at + SCAN_AND_MISSES] = scanBits(report.scan);
         return follows ? elapsed : 0;
     }
 
@@ -216,7 +252,7 @@ public final class Detections {
         int start = track.slot * STRIDE;
         for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
             Sensor sensor = sensors.withKey(entries[at + SENSOR]);
-            if (sensor == null) {
+            if (sensor == null || (track.isFlying() && track.wasEverLive && isUnproven(track, at))) {
                 continue;
             }
             int charged = entries[at + SCAN_AND_MISSES] & MISS_MASK;
@@ -246,7 +282,7 @@ public final class Detections {
     Overlap overlap(Track first, Track second, Sensors sensors, int windowMs, int leastScans) {
         int endMs = (int) Math.max(first.timeMs, second.timeMs);
         int watchedMs = Math.min(first.watchedFor(endMs), second.watchedFor(endMs));
-        boolean wereApart = first.wasDistinct && second.wasDistinct;
+
         double hits = 0;
         double both = 0;
         double alone = 0;
@@ -259,8 +295,7 @@ public final class Detections {
                 Sensor sensor = sensors.withKey(entries[at + SENSOR]);
                 double periodMs =
                         sensor == null || sensor.rhythm.periodMs() == 0 ? USUAL_PERIOD_MS : sensor.rhythm.periodMs();
-                double wantedMs = Math.max(windowMs, leastScans * periodMs);
-                double spanMs = Math.min(wantedMs, watchedMs);
+                double spanMs = Math.min(Math.max(windowMs, leastScans * periodMs), watchedMs);
                 double ageMs = endMs - entries[at + TIME] + (sensor == null ? 0 : 1000 * sensor.clockS.value());
                 int scans = (int) Numbers.clamp(Math.ceil((spanMs - ageMs) / periodMs), 0, 31);
                 int seen = entries[at + SEEN] & ((1 << scans) - 1);
@@ -268,19 +303,11 @@ public final class Detections {
                 double weight = sensor == null ? 1 : sensor.rhythm.scanWeight();
                 hits += weight * Integer.bitCount(seen);
                 seers++;
-                double forgotten = !wereApart
-                                || (side == 1 && find(first, entries[at + SENSOR]) >= 0)
-                                || (other < 0 && !(side == 0 ? second : first).wasScanned)
-                        ? 0
-                        : weight * TOGETHER_SHARE * (wantedMs - Math.max(spanMs, 0)) / periodMs;
-                hits += 2 * forgotten;
-                both += forgotten;
-                resolved = Math.max(resolved, forgotten);
                 if (other >= 0) {
                     shared++;
                     int others = alignedTo(at, other, periodMs) & ((1 << scans) - 1);
                     both += weight * Integer.bitCount(seen & others);
-                    resolved = Math.max(resolved, forgotten + weight * Integer.bitCount(seen & others));
+                    resolved = Math.max(resolved, weight * Integer.bitCount(seen & others));
                     alone += weight * Integer.bitCount(seen ^ others);
                 }
             }
@@ -293,30 +320,63 @@ public final class Detections {
                 shared > 0 || seers > 2);
     }
 
-    public void write(Track track, ByteWriter out) {
-        int start = track.slot * STRIDE;
-        int end = start;
-        while (end < start + STRIDE && entries[end + SENSOR] != EMPTY) {
-            end += ENTRY;
-        }
-        out.putByte(end - start).putInt(track.watchedSinceMs);
-        for (int at = start; at < end; at++) {
-            out.putInt(entries[at]);
-        }
+    /** How a row keeps a track's looks. */
+    public MemoPiece memo(Sensors sensors) {
+        return new MemoPiece() {
+            @Override
+            public void write(Track track, ByteWriter out) {
+                Detections.this.write(track, out);
+            }
+
+            @Override
+            public void read(Track track, ByteReader in) {
+                clear(track);
+                if (in.remaining() > 0) {
+                    Detections.this.read(track, in, sensors);
+                }
+            }
+        };
     }
 
-    public void read(Track track, ByteReader in) {
-        clear(track);
+    private void write(Track track, ByteWriter out) {
+        int timeMs = (int) track.timeMs;
+        out.putInt(timeMs).putSignedVarint(Math.min(track.watchedFor(timeMs), WATCH_KEPT_MS));
         int start = track.slot * STRIDE;
-        int end = start + in.getByte();
-        track.watchedSinceMs = in.getInt();
-        for (int at = start; at < end; at++) {
-            entries[at] = in.getInt();
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            out.putInt(entries[at + SENSOR])
+                    .putSignedVarint((long) timeMs - entries[at + TIME])
+                    .putInt(entries[at + SEEN] << Short.SIZE | entries[at + SCAN_AND_MISSES]);
         }
+        out.putInt(track.lastSensorKey);
     }
 
-    public static void skip(ByteReader in) {
-        in.take((in.getByte() + 1L) * Integer.BYTES);
+    private void read(Track track, ByteReader in, Sensors sensors) {
+        int writtenMs = in.getInt();
+        track.watchedSinceMs = writtenMs - (int) in.getSignedVarint();
+        for (int at = track.slot * STRIDE; in.remaining() > Integer.BYTES; at += ENTRY) {
+            entries[at + SENSOR] = in.getInt();
+            entries[at + TIME] = writtenMs - (int) in.getSignedVarint();
+            int scans = in.getInt();
+            entries[at + SEEN] = scans >>> Short.SIZE;
+            entries[at + SCAN_AND_MISSES] = (char) scans;
+            Sensor sensor = sensors.withKey(entries[at + SENSOR]);
+            if (sensor != null && (int) track.timeMs != writtenMs) {
+                catchUp(at, sensor.rhythm, writtenMs, (int) track.timeMs);
+            }
+        }
+        track.lastSensorKey = in.getInt();
+    }
+
+    /** A row is newer than its memo only if its track has gone on as before. So a sensor that was seeing it, still was. */
+    private void catchUp(int at, Rhythm rhythm, int writtenMs, int timeMs) {
+        int scans = (int) ((timeMs - entries[at + TIME]) * rhythm.scansPerMs());
+        if (scans > 0
+                && (entries[at + SEEN] & 1) != 0
+                && (writtenMs - entries[at + TIME]) * rhythm.scansPerMs() < MISSES_TO_LEAVE) {
+            moveOn(at, entries[at + TIME] + (int) (scans * rhythm.periodMs()), scans);
+            entries[at + SEEN] |= scans < Integer.SIZE ? (1 << scans) - 1 : -1;
+            entries[at + SCAN_AND_MISSES] = scanBits((entries[at + SCAN_AND_MISSES] >> Byte.SIZE) + scans);
+        }
     }
 
     private int alignedTo(int at, int other, double periodMs) {
@@ -363,7 +423,7 @@ public final class Detections {
         return spare;
     }
 
-    private static int scanBits(Report report) {
-        return (int) report.scan << 8;
+    private static int scanBits(long scan) {
+        return (char) (scan << Byte.SIZE);
     }
 }

@@ -45,7 +45,7 @@ final class DoubleFeatures {
     }
 
     private void measureItsPlots(Track track, Neighbourhood neighbourhood, Detections.Overlap overlap) {
-        double plots = Pace.likelyPlots(track, clock);
+        double plots = Pace.recentPlots(track, clock.awakeMs());
         set(Feature.SEEN_TOGETHER, (overlap.both() + 1) / (overlap.either() + 1.3) - 0.75);
         set(Feature.PLOTS, logShare(plots, 8, 0, 40));
         set(Feature.PLOTS_AGAINST_NEIGHBOURS, logShare(plots, neighbourhood.plots, 0, Double.MAX_VALUE));

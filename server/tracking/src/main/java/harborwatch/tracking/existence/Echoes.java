@@ -138,7 +138,7 @@ final class Echoes {
     }
 
     Match match(Track track, Track peer, Track whole, double slack, IntArrayList around) {
-        boolean isOutOfDate = clock.downtimeSince(whole.heardAwakeMs) > Lifecycle.OUTAGE_MS;
+        boolean isOutOfDate = clock.downtimeOf(whole) > Lifecycle.OUTAGE_MS;
         if (isOutOfDate || !Hull.mayBeShip(track) || !Hull.mayBeShip(whole)) {
             return Match.NONE;
         }

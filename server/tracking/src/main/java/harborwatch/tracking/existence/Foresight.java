@@ -51,9 +51,9 @@ public final class Foresight {
         if (!applies(track)) {
             return;
         }
-        track.unbrokenScans = Math.min(unbrokenScans(track, plot, seenScans), UNBROKEN_SCANS);
+        track.unbrokenScans = Math.min(Integer.numberOfTrailingZeros(~seenScans), UNBROKEN_SCANS);
         double errorM = Math.sqrt(plot.error.ee + plot.error.nn);
-        double straysPerM2 = plot.sensor.strayField.mostPerM2(plot);
+        double straysPerM2 = plot.chancePerM2();
         double byChance = Math.PI * (square(missM) + square(errorM)) * straysPerM2;
         boolean isBeyondChance = straysPerM2 < CLEAR_PER_M2 && byChance < MOST_BY_CHANCE && !contest.hadRivals();
         boolean isBorneOut =
@@ -68,13 +68,6 @@ public final class Foresight {
         }
     }
 
-    /** A takeover forgets the scans before it, but for how many of them in a row had seen the flight. */
-    private static int unbrokenScans(Track track, Report plot, int seenScans) {
-        int run = Integer.numberOfTrailingZeros(~seenScans);
-        boolean reachesBack = track.watchedFor((int) plot.timeMs) < (run + 1) * plot.sensor.rhythm.periodMs();
-        return run + (reachesBack ? track.inheritedScans : 0);
-    }
-
     /** What a row keeps of this, in a byte that is zero for an untried track. */
     public static int pack(Track track) {
         return (track.foresight - UNTRIED) | track.unbrokenScans << RUN_SHIFT;
@@ -82,12 +75,12 @@ public final class Foresight {
 
     public static void unpack(Track track, int packed) {
         track.foresight = (packed & ((1 << RUN_SHIFT) - 1)) + UNTRIED;
-        track.inheritedScans = track.unbrokenScans = packed >> RUN_SHIFT;
+        track.unbrokenScans = packed >> RUN_SHIFT;
     }
 
-    /** For a track whose course a run of reports has borne out. */
-    public static void grant(Track track) {
-        track.foresight = Math.max(track.foresight, PROVEN);
+    /** For a track that a run of strays has begun, unless that was picked from much clutter. */
+    public static void grant(Track track, boolean isPlain) {
+        track.foresight = Math.max(track.foresight, isPlain ? PROVEN : 0);
     }
 
     static boolean doubts(Track track) {

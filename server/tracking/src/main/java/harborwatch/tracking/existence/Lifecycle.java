@@ -47,6 +47,7 @@ public final class Lifecycle {
     private static final long LONG_OUTAGE_MS = 30_000;
 
     private static final long PAST_FINDING_MS = 2_000;
+    private static final double SECOND_MISS_SCANS = 2.1;
     private static final long LOST_TRANSPONDER_MS = 30_000;
     private static final double LOST_SHIP_M = 80;
     private static final double LOST_FLIGHT_M = 120;
@@ -135,6 +136,7 @@ public final class Lifecycle {
         track.hits = Math.min(track.hits + 1, 255);
         track.missesInARow = 0;
         track.wasGivenUp = false;
+        track.downtimeMs = report.isLate() ? track.downtimeMs : 0;
         track.heardAwakeMs = Math.max(track.heardAwakeMs, report.dueAwakeMs);
         track.flags &= ~TrackRows.FLAG_COASTING;
         vigilance.noteReport(track);
@@ -397,7 +399,7 @@ public final class Lifecycle {
 
     /** Downtime is not silence, so it ends no track. But the object has gone on, unwatched. */
     public boolean wasLostInAnOutage(Track track) {
-        long downtimeMs = clock.downtimeSince(track.heardAwakeMs);
+        long downtimeMs = clock.downtimeOf(track);
         return downtimeMs > OUTAGE_MS
                 && clock.nowMs() - track.timeMs > track.overdueMs()
                 && (track.mayHaveDrifted
@@ -485,7 +487,10 @@ public final class Lifecycle {
 
     /** Its sensors have stopped reporting it, and it is known too vaguely to stand beside a track that they may start. */
     private boolean isPastFinding(Track track, long quietMs) {
-        if (quietMs <= track.overdueMs() + PAST_FINDING_MS) {
+        // A slow radar misses a flight far more often than the flight has gone.
+        double secondMissMs =
+                track.isFlying() ? SECOND_MISS_SCANS * tracks.detections.shortestPeriodMs(track, sensors) : 0;
+        if (quietMs <= Math.max((double) track.overdueMs(), secondMissMs) + PAST_FINDING_MS) {
             return false;
         }
         boolean missed = track.isFlying()

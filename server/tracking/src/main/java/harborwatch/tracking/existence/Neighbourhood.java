@@ -105,7 +105,7 @@ final class Neighbourhood {
     private void include(Track track) {
         double share = 1.0 / ++members;
         evidence += share * (track.evidence - evidence);
-        plots += share * (Pace.likelyPlots(track, clock) - plots);
+        plots += share * (Pace.recentPlots(track, clock.awakeMs()) - plots);
         errM += share * (track.errM - errM);
         misfit += share * (track.misfit - misfit);
     }

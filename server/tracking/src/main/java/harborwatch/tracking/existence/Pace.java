@@ -3,19 +3,16 @@ package harborwatch.tracking.existence;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 
 /**
  * Holds a track to the pace of the settled tracks around it. Sensors that have never met a track charge it no misses,
  * so a phantom could live on a false plot now and then. Each track keeps a fading count of its plots, and each patch
- * the count of its leaner tracks. The two fade alike in a silence, and start alike after a failover.
+ * the count of its leaner tracks. The two fade alike in a silence.
  */
 public final class Pace {
     private static final double MEMORY_MS = 6_000;
     private static final long PATCH_MS = 3_000;
-    /** A track's usual gap is its longest of late, and so often spans a missed scan. */
-    private static final double SCANS_PER_GAP = 1.5;
 
     private static final double RISE = 0.05;
     private static final double FALL = 0.15;
@@ -41,15 +38,14 @@ public final class Pace {
         }
     }
 
-    static double recentPlots(Track track, long awakeMs) {
-        return track.plots * fading(awakeMs - track.plotAwakeMs);
+    /** The plots that two tracks have had were one object's. */
+    public static void merge(Track merged, Track survivor, long awakeMs) {
+        survivor.plots = (float) Math.max(recentPlots(merged, awakeMs), recentPlots(survivor, awakeMs));
+        survivor.plotAwakeMs = awakeMs;
     }
 
-    /** With those that it most likely had before a takeover. */
-    static double likelyPlots(Track track, AwakeClock clock) {
-        double forgotten = track.wasScanned ? fading(track.watchedFor((int) clock.nowMs())) : 0;
-        return recentPlots(track, clock.awakeMs())
-                + forgotten * SCANS_PER_GAP * MEMORY_MS / Math.max(track.usualGapMs, 1_000);
+    static double recentPlots(Track track, long awakeMs) {
+        return track.plots * fading(awakeMs - track.plotAwakeMs);
     }
 
     /** How many plots it lacks, of those that its neighbours have had. */

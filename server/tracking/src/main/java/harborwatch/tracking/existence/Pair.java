@@ -3,6 +3,7 @@ package harborwatch.tracking.existence;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.Leap;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -29,6 +30,8 @@ final class Pair {
 
     private static final double CROSSING_MPS = 5;
     private static final double CROSSING_SIGMAS = 3;
+    private static final double TURN_MPS2 = 8;
+    private static final long TOGETHER_MS = 20_000;
 
     /** From the first to the second. */
     final Measurement gap = new Measurement();
@@ -105,7 +108,8 @@ final class Pair {
                 || wereTwoBeforeAnOutage(track, other)
                 || cross(track, other)
                 || overflies(track, other)
-                || overflies(other, track);
+                || overflies(other, track)
+                || flyApart(track, other);
     }
 
     private static boolean wereTwoBeforeAnOutage(Track track, Track other) {
@@ -130,5 +134,27 @@ final class Pair {
         return aircraft.speedMps() > Motion.FASTEST_VESSEL_MPS + 3 * aircraft.errMps
                 && ship.hits >= YOUNG_HITS
                 && aircraft.speedSquared() > 9 * ship.speedSquared();
+    }
+
+    /** True if one surely flies, and neither errors nor a turn can give it the other's velocity. Their places say little. */
+    static boolean flyApart(Track track, Track other) {
+        if (!track.isFlying() && !other.isFlying()) {
+            return false;
+        }
+        Course one = Leap.lastSureCourse(track);
+        Course two = Leap.lastSureCourse(other);
+        Track faster = one.speedMps() > two.speedMps() ? track : other;
+        double fastestMps = Math.max(one.speedMps(), two.speedMps());
+        double doubtMps = CROSSING_MPS + CROSSING_SIGMAS * Math.hypot(track.errMps, other.errMps);
+        boolean flewTogether =
+                Math.min(one.timeMs(), two.timeMs()) - Math.max(track.birthMs, other.birthMs) > TOGETHER_MS;
+        double seconds = flewTogether
+                ? 0
+                : (Math.abs(one.timeMs() - two.timeMs()) + Math.max(track.usualGapMs, other.usualGapMs) / 2) * 1e-3;
+        return fastestMps - faster.errMps > Motion.FASTEST_VESSEL_MPS
+                && !(track.hasIdentity() && track.identity == other.identity)
+                && (Math.min(one.speedMps(), two.speedMps()) < fastestMps / 3
+                        || Math.hypot(one.eastMps() - two.eastMps(), one.northMps() - two.northMps())
+                                > doubtMps + TURN_MPS2 * seconds);
     }
 }

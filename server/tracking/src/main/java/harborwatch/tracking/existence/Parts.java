@@ -302,6 +302,7 @@ final class Parts {
             whole.latE7 = place.latE7;
             whole.lonE7 = place.lonE7;
             whole.heardAwakeMs = track.heardAwakeMs;
+            whole.downtimeMs = track.downtimeMs;
             changes.touch(whole);
             tracks.index.follow(whole);
         }

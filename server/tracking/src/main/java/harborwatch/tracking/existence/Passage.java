@@ -1,6 +1,7 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.state.Fields;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import org.jspecify.annotations.Nullable;
@@ -48,14 +49,6 @@ public final class Passage {
             return new Station(timeMs, pair.gap.east, pair.gap.north, isAtRest(ship) ? Double.NaN : pair.courseRad());
         }
 
-        Station earlier(long byMs, Track track, Track ship) {
-            return new Station(
-                    timeMs - byMs,
-                    eastM - (track.eastMps - ship.eastMps) * byMs * 1e-3,
-                    northM - (track.northMps - ship.northMps) * byMs * 1e-3,
-                    courseRad);
-        }
-
         double rangeM() {
             return Math.hypot(eastM, northM);
         }
@@ -68,11 +61,34 @@ public final class Passage {
         }
     }
 
-    private Passage(long shipId, Station station, @Nullable Passage next) {
+    private Passage(long shipId, long sinceMs, Station station, @Nullable Passage next) {
         this.shipId = shipId;
         this.station = station;
-        sinceMs = station.timeMs;
+        this.sinceMs = sinceMs;
         this.next = next;
+    }
+
+    /** Writes or reads a track's newest. */
+    public static @Nullable Passage keep(Track track, Fields fields) {
+        if (!fields.flag(track.passage != null && track.timeMs - track.passage.station.timeMs < 2 * MEMORY_MS)) {
+            return fields.isReading() ? null : track.passage;
+        }
+        Passage own = fields.isReading() || track.passage == null
+                ? new Passage(0, 0, new Station(0, 0, 0, 0), null)
+                : track.passage;
+        Station at = own.station;
+        var kept = new Passage(
+                fields.whole(own.shipId, 0),
+                fields.whole(own.sinceMs, track.timeMs),
+                new Station(
+                        fields.whole(at.timeMs, track.timeMs),
+                        fields.real((float) at.eastM, 0),
+                        fields.real((float) at.northM, 0),
+                        fields.flag(Double.isNaN(at.courseRad)) ? Double.NaN : fields.real((float) at.courseRad, 0)),
+                null);
+        kept.drewOnMs =
+                fields.flag(own.drewOnMs != Long.MIN_VALUE) ? fields.whole(own.drewOnMs, track.timeMs) : Long.MIN_VALUE;
+        return fields.isReading() ? kept : own;
     }
 
     /** Whether a track has lately moved along a ship, as no point of its hull can. It changes the pair. */
@@ -90,11 +106,7 @@ public final class Passage {
         if (passage == null) {
             long knownMs = Math.min(TRAIL_MS, Math.min(track.watchedFor((int) timeMs), ship.watchedFor((int) timeMs)));
             Station first = track.wasEverLive && knownMs > 0 ? Station.of(track, ship, timeMs - knownMs, pair) : now;
-            if (track.wasDistinct && track.watchedFor((int) timeMs) < WATCH_MS) {
-                // Its trail is forgotten, but it was no echo then, so its course says where it has come from.
-                first = now.earlier(Math.min(track.spanMs(), WATCH_MS), track, ship);
-            }
-            passage = track.passage = new Passage(ship.id, first, track.passage);
+            passage = track.passage = new Passage(ship.id, first.timeMs, first, track.passage);
             boolean cameFromBeyond = first.rangeM() > Hull.reachM(ship) && first.rangeM() - now.rangeM() > MARGIN_M;
             if (cameFromBeyond && isAtRest(ship) && !hadPlotsSince(ship, first.timeMs, tracks)) {
                 passage.drewOnMs = timeMs;

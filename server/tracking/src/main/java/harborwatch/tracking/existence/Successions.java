@@ -1,6 +1,7 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.filtering.Leap;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Sensors;
@@ -77,7 +78,7 @@ final class Successions {
      * then taken for a lost one only on that one's course, and only if scans have not missed it there.
      */
     boolean mayBeAnother(Track track, Track lost, IntArrayList around) {
-        Course course = lastSureCourse(lost);
+        Course course = Leap.lastSureCourse(lost);
         if (track.timeMs - course.timeMs() < Blindness.DOUBTFUL_MS
                 || lost.isFlying()
                 || (lost.isOnScreen() && course.distanceTo(track) < ON_COURSE_M + 3 * track.errM)) {
@@ -94,10 +95,6 @@ final class Successions {
             }
         }
         return false;
-    }
-
-    private static Course lastSureCourse(Track lost) {
-        return lost.leap == null ? Course.of(lost) : lost.leap.before;
     }
 
     /** A named track that scans have missed for so long that a nameless one would have ended only waits for its fixes. */
@@ -117,7 +114,7 @@ final class Successions {
      * whose leap is in doubt counts as lost since before it.
      */
     private double shareOfReach(Track track, Track lost) {
-        Course course = lastSureCourse(lost);
+        Course course = Leap.lastSureCourse(lost);
         long silentMs = track.timeMs - course.timeMs();
         if (!lost.wasEverLive
                 || fliesPast(lost, track)

@@ -27,11 +27,6 @@ public final class Suspicion {
     /** A track that is shown again within a scan or two would only flicker. */
     private static final long SHORTEST_HIDE_MS = 3_000;
 
-    /** A filter that is read from a row is vaguer for a scan or two, which says little against a track that was live. */
-    private static final double INHERITED_SHARE = 0.3;
-
-    private static final long LONGEST_WAIT_MS = 8_000;
-
     private static final double SEARCH_M = 110;
     private static final double VAGUEST_M = 150;
     /** How fast a close pass is forgotten, in metres a review. */
@@ -93,12 +88,6 @@ public final class Suspicion {
                 || (track.isUnconfirmed && track.suspicion > TO_CLEAR);
     }
 
-    /** For an unconfirmed track that another tracker has judged so far. */
-    public static void resume(Track track, AwakeClock clock) {
-        track.suspicion = (float) TO_DOUBT;
-        track.doubtedAwakeMs = clock.awakeMs();
-    }
-
     private void noteDoubt(Track track) {
         if (track.suspicion > TO_DOUBT && !track.isUnconfirmed) {
             track.doubtedAwakeMs = clock.awakeMs();
@@ -133,11 +122,7 @@ public final class Suspicion {
             // Aircraft fly this close only in formation, and scans then see both.
             return overlap.both() <= FORMATION_SHARE * overlap.either() ? 1 : 0;
         }
-        boolean awaitsScans = track.wasDistinct
-                && rival.wasDistinct
-                && track.watchedFor((int) clock.nowMs()) < Math.min(2 * track.overdueMs(), LONGEST_WAIT_MS);
-        return (awaitsScans ? INHERITED_SHARE : 1)
-                * doubleOdds.of(track.id, features.of(track, vagueM, rival, neighbourhood, overlap));
+        return doubleOdds.of(track.id, features.of(track, vagueM, rival, neighbourhood, overlap));
     }
 
     /** A tug and its tow, or ships moored side by side, give one plot, but each says where it is. */

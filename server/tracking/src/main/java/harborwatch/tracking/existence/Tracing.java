@@ -163,7 +163,7 @@ final class Tracing {
     }
 
     private boolean wasDown(Track track) {
-        return clock.downtimeSince(track.heardAwakeMs) > DOWNTIME_MS;
+        return clock.downtimeOf(track) > DOWNTIME_MS;
     }
 
     private double strayM(Track track) {

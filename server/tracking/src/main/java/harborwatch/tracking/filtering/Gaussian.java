@@ -82,7 +82,7 @@ public final class Gaussian {
     }
 
     /** Becomes the one Gaussian with the mean and covariance of a mixture of two others. */
-    Gaussian mix(Gaussian first, Gaussian second, double secondWeight) {
+    public Gaussian mix(Gaussian first, Gaussian second, double secondWeight) {
         double a = 1 - secondWeight;
         double b = secondWeight;
         double dx = second.x - first.x;
@@ -170,6 +170,21 @@ public final class Gaussian {
         uu -= gainEast * ue + gainNorth * un;
         uv -= gainEast * ve + gainNorth * vn;
         vv -= (ve * iee + vn * ien) * ve + (ve * ien + vn * inn) * vn;
+    }
+
+    /** Moves on and takes in a position. Returns the negative logarithm of the density that it gave to that. */
+    public double take(double seconds, double noise, Measurement place) {
+        predict(seconds, noise).update(1, 0, place, 0);
+        return (distanceSquared + Numbers.roughLog(determinant)) / 2 + Math.log(2 * Math.PI);
+    }
+
+    /** The squared distance of the last position. */
+    public double misfit() {
+        return distanceSquared;
+    }
+
+    public Gaussian copy() {
+        return new Gaussian().mix(this, this, 0);
     }
 
     /** Re-expresses the mean from a new origin, whose axes are turned anticlockwise by an angle. */

@@ -2,7 +2,9 @@ package harborwatch.tracking.filtering;
 
 import harborwatch.tracking.existence.Score;
 import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Fields;
 import harborwatch.tracking.state.Track;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One plot has carried a track far off its course. That plot may have been clutter, and a track that seems to turn hard
@@ -11,6 +13,7 @@ import harborwatch.tracking.state.Track;
 public final class Leap {
     static final double LEAST_M = 45;
     private static final double LEAST_S = 0.5;
+    private static final double ERRORS = 2;
     private static final double EVIDENCE_TO_BELIEVE = 13;
     private static final double SCORE_MARGIN = 3;
 
@@ -22,7 +25,8 @@ public final class Leap {
     }
 
     static boolean isMade(Course before, Track track) {
-        return before.distanceTo(track) > LEAST_M + LEAST_S * before.speedMps();
+        double errorsM = before.speedMps() > Motion.FASTEST_VESSEL_MPS ? ERRORS * (before.errM() + track.errM) : 0;
+        return before.distanceTo(track) > LEAST_M + LEAST_S * before.speedMps() + errorsM;
     }
 
     /** Takes in a plot, and returns true once the leap is believed. */
@@ -33,5 +37,21 @@ public final class Leap {
 
     public double highestScore() {
         return Score.toHide(before.speedMps() > Motion.FASTEST_VESSEL_MPS) + SCORE_MARGIN + evidence;
+    }
+
+    /** A track's own, or that from before a leap that is in doubt. */
+    public static Course lastSureCourse(Track track) {
+        return track.leap == null ? Course.of(track) : track.leap.before;
+    }
+
+    /** Writes or reads a track's. */
+    public static @Nullable Leap keep(Track track, Fields fields) {
+        if (!fields.flag(track.leap != null)) {
+            return null;
+        }
+        Leap own = track.leap == null ? new Leap(Course.of(track)) : track.leap;
+        var kept = new Leap(own.before.keep(track, fields));
+        kept.evidence = fields.real((float) own.evidence, 0);
+        return fields.isReading() ? kept : own;
     }
 }

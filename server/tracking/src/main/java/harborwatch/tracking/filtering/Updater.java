@@ -217,7 +217,7 @@ public final class Updater {
         track.isBehind = false;
         tracks.filters.start(
                 track, belief.start(report.error, eastMps, northMps, velocityVariance), Filters.USUAL_AGILITY, 0);
-        Foresight.grant(track);
+
         changes.describe(track, report);
         changes.touch(track);
         tracks.index.follow(track);
@@ -314,7 +314,9 @@ public final class Updater {
 
     private void updateWithFarPlot(Track track, Report plot) {
         Course before = Course.of(track);
-        double clutterPerM2 = plot.hasVelocity() ? 0 : plot.clutterPerM2();
+        double clutterPerM2 = plot.hasVelocity()
+                ? 0
+                : track.isFlying() ? Math.min(plot.clutterPerM2(), plot.chancePerM2()) : plot.clutterPerM2();
         tracks.filters.update(track, plot.timeMs, place, plot.velocity, clutterPerM2);
         if (track.leap == null && Leap.isMade(before, track)) {
             track.leap = new Leap(before);

@@ -29,6 +29,7 @@ public final class Gate {
     private static final int SURELY_STILL_HITS = 15;
     private static final double MANOEUVRE_COST = 1.1;
     private static final double BLIND_FLIGHT_MS = 4_000;
+    private static final double BLIND_FLIGHT_GAPS = 3;
     private static final double BLIND_DRIFT_MS = 3_000;
     private static final double DRIFT_GAPS = 1.5;
     private static final double FOUND_AGAIN_M = 80;
@@ -136,13 +137,14 @@ public final class Gate {
         return !report.hasIdentity()
                 && track.isFlying()
                 && track.wasEverLive
-                && report.timeMs - track.timeMs > BLIND_FLIGHT_MS + 2 * track.usualGapMs;
+                && report.timeMs - track.timeMs > BLIND_FLIGHT_MS + BLIND_FLIGHT_GAPS * track.usualGapMs;
     }
 
     /** A ship that has coasted must not leap to clutter either. If it has gone that far, it too is found afresh. */
     private boolean isDriftedOutOfReach(Track track, Report report) {
         return track.wasEverLive
                 && !report.hasIdentity()
+                && !track.isFlight()
                 && report.timeMs - track.timeMs > BLIND_DRIFT_MS + DRIFT_GAPS * track.usualGapMs
                 && residual.length() > FOUND_AGAIN_M + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn)
                 && !(track.isShownUnproven() && report.signals());

@@ -47,11 +47,8 @@ public final class Namesakes {
         boolean hasFallenSilent = track.isOverdue(awakeMs)
                 && awakeMs - track.heardAwakeMs > Identities.patienceMs(track)
                 && namesake.transponder.heardMs > track.transponder.heardMs;
-        // A row does not say who hears a track. It was not in doubt, and each receiver needs time to be heard again.
-        boolean isLearning =
-                track.wasDistinct && track.watchedFor((int) tracks.clock.nowMs()) < Identities.patienceMs(track);
+
         boolean isHeardByFewer = track.transponder.receivers != 0
-                && !isLearning
                 && (namesake.transponder.receivers & ~track.transponder.receivers) != 0
                 && (namesake.outranks(track) || (track.transponder.receivers & ~namesake.transponder.receivers) == 0);
         double reachM = LEAST_REACH_M + LONGEST_LAG_S * Math.max(track.speedMps(), namesake.speedMps());

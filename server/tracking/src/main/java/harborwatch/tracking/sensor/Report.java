@@ -26,11 +26,18 @@ public final class Report {
     private static final double COARSE_M = 60;
 
     private static final double COARSE_RATIO = 2.5;
+    /** Flights keep further apart than this, and a turn soon takes one as far off its course. */
+    public static final double COARSEST_ALOFT_M = 1_000;
     /** This outlasts a storm's silence. */
     private static final long SHARP_FOR_MS = 45_000;
 
     /** At this density a false plot often lies in a ship's gate. */
     private static final double DENSE_CLUTTER_PER_M2 = 1e-5;
+
+    /** An object's own failed tracks make for less clutter than this. */
+    private static final double NOTABLE_CLUTTER_PER_M2 = 2.5e-7;
+
+    private static final double FEW_PER_M2_MS = 2e-11;
 
     private static final double REACH_SIGMAS = 4;
     private static final double ASSUMED_REACH_M = 400;
@@ -115,6 +122,7 @@ public final class Report {
     double rangeM;
     private double leastCost;
     private double patchClutterPerM2;
+    private double chancePerM2;
 
     Report(Sensor sensor, Patch patch) {
         this.sensor = sensor;
@@ -165,6 +173,7 @@ public final class Report {
         errorM = (float) Math.sqrt(Math.sqrt(error.determinant()));
         leastCost = error.cost(0);
         patchClutterPerM2 = patch.clutterPerM2();
+        chancePerM2 = 0;
     }
 
     public static int fingerprint(int latE7, int lonE7) {
@@ -214,6 +223,25 @@ public final class Report {
         return leastCost + distanceSquared / 2;
     }
 
+    /** The density of its sensor's plots that are of no fast object, over an area as wide as such a one's gate. */
+    public double chancePerM2() {
+        if (chancePerM2 == 0) {
+            double inClutter = Math.max(clutterPerM2(), suspectedClutterPerM2());
+            chancePerM2 = Math.max(sensor.strayField.perM2(this), inClutter > NOTABLE_CLUTTER_PER_M2 ? inClutter : 0);
+        }
+        return chancePerM2;
+    }
+
+    /** True where so few such plots come in a second that a search over a flight's last scans finds only a handful. */
+    public boolean isAmongFew() {
+        return chancePerM2() < FEW_PER_M2_MS * sensor.strayField.periodMs();
+    }
+
+    /** What the plot costs as clutter, when it is weighed for a flight. */
+    public double chanceCost() {
+        return -Numbers.roughLog(chancePerM2());
+    }
+
     public boolean isBeacon() {
         return hasIdentity() && Emergency.ofBeacon(identity) != Emergency.NONE;
     }
@@ -239,6 +267,7 @@ public final class Report {
     /** True for a coarse plot, if far sharper reports feed the track. */
     public boolean addsNothingTo(Track track) {
         return isFarRougherThan(track.lastErrorM)
+                && !(track.isFlying() && errorM < COARSEST_ALOFT_M)
                 && (timeMs - track.timeMs < SHARP_FOR_MS || Identities.isFresh(track, timeMs));
     }
 

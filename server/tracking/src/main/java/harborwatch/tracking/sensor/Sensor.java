@@ -111,7 +111,7 @@ public final class Sensor {
                 flowingSinceMs = (long) (nowMs - usualDelayMs + SETTLING_MS);
             }
             watchedMs += (long) stepMs;
-            strayField.advance(Math.min(timeMs - progressMs, (long) Math.max(SILENCE_MS, rhythm.periodMs())));
+            strayField.advance(timeMs - progressMs);
             // A backlog covers much of the sensor's time in little of ours, and says nothing of the usual delay.
             double heldMs = Numbers.clamp(
                     (double) Math.min(timeMs - progressMs, nowMs - progressedAtMs), 0, DELAY_MEMORY_MS / 4);

@@ -20,6 +20,13 @@ public final class StrayField {
     /** An object gives this many strays before they are seen to be its run. */
     private static final double OWN_STRAYS = 4;
 
+    private static final double OWN_SHARE = 0.25;
+    /** Where none has been seen, this many are allowed for. */
+    private static final double UNSEEN_STRAYS = 0.2;
+
+    private static final double SLOWEST_SCAN_MS = 12_000;
+    private static final double SHORTEST_SILENCE_MS = 2_500;
+
     private final Sensor sensor;
     private final Long2ObjectOpenHashMap<Count> byTile = new Long2ObjectOpenHashMap<>(2);
     /** For how long the sensor's scans have been counted. */
@@ -44,18 +51,18 @@ public final class StrayField {
         count.asOfMs = scannedMs;
     }
 
-    /** In one scan, around a plot. It allows for one more than have been seen. */
-    public double mostPerM2(Report plot) {
-        return Math.max(perM2(plot, 1), plot.suspectedClutterPerM2());
-    }
+    /** In one scan, around a plot, less those that the plot's own object may have given. */
+    double perM2(Report plot) {
+        Count count = byTile.get(tileOf(plot));
+        double strays = count == null ? 0 : recent(count);
+        double countedMs = MEMORY_MS * (1 - fading(0));
 
-    /** As {@link #mostPerM2}, less those that the plot's own object may have given. */
-    public double leastPerM2(Report plot) {
-        return perM2(plot, -OWN_STRAYS);
+        return (Math.max(strays - OWN_STRAYS, OWN_SHARE * strays) + UNSEEN_STRAYS)
+                / (Math.max(1, countedMs / periodMs()) * AREA_M2);
     }
 
     void advance(long elapsedMs) {
-        scannedMs += elapsedMs;
+        scannedMs += (long) Math.min((double) elapsedMs, Math.max(SHORTEST_SILENCE_MS, periodMs()));
     }
 
     void forget() {
@@ -79,11 +86,9 @@ public final class StrayField {
         }
     }
 
-    private double perM2(Report plot, double more) {
-        Count count = byTile.get(tileOf(plot));
-        double countedMs = MEMORY_MS * (1 - fading(0));
-        double scans = Math.max(1, countedMs * sensor.rhythm.scansPerMs());
-        return Math.max(0, (count == null ? 0 : recent(count)) + more) / (scans * AREA_M2);
+    /** Its sensor's, or the longest that it may be. */
+    public double periodMs() {
+        return sensor.rhythm.isCurrent() ? sensor.rhythm.periodMs() : SLOWEST_SCAN_MS;
     }
 
     private double recent(Count count) {

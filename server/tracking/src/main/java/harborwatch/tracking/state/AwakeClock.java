@@ -6,13 +6,12 @@ public final class AwakeClock {
 
     private long nowMs;
     private long awakeMs;
-    private long downtimeMs;
     private long resumedAwakeMs;
     private Outage outage = Outage.NONE;
+    /** The last, however short. */
+    private Outage downtime = Outage.NONE;
     /** One that an earlier tracker came back from. Its ships may not all have been found again. */
-    private long inheritedMs;
-
-    private long inheritedAwakeMs;
+    private Outage inherited = Outage.NONE;
 
     public void advanceTo(long timeMs) {
         long beforeMs = nowMs;
@@ -25,17 +24,15 @@ public final class AwakeClock {
 
     /** Carries on from a tracker that last ran at {@code stoppedMs}, or zero if none has, and that knew of an outage. */
     public void resume(long stoppedMs, Outage earlier) {
-        outage = earlier;
-        inheritedMs = earlier.lengthMs();
-        inheritedAwakeMs = awakeMs - Math.max(0, stoppedMs - earlier.untilMs());
+        outage = inherited = earlier;
         noteDowntime(stoppedMs);
     }
 
     private void noteDowntime(long sinceMs) {
         if (sinceMs != 0) {
-            downtimeMs = Math.max(0, nowMs - sinceMs);
+            downtime = new Outage(Math.min(sinceMs, nowMs), nowMs);
             resumedAwakeMs = awakeMs;
-            outage = downtimeMs > LONGEST_TICK_MS ? new Outage(sinceMs, nowMs) : outage;
+            outage = downtime.lengthMs() > LONGEST_TICK_MS ? downtime : outage;
         }
     }
 
@@ -47,7 +44,23 @@ public final class AwakeClock {
     /** The length of the last downtime, if that has ended since a moment. */
     public long downtimeSince(long thenAwakeMs) {
         return Math.max(
-                thenAwakeMs <= resumedAwakeMs ? downtimeMs : 0, thenAwakeMs <= inheritedAwakeMs ? inheritedMs : 0);
+                thenAwakeMs <= resumedAwakeMs ? downtime.lengthMs() : 0,
+                thenAwakeMs <= awakeAt(inherited.untilMs()) ? inherited.lengthMs() : 0);
+    }
+
+    /** For how long no tracker watched a track since it was last heard, here or wherever it was then. */
+    public long downtimeOf(Track track) {
+        return Math.max(track.downtimeMs, downtimeSince(track.heardAwakeMs));
+    }
+
+    /** The length of the last outage, if that has ended since a time. */
+    long outageSince(long timeMs) {
+        return timeMs < outage.untilMs() ? outage.lengthMs() : 0;
+    }
+
+    /** What this clock would have said at an earlier time, had it been running. */
+    public long awakeAt(long timeMs) {
+        return awakeMs - Math.max(0, nowMs - timeMs - downtime.lostMs(timeMs, nowMs) - inherited.lostMs(timeMs, nowMs));
     }
 
     public long nowMs() {

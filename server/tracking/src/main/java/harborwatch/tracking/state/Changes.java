@@ -11,14 +11,13 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Hull;
+import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,9 +47,6 @@ public final class Changes {
 
     /** The tracks whose distress has been signalled, passed on or ended in this step. */
     private final List<Track> casualties = new ArrayList<>();
-
-    /** The ids that are not to go on with whatever is found at their tracks' places. */
-    private final LongSet idsInDoubt = new LongOpenHashSet();
 
     /** Rows are numbered on from step to step, so a track's number lapses without the track being read. */
     private long firstRow;
@@ -115,9 +111,10 @@ public final class Changes {
 
     /** Lists a report on a track. Every report comes here, whatever becomes of its position, so its distress is heard here. */
     public void apply(Track track, Report report) {
-        if (!idsInDoubt.isEmpty() && idsInDoubt.remove(track.id) && !report.sensor.isSupervisor) {
+        if (track.isIdInDoubt && !report.sensor.isSupervisor) {
             renewId(track);
         }
+        track.isIdInDoubt = false;
         openRow(track);
         applied.add((long) rowOf(listerOf(track, report)) << Integer.SIZE | report.row);
         report.takerId = track.id;
@@ -128,16 +125,9 @@ public final class Changes {
 
     /** Has a track start anew, under a new id, as soon as it is found again. What it knows of the place still serves. */
     public void doubtId(Track track) {
-        idsInDoubt.add(track.id);
-    }
-
-    /** No row says that an id is in doubt, so it ends before its track would go to another shard. Returns true if so. */
-    public boolean endsInDoubt(Track track) {
-        boolean isInDoubt = idsInDoubt.contains(track.id);
-        if (isInDoubt) {
-            finish(track, Status.ENDED, 0);
-        }
-        return isInDoubt;
+        track.isIdInDoubt = true;
+        track.memoIsDue();
+        touch(track);
     }
 
     private void renewId(Track track) {
@@ -338,6 +328,7 @@ public final class Changes {
         int row = rowOf(track);
         Status status = track.status;
         track.status = last;
+        track.isIdInDoubt = false;
         flush(track);
         track.status = status;
         if (last == Status.MERGED) {
@@ -364,7 +355,7 @@ public final class Changes {
     /** Writes the track's row now, if it has changed, since the track is about to leave. */
     public void flush(Track track) {
         write(track);
-        idsInDoubt.remove(track.id);
+
         track.row = Track.NONE;
     }
 
@@ -397,8 +388,8 @@ public final class Changes {
         if (Identities.conflict(one, other) || Casualties.areApart(one, other)) {
             return;
         }
-        if (idsInDoubt.contains(one.id) || idsInDoubt.contains(other.id)) {
-            finish(idsInDoubt.contains(one.id) ? one : other, Status.ENDED, 0);
+        if (one.isIdInDoubt || other.isIdInDoubt) {
+            finish(one.isIdInDoubt ? one : other, Status.ENDED, 0);
             return;
         }
         Track survivor = one.outranks(other) ? one : other;
@@ -408,14 +399,17 @@ public final class Changes {
 
     /** With {@code takesOver}, the survivor gets the other's state. */
     public void mergeInto(Track merged, Track survivor, boolean takesOver) {
-        idsInDoubt.remove(survivor.id);
+        survivor.isIdInDoubt = false;
         tracks.trails.absorb(survivor, merged, takesOver ? merged.timeMs : survivor.timeMs);
         if (takesOver) {
             survivor.isBehind = merged.isBehind;
             survivor.leap = merged.leap;
             tracks.filters.copy(merged, survivor);
+        }
+        if (takesOver || tracks.detections.isSeenInPlaceOf(merged, survivor)) {
             tracks.detections.copy(merged, survivor);
             survivor.missesInARow = merged.missesInARow;
+            Pace.merge(merged, survivor, tracks.clock.awakeMs());
         }
         Hull.merge(merged, survivor, takesOver);
         survivor.isOnlyCalled &= merged.isOnlyCalled || !merged.hasIdentity();
@@ -429,7 +423,10 @@ public final class Changes {
         passDistress(merged, survivor);
         survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
         survivor.score = Math.max(survivor.score, merged.score);
+        // Each may have been suspected of being the other.
+        survivor.suspicion = Math.min(survivor.suspicion, merged.suspicion);
         survivor.vouchedUntilAwakeMs = Math.max(survivor.vouchedUntilAwakeMs, merged.vouchedUntilAwakeMs);
+        survivor.downtimeMs = Math.min(survivor.downtimeMs, merged.downtimeMs);
         survivor.heardAwakeMs = Math.max(survivor.heardAwakeMs, merged.heardAwakeMs);
         if (!survivor.isSuppressed() && !survivor.isPublishedLive() && (merged.isLive() || merged.isUnconfirmed)) {
             survivor.isUnconfirmed = merged.isUnconfirmed;

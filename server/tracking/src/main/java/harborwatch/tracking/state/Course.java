@@ -21,6 +21,17 @@ public record Course(long timeMs, int latE7, int lonE7, float eastMps, float nor
                 (float) Math.sqrt(fix.error.ee));
     }
 
+    /** Writes this, or reads another, by how it differs from a track's own. */
+    public Course keep(Track track, Fields fields) {
+        return new Course(
+                fields.whole(timeMs, track.timeMs),
+                (int) fields.whole(latE7, track.latE7),
+                (int) fields.whole(lonE7, track.lonE7),
+                fields.real(eastMps, 0),
+                fields.real(northMps, 0),
+                fields.real(errM, 0));
+    }
+
     public double speedMps() {
         return Math.sqrt(eastMps * eastMps + northMps * northMps);
     }

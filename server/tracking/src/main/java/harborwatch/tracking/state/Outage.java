@@ -8,9 +8,8 @@ public record Outage(long fromMs, long untilMs) {
         return untilMs - fromMs;
     }
 
-    /** The time between two moments, less what this took of it. */
-    public long awakeMsBetween(long earlierMs, long laterMs) {
-        long lostMs = Math.min(laterMs, untilMs) - Math.max(earlierMs, fromMs);
-        return Math.max(0, laterMs - earlierMs - Math.max(0, lostMs));
+    /** How much it took of the time between two moments. */
+    long lostMs(long earlierMs, long laterMs) {
+        return Math.max(0, Math.min(laterMs, untilMs) - Math.max(earlierMs, fromMs));
     }
 }

@@ -18,7 +18,11 @@ final class Pieces {
 
     /** What changes with most updates. It follows the part that {@link RowCodec} writes. */
     static Pieces ofMemo(Tracks tracks) {
-        return new Pieces().with(9, new TrailPace.Memo());
+        return new Pieces()
+                .with(9, new TrailPace.Memo())
+                .with(10, new Standing(tracks.clock))
+                .with(11, tracks.detections.memo(tracks.sensors))
+                .with(29, new HullMemo());
     }
 
     /** What seldom changes, and is written only then. */

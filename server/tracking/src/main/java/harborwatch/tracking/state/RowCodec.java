@@ -10,7 +10,6 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.UnknownFormatException;
 import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Removal;
-import harborwatch.tracking.existence.Suspicion;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Numbers;
@@ -37,6 +36,7 @@ public final class RowCodec {
     private static final int FORMAT = 1;
     private static final int CORE_WORDS = 4;
     private static final long MEMO_EVERY_MS = 4_096;
+    private static final long UNEASY_MEMO_EVERY_MS = 1_024;
 
     private static final double LEAST_VARIANCE = 1e-4;
     private static final double LARGEST_HALF_FLOAT = 65_000;
@@ -86,7 +86,8 @@ public final class RowCodec {
     void writeChange(Track track, TrackRows rows, int row) {
         writeUpdate(track, rows, row);
         // The id spreads the tracks' turns over the period.
-        long period = (track.timeMs + (HashCommon.mix(track.id) >>> 48)) / MEMO_EVERY_MS;
+        long period = (track.timeMs + (HashCommon.mix(track.id) >>> 48))
+                / (track.isAtEase ? MEMO_EVERY_MS : UNEASY_MEMO_EVERY_MS);
         long standing = (long) rows.labels(row) << 9
                 | (track.believesVelocities() ? 0 : 256)
                 | (track.isOnlyCalled ? 128 : 0)
@@ -231,9 +232,7 @@ public final class RowCodec {
         track.isUnconfirmed = rows.isUnconfirmed(row);
         boolean demoted = track.isUnconfirmed && (octet(counts, 4) & DEMOTED) != 0;
         track.status = demoted ? Status.LIVE : rows.status(row);
-        if (demoted) {
-            Suspicion.resume(track, clock);
-        }
+
         track.kind = (octet(counts, 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
         track.flags = rows.flags(row) & (TrackRows.FLAG_COASTING | TrackRows.FLAG_IDENTITY_CONFLICT);
         track.wasEverShown = rows.wasEverShown(row);
@@ -243,7 +242,7 @@ public final class RowCodec {
         track.condition = rows.condition(row);
         track.conditionTimeMs = track.timeMs;
         track.altM = rows.altM(row);
-        track.heardAwakeMs = clock.awakeMs();
+
         track.leap = null;
         track.notesId = 0;
         track.memoIsDue();

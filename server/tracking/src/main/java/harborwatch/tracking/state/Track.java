@@ -29,6 +29,8 @@ public final class Track extends Vitals {
     private static final long CALLED_LATELY_MS = 1_800_000;
 
     static final int LONGEST_RUN = 4;
+    static final float USUAL_MISFIT = 2;
+    static final float ALONE_M = 1_000;
 
     /** The trackers in whose cells its reports could fall, and when they were found. */
     public int[] neighbours = Borders.NOBODY;
@@ -61,7 +63,7 @@ public final class Track extends Vitals {
     public long countedAwakeMs;
 
     /** The recent mean of its plots' squared distances, which is 2 if the filter is right. */
-    public float misfit = 2;
+    public float misfit = USUAL_MISFIT;
 
     /** The last residual, in standard deviations, and how well those of different sensors have agreed. */
     public float pullEast;
@@ -74,34 +76,26 @@ public final class Track extends Vitals {
 
     public float suspicion;
     /** The gap to its nearest neighbour, or that of a recent closer pass. */
-    public float nearestM = Float.MAX_VALUE;
+    public float nearestM = ALONE_M;
 
     /** When it was last hidden on suspicion, and when it was last doubted. */
     public long hiddenAwakeMs = Long.MIN_VALUE;
 
     public long doubtedAwakeMs = Long.MIN_VALUE;
 
-    /** How many scans in a row have seen it in flight, and how many had when its row was read; see {@code Foresight}. */
+    /** How many scans in a row have seen it in flight; see {@code Foresight}. */
     public int unbrokenScans;
-
-    public int inheritedScans;
 
     /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
     public int repeats;
 
     public int repeatedMs;
     public boolean mayLieInConvoy = true;
-    /** The low bits of the time from which its scans are known: its birth, or the last failover. */
+    /** The low bits of the time from which its scans are known: most often its birth. */
     public int watchedSinceMs;
-
-    /** It was settled and live when this tracker took over, so the scans before that had told it from its neighbours. */
-    public boolean wasDistinct;
 
     /** For a track that was live before an outage: until when that tells it from another such; see {@code Pair}. */
     public long distinctUntilMs;
-
-    /** Scans before a takeover had seen it, as far as its row tells. */
-    public boolean wasScanned;
 
     /** How many reports in a row that sensor has given it, up to a few. */
     public int sensorRun;
@@ -307,6 +301,11 @@ public final class Track extends Vitals {
 
     public boolean isFlying() {
         return speedSquared() > Motion.FASTEST_VESSEL_MPS * Motion.FASTEST_VESSEL_MPS;
+    }
+
+    /** False for a ship that one plot has flung off at a flight's speed. */
+    public boolean isFlight() {
+        return isFlying() && (leap == null || leap.before.speedMps() > Motion.FASTEST_VESSEL_MPS);
     }
 
     public boolean differsInNatureFrom(Track other) {

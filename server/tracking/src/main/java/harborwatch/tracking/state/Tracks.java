@@ -11,6 +11,7 @@ import harborwatch.tracking.identity.Holders;
 import harborwatch.tracking.identity.Labels;
 import harborwatch.tracking.identity.Relays;
 import harborwatch.tracking.sensor.RadarCover;
+import harborwatch.tracking.sensor.Sensors;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -31,6 +32,7 @@ public final class Tracks {
     public final Heirs heirs = new Heirs(this);
 
     public final AwakeClock clock;
+    public final Sensors sensors;
     public final RadarCover radarCover;
     public final Census census;
     public final Timers timers;
@@ -45,6 +47,7 @@ public final class Tracks {
 
     public Tracks(AwakeClock clock) {
         this.clock = clock;
+        sensors = new Sensors(clock);
         index = new TrackIndex(this, clock);
         index.reserve(bySlot.length);
         timers = new Timers(clock);

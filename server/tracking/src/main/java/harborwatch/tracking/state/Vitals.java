@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Track} that the common plot changes, or that its row is written from. See {@link Estimate}. */
 public abstract sealed class Vitals extends Estimate permits Track {
+    static final float USUAL_EVIDENCE = 5;
+
     /** Zero for a candidate that no observation has met yet. */
     public long id;
 
@@ -51,6 +53,11 @@ public abstract sealed class Vitals extends Estimate permits Track {
 
     /** When an observation last came, or for a ghost a word from its owner. */
     public long heardAwakeMs;
+
+    /** The longest outage since then that another tracker knew of; see {@link AwakeClock#downtimeOf}. */
+    public long downtimeMs;
+    /** Its id is not to go on with whatever is found at its place. */
+    boolean isIdInDoubt;
 
     public int missesInARow;
     /** The scans that have seen both ends of its hull since one last saw the middle. */
@@ -119,9 +126,8 @@ public abstract sealed class Vitals extends Estimate permits Track {
     // Running means over its plots; see Contest.
     public int contests;
 
-    public float evidence = 5;
-
-    public float lastingEvidence = 5;
+    public float evidence = USUAL_EVIDENCE;
+    public float lastingEvidence = USUAL_EVIDENCE;
 
     public float certainty = 1;
 

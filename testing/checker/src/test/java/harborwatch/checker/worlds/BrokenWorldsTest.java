@@ -38,7 +38,6 @@ class BrokenWorldsTest {
         assertFreeOf(symptom, seed, names);
     }
 
-    @KnownBug("nameless-aircraft")
     @Test
     void slowNamelessAircraftThatTurnCloseTogetherAreFound() {
         assertFreeOf(Symptom.ABSENT, 7_300_208, "craft-1 craft-4 radar-0 stragglers turns");

@@ -1,0 +1,56 @@
+package harborwatch.cli.quality;
+
+import harborwatch.checker.skies.SkyRun;
+import harborwatch.checker.skies.SkyScore;
+import harborwatch.cli.UserError;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code harbor-watch skies}. */
+@Command(
+        name = "skies",
+        showDefaultValues = true,
+        description = {
+            "Plays random skies through the tracker: 50 fast aircraft with no identity, under one to three slow radars.",
+            "Exits with 1 if an aircraft is live twice for over 10 s."
+        },
+        footer = {"", "Example: harbor-watch skies --skies 200 --trackers 6"})
+public final class SkiesCommand implements Callable<Integer> {
+    @Option(names = "--seed", paramLabel = "N", description = "The first sky's seed.")
+    private long firstSeed = 1;
+
+    @Option(names = "--skies", paramLabel = "N")
+    private int skies = 100;
+
+    @Option(names = "--trackers", paramLabel = "N")
+    private int trackers = 1;
+
+    @Option(names = "--takeover", description = "New trackers take over halfway through.")
+    private boolean hasTakeover;
+
+    @Option(
+            names = "--coast",
+            description = "Half as many aircraft pass over 2,000 ships, which have sensors of their own.")
+    private boolean isOverCoast;
+
+    @Option(names = "--threads", paramLabel = "N")
+    private int threads = 4;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        if (skies < 1 || trackers < 1 || threads < 1) {
+            throw new UserError("--skies, --trackers and --threads must be at least 1");
+        }
+        SkyScore score = new SkyRun(trackers, hasTakeover, isOverCoast).play(firstSeed, skies, threads);
+        spec.commandLine().getOut().print(score);
+        spec.commandLine().getOut().flush();
+        return score.liveTwice().isEmpty() ? 0 : 1;
+    }
+}

@@ -1,0 +1,2 @@
+/** Random skies: fast aircraft with no identity, under a few slow and distant radars. */
+package harborwatch.simulator.sky;
