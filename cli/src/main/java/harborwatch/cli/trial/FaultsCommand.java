@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "faults",
         description = "Starts clusters of real processes, hurts them under load, and checks their promises.",
-        footer = {"", "Partitions, slow and full disks and 'random' need root. Wrong clocks need faketime."})
+        footer = {"", "Faults of links and disks, 'starved' and 'random' need root. Wrong clocks need faketime."})
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 final class FaultsCommand implements Callable<Integer>, Installer {
     @Spec

@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Backups;
 import harborwatch.history.History;
@@ -17,6 +18,7 @@ import harborwatch.stream.gateway.Router;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -30,6 +32,9 @@ record DataPath(
         History history,
         Backups backups,
         NameDirectory names) {
+    /** Of the 3 s that are promised, the rest is for a report's wait before its commit. */
+    private static final long LONGEST_READERS_LAG_MS = 2_000;
+
     static DataPath create(NodeConfig config, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names)
             throws IOException {
         Directory directory = gossip.directory();
@@ -59,6 +64,14 @@ record DataPath(
 
     Router router() {
         return network.router();
+    }
+
+    /** A reader would do better on another node. */
+    Optional<String> whyReadersLag() {
+        long lagMs = picture.latenessMs() + PictureEndpoints.readersLagMs(picture);
+        return lagMs > LONGEST_READERS_LAG_MS
+                ? Optional.of("this node's readers are %d ms behind".formatted(lagMs))
+                : Optional.empty();
     }
 
     private static Executor thread(String name) {

@@ -128,7 +128,8 @@ final class HttpFront implements AutoCloseable {
                         () -> ClusterStatus.whyNotReady(cluster)
                                 .or(warmUp::whyNotReady)
                                 .or(contact::whyNotReady)
-                                .or(cluster::whyAWorkerIsOutOfReach)));
+                                .or(cluster::whyAWorkerIsOutOfReach)
+                                .or(data::whyReadersLag)));
         ClusterMetrics.register(metrics, cluster);
     }
 

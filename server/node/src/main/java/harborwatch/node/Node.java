@@ -17,6 +17,7 @@ import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.node.gossip.Starvation;
 import harborwatch.node.hosting.HeapBudget;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.Hosting;
@@ -282,6 +283,8 @@ public final class Node implements Closeable {
 
     private void startTimers(RemoteWorkers workers) {
         timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
+        var starvation = new Starvation(ThisProcess.gauges(data.shards()::waitedMs));
+        timers.every(Starvation.REVIEW_EVERY_MS, "starvation", () -> gossip.noteCores(starvation.review()));
         data.router()
                 .onPollWanted(
                         timers.onDemand(Router.POLL_INTERVAL_MS, "router", data.router()::poll),

@@ -71,7 +71,12 @@ public final class Picture implements CommitListener {
         return updateFeeds.loop().lagMs();
     }
 
-    /** The same for the views. */
+    /** How old the commits are when they reach this node, in its worst shard. A shard that is silent does not count. */
+    public long latenessMs() {
+        return updateFeeds.latenessMs();
+    }
+
+    /** As {@link #publishingLagMs}, for the views. */
     public long viewsLagMs() {
         return viewFeeds.loop().lagMs();
     }

@@ -36,7 +36,7 @@ final class Leader implements Role {
     private final long firstIndex;
     private final long sinceMs;
     private final List<Replication> followers = new ArrayList<>();
-    private final Headroom headroom = new Headroom(followers);
+    private final Headroom headroom;
     private final MemberChange change;
     private long excusedUntilMs;
     private long awaitedWrite = -1;
@@ -51,6 +51,7 @@ final class Leader implements Role {
         sinceMs = raft.nowMs;
         excusedUntilMs = sinceMs + 2 * raft.silenceMs();
         firstIndex = log.end().index() + 1;
+        headroom = new Headroom(followers, firstIndex);
         change = new MemberChange(raft, followers);
         change.replicateToAll();
         log.append(new Entry.Members(raft.term(), firstIndex, log.voters()));
@@ -212,6 +213,10 @@ final class Leader implements Role {
         int answering = countVoters(Replication::answers);
         return raft.node.room().takesLoad()
                 && countVoters(Replication::hasRoom) >= Math.min(answering, log.majority() - 1);
+    }
+
+    boolean areLinksFull() {
+        return headroom.areLinksFull(log.majority(), raft.nowMs);
     }
 
     long roomBytes() {

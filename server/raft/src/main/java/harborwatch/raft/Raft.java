@@ -268,6 +268,11 @@ public final class Raft {
         return role instanceof Leader leader ? leader.roomBytes() : 0;
     }
 
+    /** On a leader, whether the links to a majority have lately had more to carry than they could. */
+    public boolean areLinksFull() {
+        return role instanceof Leader leader && leader.areLinksFull();
+    }
+
     /** Whether the next commits are on their way to the machine here, so that no peer's copy of them would come sooner. */
     public boolean isFed() {
         nowMs = node.nowMs();

@@ -76,9 +76,7 @@ final class Replication {
                 "too much is confirmed by node",
                 node);
         heardMs = raft.nowMs;
-        if (ack.receiving()) {
-            window.onBusy(raft.nowMs);
-        }
+        window.onLookedAt(ack.receiving());
         if (ack.matched() != matched() || (ack.receiving() && !window.isEmpty())) {
             advancedMs = raft.nowMs;
         }
@@ -280,7 +278,7 @@ final class Replication {
         return Math.min(window.isOverdue(raft.nowMs) ? 0 : Long.MAX_VALUE, window.freeBytes() - unsentBytes());
     }
 
-    private long matched() {
+    long matched() {
         return lastAck == null ? -1 : lastAck.matched();
     }
 

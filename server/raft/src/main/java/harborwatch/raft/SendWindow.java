@@ -21,7 +21,7 @@ final class SendWindow {
 
     private static final long UNKNOWN = Long.MAX_VALUE;
     private static final long GUESSED_BEST_MS = 50;
-    private static final long BUSY_FOR_MS = 1_000;
+    private static final int LOOKS_REMEMBERED = 8;
     private static final long FULL_FOR_MS = 5_000;
 
     private record Sent(long lastIndex, long bytes, long atMs, long confirmedBefore) {}
@@ -32,7 +32,7 @@ final class SendWindow {
     private long confirmedBytes;
     private long carriedBytes = FIRST_BYTES;
     private long bestMs = UNKNOWN;
-    private long busyUntilMs = Long.MIN_VALUE;
+    private double busyShare;
     private long fullUntilMs = Long.MIN_VALUE;
 
     SendWindow(long queueMs) {
@@ -62,9 +62,9 @@ final class SendWindow {
         return nowMs < fullUntilMs;
     }
 
-    /** The path is carrying bytes, whoever's they are, so a delay now is a queue and not its length. */
-    void onBusy(long nowMs) {
-        busyUntilMs = nowMs + BUSY_FOR_MS;
+    /** A path that is mostly found carrying bytes, whoever's they are, is slow by its queue and not by its length or its ends. */
+    void onLookedAt(boolean isCarrying) {
+        busyShare += ((isCarrying ? 1 : 0) - busyShare) / LOOKS_REMEMBERED;
     }
 
     void onSent(long lastIndex, long bytes, long nowMs) {
@@ -85,7 +85,7 @@ final class SendWindow {
     }
 
     private void learn(long bytes, long tookMs, long nowMs) {
-        boolean isBusy = nowMs < busyUntilMs;
+        boolean isBusy = busyShare >= 0.5;
         if (tookMs < bestMs && !(isBusy && bestMs == UNKNOWN)) {
             bestMs = Math.min(tookMs, LONGEST_BEST_MS);
         } else if (!isBusy && tookMs > budgetMs() && carriedBytes <= 2 * LEAST_BYTES) {
@@ -95,7 +95,7 @@ final class SendWindow {
         long inTime = Math.min(bytes * budgetMs() / tookMs, MOST_GROWTH * bytes);
         if (tookMs > budgetMs()) {
             carriedBytes = inTime;
-            fullUntilMs = nowMs + FULL_FOR_MS;
+            fullUntilMs = isBusy ? nowMs + FULL_FOR_MS : fullUntilMs;
         } else {
             carriedBytes = Math.max(carriedBytes, inTime);
         }

@@ -148,6 +148,11 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return run == null ? CompletableFuture.completedFuture(null) : run.retire();
     }
 
+    /** See {@link MachineThread#waitedMs}. */
+    public long waitedMs() {
+        return thread.waitedMs();
+    }
+
     /** See {@link harborwatch.raft.Raft#isFed}. */
     public boolean isFed() {
         RunningLog run = keeper.current();
@@ -187,6 +192,12 @@ public final class Replica<M extends LogMachine> implements LogReader {
         public long roomBytes() {
             RunningLog run = keeper.current();
             return run == null ? 0 : run.roomBytes();
+        }
+
+        @Override
+        public boolean areLinksFull() {
+            RunningLog run = keeper.current();
+            return run != null && run.areLinksFull();
         }
 
         @Override

@@ -5,6 +5,7 @@ import harborwatch.control.state.ClusterState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Host {
     final int node;
     long clockErrorMs;
+    /** How many times longer a worker's step takes, since other programs have its cores. */
+    int slowdown = 1;
 
     /** What its disk holds of the controller's state. */
     ClusterState savedState;
@@ -49,6 +52,14 @@ final class Host {
             process = new NodeProcess(cluster, this);
             process.start();
         }
+    }
+
+    void pause() {
+        Objects.requireNonNull(process).pause();
+    }
+
+    void resume() {
+        Objects.requireNonNull(process).resume();
     }
 
     /** Its peers see its links close. */

@@ -6,6 +6,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Names;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
+import harborwatch.node.gossip.Starvation;
 import harborwatch.picture.Picture;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
@@ -36,6 +37,7 @@ import java.util.function.Function;
 /** One run of a node: the real router, replicas, logs and picture, on simulated disks and wires. It can be paused and killed. */
 final class NodeProcess implements Directory, LocalShards {
     private static final long TICK_MS = 40;
+    private static final long STEP_MS = 10;
 
     final SimulatedCluster cluster;
     final int node;
@@ -55,6 +57,7 @@ final class NodeProcess implements Directory, LocalShards {
     private final Map<Integer, Leader> leaders = new HashMap<>();
     private final List<Runnable> heldByPause = new ArrayList<>();
     private CellMap cellHint;
+    private long waitedMs;
     private boolean paused;
     private boolean dead;
     private boolean routerIsDue;
@@ -97,6 +100,9 @@ final class NodeProcess implements Directory, LocalShards {
             contact.review();
             replicas.reviewContact();
         });
+        var starvation = new Starvation(
+                new Starvation.Gauges(this::nowMs, () -> waitedMs, () -> 0, () -> cluster.host(node).slowdown));
+        every(Starvation.REVIEW_EVERY_MS, () -> gossip.noteCores(starvation.review()));
         router.onPollWanted(this::pollRouterSoon, this::pollRouterSoon);
         every(Picture.POLL_INTERVAL_MS * 2, picture::poll);
     }
@@ -112,6 +118,13 @@ final class NodeProcess implements Directory, LocalShards {
 
     long nowMs() {
         return cluster.scheduler.nowMs();
+    }
+
+    /** Returns how long a step that ends now has to wait for a core. */
+    long waitForACore() {
+        long ms = STEP_MS * (cluster.host(node).slowdown - 1);
+        waitedMs += ms;
+        return ms;
     }
 
     void run(Runnable task) {

@@ -84,7 +84,7 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
     }
 
     void reviewContact() {
-        localNode.setCanServe(process.contact.canServe());
+        localNode.setCanServe(process.contact.canServe() && !process.gossip.isSlow());
     }
 
     Heartbeat.Condition condition() {

@@ -4,6 +4,7 @@ import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.checker.score.PictureScorer;
 import harborwatch.checker.score.Score;
+import harborwatch.clustersim.raft.Driver;
 import harborwatch.clustersim.raft.Invariants;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
@@ -53,6 +54,10 @@ final class SimulatedCluster {
 
     /** Whether reports take up no room on the links between nodes, as when clients send them straight to their workers. */
     boolean sensorsReachWorkers;
+    /** Whether nodes time each other's appends, and so hand work over when one is slow. */
+    boolean relievesSlowNodes;
+    /** So short that replicas often need a checkpoint. */
+    Driver.Retention retention = new Driver.Retention(150, 20);
     /** Hears each transfer as it reaches its receiver's node. */
     Consumer<Message.Delivery> onDelivery = _ -> {};
 
@@ -99,7 +104,7 @@ final class SimulatedCluster {
         sensors = new SensorClients(this, scenario);
     }
 
-    /** With a real coast's cells and traffic, so that its links carry what real ones do. */
+    /** With a real coast's traffic, and few enough edges that its links carry mostly entries, as real ones do. */
     static SimulatedCluster coast(long seed, int nodes, int objects) {
         return new SimulatedCluster(seed, nodes, 2 * nodes + 1, objects, true, List.of("tessaly"), 11);
     }

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * append can be lost, or wait and then land in whatever term this replica leads next.
  */
 final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Driver.Surroundings, Driver.Machine {
-    private static final Driver.Retention RETENTION = new Driver.Retention(150, 20);
 
     /** A machine, and whatever else its checkpoints must hold. */
     interface Driven {
@@ -54,6 +53,7 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
     private @Nullable Driven driven;
     private boolean dropped;
     private long pollAtMs;
+    private long appendAtMs;
     private boolean losesAnAppend;
     private @Nullable ByteBuffer straggler;
 
@@ -70,7 +70,7 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
                 cluster.host(process.node).disk(group),
                 this,
                 cluster.invariants(group),
-                RETENTION,
+                cluster.retention,
                 cluster.random.split());
     }
 
@@ -113,7 +113,9 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
 
     @Override
     public void append(long term, ByteBuffer entry) {
-        after(0, () -> {
+        // Appends keep their order, also when the starving ends.
+        appendAtMs = Math.max(appendAtMs, process.nowMs() + process.waitForACore());
+        after(appendAtMs - process.nowMs(), () -> {
             if (losesAnAppend) {
                 losesAnAppend = false;
                 after(100, () -> resign(term));
@@ -205,7 +207,9 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
 
     @Override
     public void onAppended(int follower, long tookMs) {
-        process.gossip.pace().onAppended(follower, (double) tookMs);
+        if (process.cluster.relievesSlowNodes) {
+            process.gossip.pace().onAppended(follower, (double) tookMs);
+        }
     }
 
     @Override

@@ -31,6 +31,11 @@ final class SimulatedShard implements SimulatedReplica.Driven {
         }
 
         @Override
+        public boolean areLinksFull() {
+            return replica.driver.areLinksFull();
+        }
+
+        @Override
         public void resign(long term) {
             replica.resign(term);
         }

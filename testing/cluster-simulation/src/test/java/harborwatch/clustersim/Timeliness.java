@@ -49,7 +49,7 @@ final class Timeliness implements Subscriber {
         return new Figures(sent.size(), tookMs.length, tookMs.length == 0 ? 0 : tookMs[tookMs.length * 99 / 100]);
     }
 
-    private void subscribe() {
+    void subscribe() {
         host.run(process -> process.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(), cursor), this));
     }
 

@@ -22,10 +22,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -39,6 +39,11 @@ public final class Gossip {
     static final long DOWN_AFTER_MS = 1500;
 
     private static final String CHANNEL = Lane.HEARTBEAT.channel("gossip");
+    private static final String ECHO = Lane.HEARTBEAT.channel("echo");
+    private static final long ECHO_EVERY_MS = 1_000;
+    /** Until its leaders have heard too. A handover that they refused would count against it. */
+    private static final long UNFIT_AFTER_SLOW_MS = 2_500;
+
     private static final int HEARTBEATS_PASSED_ON = 6;
     private static final long LEAST_TOLD_LAG_MS = 1_000;
     private static final Logger log = LoggerFactory.getLogger(Gossip.class);
@@ -58,12 +63,15 @@ public final class Gossip {
     private final long startedAtMs;
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
     private final Map<Integer, Reported> reported = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> slowAtMs = new ConcurrentHashMap<>();
     private final Set<Integer> accusers = ConcurrentHashMap.newKeySet();
     private final Set<Integer> owedReply = ConcurrentHashMap.newKeySet();
     private final BitSet announcedUp = new BitSet();
     private volatile Condition condition = Condition.STARTING;
     private volatile Set<Integer> neighbours = Set.of();
-    private volatile boolean slow;
+    private boolean slow;
+    private volatile Starvation.State cores = Starvation.State.FED;
+    private long echoAtMs = Long.MIN_VALUE;
     private long readersLagMs;
     private long lastReadersLagMs;
     private Set<Integer> nodes = Set.of();
@@ -91,6 +99,7 @@ public final class Gossip {
         clock = new ClusterClock(wallMs, monotonicMs);
         startedAtMs = monotonicMs.getAsLong();
         peers.listen(CHANNEL, (from, bytes) -> onDigest(from, Digest.decode(bytes)));
+        peers.respond(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
     }
 
     public ClusterDirectory directory() {
@@ -113,6 +122,10 @@ public final class Gossip {
     /** Sets what the next heartbeats say of this node. */
     public void describe(Condition now) {
         condition = now;
+    }
+
+    public void noteCores(Starvation.State now) {
+        cores = now;
     }
 
     /** Due before each beat. One long lag is a pause of the process. */
@@ -139,7 +152,7 @@ public final class Gossip {
                 directory.ledBy(self),
                 copy.get().version(),
                 condition,
-                pace.review(nowMs),
+                judge(nowMs),
                 readersLagMs,
                 Release.VERSION,
                 directory.level().supported());
@@ -181,14 +194,15 @@ public final class Gossip {
         return current(node).isPresent();
     }
 
-    /** Whether the others find this node slow, as of the last beat. */
+    /** Whether the others find this node slow. */
     public boolean isSlow() {
-        return slow;
+        return !accusers.isEmpty() && isSlow(peers.self());
     }
 
     /** Whether most of the nodes that can judge this one find it slow. */
     public boolean isSlow(int node) {
         long against = accusers.stream()
+                .filter(judge -> judge != node)
                 .flatMap(judge -> current(judge).stream())
                 .filter(heartbeat -> heartbeat.followers().slow().contains(node))
                 .count();
@@ -255,12 +269,37 @@ public final class Gossip {
                 capacities.put(node, last.heartbeat().condition().capacity());
             }
         }
-        Set<Integer> slowNodes = heard.keySet().stream().filter(this::isSlow).collect(Collectors.toSet());
+        heard.keySet().stream().filter(this::isSlow).forEach(node -> slowAtMs.put(node, nowMs));
+        slowAtMs.values().removeIf(atMs -> nowMs - atMs > UNFIT_AFTER_SLOW_MS);
+        Set<Integer> slowNodes = Set.copyOf(slowAtMs.keySet());
         var reports = new HashMap<Integer, GroupReport>();
         for (int group : topology.groups().keySet()) {
             currentReport(group).ifPresent(now -> reports.put(group, now.withoutSuccessors(slowNodes)));
         }
         return new Health(upForMs, downForMs, reports, capacities);
+    }
+
+    private FollowerPace.Verdicts judge(long nowMs) {
+        if (nowMs >= echoAtMs) {
+            echoAtMs = nowMs + ECHO_EVERY_MS;
+            pace.followers().forEach(this::timeRoundTrip);
+        }
+        FollowerPace.Verdicts verdicts = pace.review(nowMs, this::isStarved, cores == Starvation.State.FED);
+        return cores == Starvation.State.STARVED ? verdicts.withSlow(peers.self()) : verdicts;
+    }
+
+    private void timeRoundTrip(int node) {
+        long sentAtMs = monotonicMs.getAsLong();
+        var _ = peers.request(node, ECHO, ByteBuffer.allocate(0), ECHO_EVERY_MS).thenRun(() -> {
+            long nowMs = monotonicMs.getAsLong();
+            pace.onRoundTrip(node, nowMs - sentAtMs, nowMs);
+        });
+    }
+
+    private boolean isStarved(int node) {
+        return current(node)
+                .filter(beat -> beat.followers().slow().contains(node))
+                .isPresent();
     }
 
     /** The readers of a node that is slow, starting or stopping do better to move. */

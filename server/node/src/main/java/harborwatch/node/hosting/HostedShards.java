@@ -69,6 +69,13 @@ public final class HostedShards implements Backups.Workers, LocalShards {
         return hosted != null && hosted.replica.isFed();
     }
 
+    /** For how long, in all, the workers here have stood still in the midst of a step. */
+    public long waitedMs() {
+        return shards.values().stream()
+                .mapToLong(hosted -> hosted.replica.waitedMs())
+                .sum();
+    }
+
     /** Has the workers here renew their reports and estimates, each when its thread is free. */
     public void refresh(Consumer<ShardReport> renewed) {
         shards.values().forEach(hosted -> {

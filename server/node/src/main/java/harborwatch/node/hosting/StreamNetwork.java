@@ -1,5 +1,6 @@
 package harborwatch.node.hosting;
 
+import com.google.common.collect.Maps;
 import harborwatch.node.gossip.ClusterClock;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.stream.cluster.Lane;
@@ -8,12 +9,15 @@ import harborwatch.stream.gateway.Router;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
 import harborwatch.stream.message.Network;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /** Carries messages between this node's router and shards and those of the others. Local ones are not encoded. */
 public final class StreamNetwork implements Network {
-    private static final String CHANNEL = Lane.STREAM.channel("shards");
-    private static final String FORWARDING = Lane.FORWARD.channel("shards");
+    private static final Map<Lane, String> CHANNELS =
+            Maps.toMap(List.of(Lane.values()), lane -> lane.channel("shards"));
 
     private final Peers peers;
     private final HostedShards shards;
@@ -25,8 +29,7 @@ public final class StreamNetwork implements Network {
         this.shards = shards;
         clock = gossip.clock();
         router = new Router(peers.self(), gossip.directory(), this, nanoTime, firstRequestId);
-        peers.listen(CHANNEL, (_, bytes) -> deliver(MessageCodec.decode(bytes)));
-        peers.listen(FORWARDING, (_, bytes) -> deliver(MessageCodec.decode(bytes)));
+        CHANNELS.values().forEach(channel -> peers.listen(channel, (_, bytes) -> deliver(MessageCodec.decode(bytes))));
     }
 
     public Router router() {
@@ -38,7 +41,7 @@ public final class StreamNetwork implements Network {
         if (node == peers.self()) {
             deliver(message);
         } else {
-            peers.send(node, message.lane() == Lane.FORWARD ? FORWARDING : CHANNEL, MessageCodec.encode(message));
+            peers.send(node, Objects.requireNonNull(CHANNELS.get(message.lane())), MessageCodec.encode(message));
         }
     }
 

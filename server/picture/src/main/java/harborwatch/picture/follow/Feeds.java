@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a {@link Tail} of each shard. A replica on this node fills it for free. While that is missing, silent or
@@ -28,8 +29,10 @@ public final class Feeds {
     private static final long OUTRUN_FOR_MS = 1_000;
     /** What a replica lacks beyond this is not yet on its way, and a third node's link may bring it sooner. */
     private static final long FED_LAG_MS = 2_000;
-    /** If that news is late too, all links are narrow, and asking only takes their bytes from the logs. */
-    private static final long GIVE_WAY_MS = 10_000;
+    /** A replica that is catching up has a backlog for a moment now and then. */
+    private static final long FED_FOR_MS = 200;
+    /** The link from a node has room if its own logs' commits come as quickly as this. */
+    private static final long ROOMY_LINK_MS = 200;
     /** No commit follows this, so the answer only shows that the peer is in reach. */
     private static final long NO_NEWS_WANTED = Long.MAX_VALUE / 2;
     /** A follower learns of a commit from the append after it. */
@@ -50,14 +53,19 @@ public final class Feeds {
         final Tail tail = new Tail();
         long localAtMs = LONG_AGO;
         long localLogTime;
+        /** How old the replica's commits have lately been as they came. It fades. */
+        long localAgeMs;
         /** Until then the replica here counts as behind, since a stream had to wait for it. */
         long outrunUntilMs = LONG_AGO;
 
         long newsAtMs = LONG_AGO;
+        /** How old the newest commit was when it came. */
+        long newsAgeMs;
+
         long wantedAtMs = LONG_AGO;
         long askAtMs = LONG_AGO;
         long rouseAtMs = LONG_AGO;
-        long givesWayUntilMs = LONG_AGO;
+        long fedAtMs = LONG_AGO;
         int fruitlessAsks;
         /** Nodes whose last answer about this shard did not come. */
         final Set<Integer> silent = ConcurrentHashMap.newKeySet();
@@ -68,6 +76,7 @@ public final class Feeds {
     private long commitAtAwakeMs = LONG_AGO;
     private long answerAtAwakeMs = LONG_AGO;
     private long newestLogTime;
+    private volatile long latenessMs;
 
     public Feeds(Loop loop) {
         this.loop = loop;
@@ -86,6 +95,11 @@ public final class Feeds {
         return newestLogTime;
     }
 
+    /** From any thread: how old the commits are that now reach this node, in the worst shard of those that bring any. */
+    public long latenessMs() {
+        return latenessMs;
+    }
+
     /** Keeps a shard's tail current for a while. */
     public void want(int shard, long nowMs) {
         feed(shard).wantedAtMs = nowMs;
@@ -95,6 +109,7 @@ public final class Feeds {
         Feed feed = feed(commit.shard());
         feed.localAtMs = loop.nowMs();
         feed.localLogTime = commit.logTime();
+        feed.localAgeMs = Math.max(ageMs(commit.logTime()), feed.localAgeMs - feed.localAgeMs / 16);
         if (feed.localAtMs < feed.outrunUntilMs
                 && feed.tail.sequence() > commit.position().sequence() + USUAL_LAG_COMMITS) {
             feed.outrunUntilMs = feed.localAtMs + OUTRUN_FOR_MS;
@@ -132,8 +147,10 @@ public final class Feeds {
 
     public void poll() {
         long now = loop.nowMs();
+        long worstMs = 0;
         for (int shard = 0; shard < feeds.size(); shard++) {
             Feed feed = feeds.get(shard);
+            worstMs = Math.max(worstMs, now - feed.newsAtMs < FED_LAG_MS ? feed.newsAgeMs : 0);
             if (now - feed.wantedAtMs >= WANTED_FOR_MS) {
                 continue;
             }
@@ -145,6 +162,7 @@ public final class Feeds {
                 askForNews(shard, feed);
             }
         }
+        latenessMs = worstMs;
     }
 
     /** Each attempt goes to another replica. */
@@ -204,11 +222,12 @@ public final class Feeds {
         var others = new ArrayList<>(sources(shard));
         others.remove(Integer.valueOf(loop.context().peers().self()));
         long now = loop.nowMs();
-        boolean isFed = now >= feed.outrunUntilMs && loop.context().local().isFed(shard);
-        boolean waits = isFed && (ageMs(feed.localLogTime) < FED_LAG_MS || now < feed.givesWayUntilMs);
+        feed.fedAtMs = loop.context().local().isFed(shard) ? now : feed.fedAtMs;
+        boolean isFed = now >= feed.outrunUntilMs && now - feed.fedAtMs < FED_FOR_MS;
+        boolean waits = isFed
+                && (ageMs(feed.localLogTime) < FED_LAG_MS || others.stream().noneMatch(this::hasRoomyLink));
         if (isFed && !waits) {
-            others.remove(
-                    Integer.valueOf(loop.context().directory().leader(shard).node()));
+            others.removeIf(node -> !hasRoomyLink(node));
         }
         if (others.isEmpty() || (waits && loop.awakeMs() - commitAtAwakeMs < LOCAL_SILENCE_MS)) {
             feed.askAtMs = now + RETRY_MS;
@@ -223,15 +242,21 @@ public final class Feeds {
                     answerAtAwakeMs = loop.awakeMs();
                     page.commits(shard, page.follows()).forEach(this::add);
                     feed.askAtMs = LONG_AGO;
-                    if (isFed && !page.entries().isEmpty() && ageMs(feed.tail.logTime()) > LOCAL_LAG_MS) {
-                        feed.givesWayUntilMs = loop.nowMs() + GIVE_WAY_MS;
-                    }
                     feed.fruitlessAsks += page.entries().isEmpty() || isOld(feed.tail.logTime()) ? 1 : 0;
                 },
                 _ -> {
                     feed.askAtMs = loop.nowMs() + RETRY_MS;
                     feed.fruitlessAsks++;
                 });
+    }
+
+    /** As far as the logs that it leads can tell. The leader of one that lags here never has. */
+    private boolean hasRoomyLink(int node) {
+        return IntStream.range(0, feeds.size())
+                .filter(shard -> loop.context().directory().leader(shard).node() == node)
+                .mapToObj(feeds::get)
+                .filter(feed -> feed.localAtMs != LONG_AGO)
+                .allMatch(feed -> feed.localAgeMs < ROOMY_LINK_MS && ageMs(feed.localLogTime) < FED_LAG_MS);
     }
 
     private CompletableFuture<ByteBuffer> ask(int node, Question question) {
@@ -251,6 +276,7 @@ public final class Feeds {
     private void add(Commit commit) {
         if (tail(commit.shard()).add(commit)) {
             feed(commit.shard()).newsAtMs = loop.nowMs();
+            feed(commit.shard()).newsAgeMs = ageMs(commit.logTime());
             feed(commit.shard()).rouseAtMs = loop.nowMs() + ROUSE_AFTER_MS;
             commitAtAwakeMs = loop.awakeMs();
             boolean disproved = newestLogTime - loop.context().wallTimeMs().getAsLong() > ClusterTime.LONGEST_WAIT_MS;

@@ -193,6 +193,10 @@ public final class RunningLog implements Closeable {
         return ask(Raft::roomBytes);
     }
 
+    public boolean areLinksFull() {
+        return ask(Raft::areLinksFull);
+    }
+
     public boolean isFed() {
         return !stopped && ask(Raft::isFed);
     }

@@ -1,5 +1,6 @@
 package harborwatch.storage.machine;
 
+import harborwatch.model.SpareTime;
 import harborwatch.storage.disk.DamageException;
 import harborwatch.stream.log.LogMachine;
 import java.io.UncheckedIOException;
@@ -9,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +28,7 @@ public final class MachineThread<M extends LogMachine> {
     private final Thread thread;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger posted = new AtomicInteger();
+    private final LongAdder waitedNs = new LongAdder();
     private volatile boolean running = true;
     private boolean awaitsRestore;
     private volatile long pollInMs;
@@ -42,6 +45,11 @@ public final class MachineThread<M extends LogMachine> {
 
     public M machine() {
         return machine;
+    }
+
+    /** For how long, in all, the thread has stood still in the midst of a poll. */
+    public long waitedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(waitedNs.sum());
     }
 
     /** False if the task was dropped, because too many are waiting or the machine has stopped. */
@@ -124,7 +132,9 @@ public final class MachineThread<M extends LogMachine> {
             long polledForNs = 0;
             for (runWaiting(0); running; runWaiting(polledForNs)) {
                 long startNs = System.nanoTime();
+                long waitedBeforeNs = SpareTime.waitedNanos();
                 call(() -> pollInMs = machine.poll());
+                waitedNs.add(SpareTime.waitedNanos() - waitedBeforeNs);
                 polledForNs = System.nanoTime() - startNs;
                 if (awaitsRestore) {
                     pollInMs = Long.MAX_VALUE;

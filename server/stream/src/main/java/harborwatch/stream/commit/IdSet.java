@@ -208,14 +208,19 @@ public final class IdSet {
         return source.size();
     }
 
-    /** Its ids, in sets that each fit a record or a message. */
+    /** Its ids, in sets that each fit a record. */
     public List<IdSet> inPieces() {
+        return inPieces(IDS_IN_A_PIECE);
+    }
+
+    /** In sets of about so many. */
+    public List<IdSet> inPieces(int ids) {
         var pieces = new ArrayList<IdSet>();
         int room = 0;
         for (Group group : groups.keySet()) {
             if (room <= 0) {
                 pieces.add(new IdSet());
-                room = IDS_IN_A_PIECE;
+                room = ids;
             }
             room -= pieces.getLast().addGroup(this, group);
         }

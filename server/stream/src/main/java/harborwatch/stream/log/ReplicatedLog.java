@@ -40,6 +40,11 @@ public interface ReplicatedLog {
         return Long.MAX_VALUE;
     }
 
+    /** Whether that room has lately been set by the links. Bytes are then dearer than time. */
+    default boolean areLinksFull() {
+        return false;
+    }
+
     /** Gives up leading in this term, to an up-to-date peer if there is one. The term is never led again. */
     void resign(long term);
 }

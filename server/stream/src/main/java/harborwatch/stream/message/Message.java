@@ -14,11 +14,14 @@ import java.util.List;
 
 /** What routers and workers say to each other. A message is never changed once sent. */
 public sealed interface Message {
-    /** An inquiry must not overtake the reports that it asks after. */
+    /** An inquiry must not overtake the reports that it asks after. Nobody waits for shared ids, and they can be many. */
     default Lane lane() {
-        boolean forwards = this instanceof Inquiry
-                || (this instanceof Submit submit && submit.observations().size() > 0);
-        return forwards ? Lane.FORWARD : Lane.STREAM;
+        return switch (this) {
+            case Submit submit when submit.observations().size() > 0 -> Lane.FORWARD;
+            case Inquiry _ -> Lane.FORWARD;
+            case SharedIds _ -> Lane.BULK;
+            default -> Lane.STREAM;
+        };
     }
 
     /** For the replica of {@link #shard} on the receiving node. */

@@ -18,7 +18,9 @@ import java.util.List;
  * which never gets the cell is still a saved id.
  */
 final class CellMove {
-    private static final int IDS_PER_CHUNK = 200_000;
+    /** Ids that are saved meanwhile go ahead too, but a busy cell may never let them run out. */
+    private static final int MOST_PASSES = 3;
+
     private static final long GIVE_UP_AFTER_MS = 10_000;
 
     final CellSet cells;
@@ -28,7 +30,11 @@ final class CellMove {
 
     private final IdSet committedIds;
     private final Deque<Group> groupsToSend;
-    private final IdSet newestIds = new IdSet();
+    private IdSet idsToSend;
+    private IdSet newestIds = new IdSet();
+    private int newestCount;
+    private int passes = 1;
+    private int chunkIds;
     private long progressAtMs;
     private long lastChunk;
 
@@ -37,13 +43,14 @@ final class CellMove {
         this.receiver = receiver;
         this.tracks = tracks;
         this.committedIds = committedIds;
+        idsToSend = committedIds;
         progressAtMs = nowMs;
         groupsToSend = new ArrayDeque<>(committedIds.groupsIn(this::touches));
     }
 
     /** To be called with the ids of every record that was not committed when the move began. */
     void noteSaved(IdSet ids) {
-        ids.groupsIn(this::touches).forEach(group -> newestIds.addGroup(ids, group));
+        ids.groupsIn(this::touches).forEach(group -> newestCount += newestIds.addGroup(ids, group));
     }
 
     boolean isOverdue(long nowMs) {
@@ -54,16 +61,35 @@ final class CellMove {
         return outgoing.delivered().get(receiver) < lastChunk;
     }
 
-    /** There is always one chunk, even if empty: its receipt shows that the receiver is alive. */
-    boolean hasChunks() {
-        return lastChunk == 0 || !groupsToSend.isEmpty();
+    /** In the last chunk, until {@link #onReceipt}. */
+    int idsUnderWay() {
+        return chunkIds;
     }
 
-    Transfer nextChunk(TransferSender outgoing, long nowMs) {
+    void onReceipt() {
+        chunkIds = 0;
+    }
+
+    /**
+     * There is always one chunk, even if empty: its receipt shows that the receiver is alive.
+     *
+     * @param idsInRelease how many the release may carry
+     */
+    boolean hasChunks(int idsInRelease) {
+        return lastChunk == 0 || !groupsToSend.isEmpty() || (newestCount > idsInRelease && passes < MOST_PASSES);
+    }
+
+    Transfer nextChunk(TransferSender outgoing, int enoughIds, long nowMs) {
+        if (groupsToSend.isEmpty() && lastChunk != 0) {
+            idsToSend = newestIds;
+            groupsToSend.addAll(idsToSend.groupsIn(this::touches));
+            newestIds = new IdSet();
+            newestCount = 0;
+            passes++;
+        }
         var chunk = new IdSet();
-        int ids = 0;
-        while (!groupsToSend.isEmpty() && ids < IDS_PER_CHUNK) {
-            ids += chunk.addGroup(committedIds, groupsToSend.remove());
+        while (!groupsToSend.isEmpty() && chunkIds < enoughIds) {
+            chunkIds += chunk.addGroup(idsToSend, groupsToSend.remove());
         }
         Transfer transfer = outgoing.compose(receiver, new Cargo.Ids(chunk));
         lastChunk = transfer.number();

@@ -11,7 +11,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A worker's moves that are under way. A large one goes in slices, so that no record is held up for long. */
+/**
+ * A worker's moves that are under way. A large one goes in slices, so that no record is held up for long. All of them share a
+ * window of ids, which doubles with each receipt unless the links are full. They then take longer, and not more of the links.
+ */
 final class CellMoves {
     private static final int MAX_MOVES = 128;
     private static final int TRACKS_PER_RECORD = 2_000;
@@ -19,11 +22,16 @@ final class CellMoves {
     private static final int TRACKS_PER_MS = 5;
 
     private static final int CHUNK_BYTES_PER_RECORD = 200_000;
+    /** About 200 KB. */
+    private static final int LEAST_WINDOW_IDS = 25_000;
+
+    private static final int MOST_WINDOW_IDS = 400_000;
     /** About a kilometre. */
     private static final int SLICE_LEVEL = 13;
 
     private final List<CellMove> moves = new ArrayList<>();
     private final TransferSender outgoing;
+    private int windowIds = LEAST_WINDOW_IDS;
     private long nextReleaseAtMs = Long.MIN_VALUE;
 
     CellMoves(TransferSender outgoing) {
@@ -69,23 +77,41 @@ final class CellMoves {
     List<CellMove> advance(Pending record, long nowMs) {
         var releasing = new ArrayList<CellMove>();
         int chunkBytes = 0;
+        int freeIds = freeIds(record.meetsFullLinks);
         for (Iterator<CellMove> each = moves.iterator(); each.hasNext(); ) {
             CellMove move = each.next();
             move.noteSaved(record.savedIds);
             boolean isReady = !move.awaitsReceipt(outgoing);
             if (!isReady && move.isOverdue(nowMs)) {
                 each.remove();
-            } else if (isReady && move.hasChunks() && chunkBytes < CHUNK_BYTES_PER_RECORD) {
-                Transfer chunk = move.nextChunk(outgoing, nowMs);
-                chunkBytes += chunk.cargo().length;
-                record.transfers.add(chunk);
-            } else if (isReady && !move.hasChunks() && (move.tracks == 0 || nowMs >= nextReleaseAtMs)) {
-                nextReleaseAtMs = Math.max(nextReleaseAtMs, nowMs) + move.tracks / TRACKS_PER_MS;
+            } else if (isReady && move.hasChunks(windowIds)) {
+                if (freeIds > 0 && chunkBytes < CHUNK_BYTES_PER_RECORD) {
+                    Transfer chunk = move.nextChunk(outgoing, Math.min(freeIds, MOST_WINDOW_IDS / 2), nowMs);
+                    freeIds -= move.idsUnderWay();
+                    chunkBytes += chunk.cargo().length;
+                    record.transfers.add(chunk);
+                }
+            } else if (isReady && (move.tracks == 0 || nowMs >= nextReleaseAtMs)) {
+                nextReleaseAtMs =
+                        Math.max(nextReleaseAtMs, nowMs) + move.tracks / (record.meetsFullLinks ? 1 : TRACKS_PER_MS);
                 releasing.add(move);
                 each.remove();
             }
         }
+        windowIds = moves.isEmpty() ? LEAST_WINDOW_IDS : windowIds;
         return releasing;
+    }
+
+    private int freeIds(boolean areLinksFull) {
+        for (CellMove move : moves) {
+            int ids = move.idsUnderWay();
+            if (ids > 0 && !move.awaitsReceipt(outgoing)) {
+                move.onReceipt();
+                windowIds = Math.min(windowIds + ids, MOST_WINDOW_IDS);
+            }
+        }
+        windowIds = areLinksFull ? LEAST_WINDOW_IDS : windowIds;
+        return windowIds - moves.stream().mapToInt(CellMove::idsUnderWay).sum();
     }
 
     private static long[] placesOfTracks(TrackRows rows, CellSet cells) {

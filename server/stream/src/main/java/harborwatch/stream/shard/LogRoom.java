@@ -9,12 +9,11 @@ final class LogRoom {
     private static final double LEAST_BYTES_A_ROW = 20;
     private static final double KEPT_A_RECORD = 0.9;
 
-    private static final long LIMITS_FOR_MS = 5_000;
+    /** A move crosses the links three times, and takes its bytes from reports. */
+    private static final long MOVE_ON_FULL_LINKS_EVERY_MS = 10_000;
 
     private final ReplicatedLog log;
-    private long limitsUntilMs = Long.MIN_VALUE;
-
-    private int allowedRows = Integer.MAX_VALUE;
+    private long movedAtMs = Long.MIN_VALUE / 2;
 
     // These fade.
     private double bytes = MOST_BYTES_A_ROW;
@@ -24,24 +23,19 @@ final class LogRoom {
         this.log = log;
     }
 
-    /** The rows that the step which begins now may save. */
-    int beginStep() {
-        allowedRows = rows();
-        return allowedRows;
-    }
-
     int rows() {
         double bytesARow = Math.clamp(bytes / rows, LEAST_BYTES_A_ROW, MOST_BYTES_A_ROW);
         return (int) Math.max(0, (double) log.roomBytes() / bytesARow);
     }
 
-    /** Whether the log has lately held a step back. Bytes are then dearer than time. */
-    boolean isTheLimit(long nowMs) {
-        return nowMs < limitsUntilMs;
+    /** Whether cells may begin to move. If so, they are taken to. */
+    boolean allowsMove(long nowMs) {
+        boolean allows = nowMs - movedAtMs >= MOVE_ON_FULL_LINKS_EVERY_MS || !log.areLinksFull();
+        movedAtMs = allows ? nowMs : movedAtMs;
+        return allows;
     }
 
-    void onAppended(int recordBytes, int savedRows, long nowMs) {
-        limitsUntilMs = savedRows >= allowedRows ? nowMs + LIMITS_FOR_MS : limitsUntilMs;
+    void onAppended(int recordBytes, int savedRows) {
         if (savedRows > 0) {
             bytes = bytes * KEPT_A_RECORD + recordBytes;
             rows = rows * KEPT_A_RECORD + savedRows;

@@ -59,6 +59,9 @@ final class Pending {
 
     long cutAtMs;
     boolean overlaps;
+    /** What can wait, or be left out, should. */
+    boolean meetsFullLinks;
+
     ByteBuffer summaryPiece = ByteBuffer.allocate(0);
 
     @Nullable

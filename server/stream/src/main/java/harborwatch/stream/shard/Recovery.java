@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
     private static final long LONGEST_DISPUTE_MS = 8_000;
 
+    final Backfill backfill = new Backfill();
     private final int shard;
     private final ShardState state;
     private final ShardContext context;
@@ -175,13 +176,12 @@ final class Recovery {
         int asker = query.fromShard();
         long askersEpoch = query.round() >>> Integer.SIZE;
         if (!Objects.equals(epochsThatAsked.put(asker, askersEpoch), askersEpoch)) {
-            SharedCells.noticesOfAll(
-                            state.savedIds(),
-                            shard,
-                            other -> asker == shard || asker == other,
-                            state.ownership,
-                            context.directory().cells())
-                    .forEach(context::send);
+            backfill.add(SharedCells.noticesOfAll(
+                    state.savedIds(),
+                    shard,
+                    other -> asker == shard || asker == other,
+                    state.ownership,
+                    context.directory().cells()));
         }
     }
 

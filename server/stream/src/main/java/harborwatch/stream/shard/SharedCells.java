@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  * that word, or a dead shard would stop the others. So two reports that come at the same moment can both be saved.
  */
 final class SharedCells {
+    /** About 100 KB. */
+    private static final int IDS_IN_A_NOTICE = 12_000;
+
     private final IdSet ofOthers = new IdSet();
     private IdSet untold = new IdSet();
     private long expiredAtMs;
@@ -79,8 +82,8 @@ final class SharedCells {
                     owner -> byReceiver.computeIfAbsent(owner, _ -> new IdSet()).addGroup(ids, group));
         }
         return byReceiver.entrySet().stream()
-                .flatMap(notice ->
-                        notice.getValue().inPieces().stream().map(piece -> new SharedIds(notice.getKey(), piece)))
+                .flatMap(notice -> notice.getValue().inPieces(IDS_IN_A_NOTICE).stream()
+                        .map(piece -> new SharedIds(notice.getKey(), piece)))
                 .toList();
     }
 }

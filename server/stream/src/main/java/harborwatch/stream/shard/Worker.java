@@ -131,6 +131,7 @@ final class Worker {
     long poll() {
         long now = context.monotonicMs();
         outgoing.send(now);
+        recovery.backfill.send(log::areLinksFull, now, context::send);
         reviewHeld(now);
         if (now >= nextRecordAtMs()) {
             long clusterTime = context.time().nowMs();
@@ -210,6 +211,7 @@ final class Worker {
         return receiver != config.shard()
                 && !cells.isEmpty()
                 && recovery.mayMoveCells(context.monotonicMs())
+                && room.allowsMove(context.monotonicMs())
                 && stepper.composer()
                         .startMove(
                                 cells,
@@ -289,6 +291,7 @@ final class Worker {
                 || restored != null
                 || stepper.hasWork()
                 || recovery.wantsRecord()
+                || !recovery.backfill.isEmpty()
                 || outgoing.wantsRecord()) {
             return lastRecordAtMs + tickMs;
         }
@@ -329,7 +332,8 @@ final class Worker {
         Pending record =
                 recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
         record.restored = restored;
-        if (room.isTheLimit(lastRecordAtMs)) {
+        record.meetsFullLinks = log.areLinksFull();
+        if (record.meetsFullLinks) {
             summaries.drop();
         }
         record.summaryPiece = summaries.next();
@@ -353,7 +357,7 @@ final class Worker {
         recovery.onAppend(record);
         record.announced = outgoing.onAppend();
         pending.add(record);
-        room.onAppended(entry.remaining(), queue.takenRows(), lastRecordAtMs);
+        room.onAppended(entry.remaining(), queue.takenRows());
         log.append(epoch, entry);
 
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
@@ -362,7 +366,7 @@ final class Worker {
                 commitMs,
                 stepper.composer().tracksBorn() - bornBefore,
                 context.monotonicMs());
-        boolean lacksTime = !queue.plan().thinning().isEmpty() && !room.isTheLimit(lastRecordAtMs);
+        boolean lacksTime = !queue.plan().thinning().isEmpty() && !record.meetsFullLinks;
         meter.noteStep(tookMs, lacksTime, context.monotonicMs());
         tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.busyFraction());
     }
@@ -375,7 +379,7 @@ final class Worker {
         // One long lag is a pause of the process.
         boolean isHopeless = Math.min(lagMs, lastPublishingLagMs) > HOPELESS_PUBLISHING_LAG_MS;
         lastPublishingLagMs = lagMs;
-        queue.allow(room.beginStep());
+        queue.allow(room.rows());
         List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
         excess.onStep(queue.takenRows(), context.directory().readersLagMs(), context.monotonicMs());
         return slices;

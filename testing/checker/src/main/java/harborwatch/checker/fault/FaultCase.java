@@ -28,6 +28,9 @@ public enum FaultCase {
     ONE_WAY_OUT(Faults::mute, Gear.NETWORK),
     ONE_LINK(Faults::cutOneLink, Gear.NETWORK),
     PEER_PORT(Faults::block, Gear.NETWORK),
+    NARROW_LINKS((stage, _) -> Shortages.narrowLinks(stage), Gear.NETWORK),
+    LOSSY_LINKS(Shortages::lossyLinks, Gear.NETWORK),
+    STARVED(Shortages::starveFarNode, Gear.NETWORK, Gear.ONE_CORE),
     SLOW_DISK(Faults::slowDisk, Gear.DISKS),
     FULL_DISK(Faults::fullDisk, Gear.DISKS),
     TORN_TAIL((stage, node) -> Faults.damage(stage, node, Faults::tearTails)),
@@ -85,7 +88,7 @@ public enum FaultCase {
         return switch (this) {
             case AMID_MOVES -> scenario.with(new HotSpot(0, scenario.traffic().lengthM() * 0.6, 12_000));
             case AMID_STORM, RANDOM -> scenario.with(Storms.USUAL.firstEndingAt(Faults.STORM_ENDS_MS));
-            case OVERLOAD -> scenario.traffic().objects() > MODEST_OBJECTS ? modest(scenario) : scenario;
+            case OVERLOAD, STARVED -> scenario.traffic().objects() > MODEST_OBJECTS ? modest(scenario) : scenario;
             case WHOLE_BRIEF, FREEZE_AT_PEAK ->
                 scenario.storms().equals(Storms.NONE) ? scenario.with(Storms.USUAL) : scenario;
             default -> scenario;

@@ -112,10 +112,7 @@ final class Rig implements AutoCloseable {
         }
         var command = new ArrayList<>(network == null ? List.<String>of() : network.enter(node));
         if (coresEach > 0) {
-            List<Integer> own = IntStream.range(0, coresEach)
-                    .mapToObj(core -> cores.get(Math.floorMod(core - node * coresEach, cores.size())))
-                    .toList();
-            command.addAll(List.of("taskset", "--cpu-list", Cores.text(own)));
+            command.addAll(List.of("taskset", "--cpu-list", coresOf(node)));
         }
         command.addAll(wrapper);
         command.addAll(installer.nodeCommand(nodeFile(node)));
@@ -123,6 +120,18 @@ final class Rig implements AutoCloseable {
         processes.put(
                 node,
                 builder.redirectOutput(Redirect.appendTo(log(node).toFile())).start());
+    }
+
+    /** Starts a program that takes all that it can of a node's cores. It ends with this process at the latest. */
+    Process spinBeside(int node) throws IOException {
+        return new ProcessBuilder("taskset", "--cpu-list", coresOf(node), "sh", "-c", "while kill -0 $PPID; do :; done")
+                .start();
+    }
+
+    private String coresOf(int node) {
+        return Cores.text(IntStream.range(0, coresEach)
+                .mapToObj(core -> cores.get(Math.floorMod(core - node * coresEach, cores.size())))
+                .toList());
     }
 
     /** Kills them all before it waits for any. */

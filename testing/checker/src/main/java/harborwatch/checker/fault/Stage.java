@@ -113,6 +113,15 @@ final class Stage {
                 .orElseThrow();
     }
 
+    /** As another node has heard. */
+    long workersOn(int node, int witness) throws IOException, InterruptedException {
+        return rig.cluster(witness)
+                .path("shards")
+                .valueStream()
+                .filter(shard -> shard.path("worker").asInt(0) == node)
+                .count();
+    }
+
     /** The sum of the shards' epochs, which rises with every election. */
     long epochs() throws IOException, InterruptedException {
         return rig.cluster(1)

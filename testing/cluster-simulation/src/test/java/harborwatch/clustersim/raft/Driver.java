@@ -164,6 +164,10 @@ public final class Driver implements Effects {
         return raft.roomBytes();
     }
 
+    public boolean areLinksFull() {
+        return raft.areLinksFull();
+    }
+
     public boolean isFed() {
         return raft.isFed();
     }

@@ -1,0 +1,36 @@
+package harborwatch.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import harborwatch.node.gossip.Starvation;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Measures what this process gets of its cores. */
+final class ThisProcess {
+    /** A few of a scheduler's slices. */
+    private static final long TIMED_TASK_NS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    private ThisProcess() {}
+
+    static Starvation.Gauges gauges(LongSupplier workersWaitedMs) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        int cores = Runtime.getRuntime().availableProcessors();
+        return new Starvation.Gauges(
+                Timers::monotonicMs,
+                workersWaitedMs,
+                () -> TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()) / cores,
+                ThisProcess::stretch);
+    }
+
+    private static double stretch() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startNs = System.nanoTime();
+        long untilCpuNs = threads.getCurrentThreadCpuTime() + TIMED_TASK_NS;
+        while (threads.getCurrentThreadCpuTime() < untilCpuNs) {
+            Thread.onSpinWait();
+        }
+        return (double) (System.nanoTime() - startNs) / TIMED_TASK_NS;
+    }
+}
