@@ -163,7 +163,7 @@ public final class Births {
         }
         track.hits = run.plots() - 1;
         track.repeats = run.plots() - 1;
-        track.usualGapMs = (float) run.longestGapMs();
+        track.usualGapMs = (float) Math.min((double) run.longestGapMs(), plot.sensor.strayField.periodMs());
         track.score = (float) Math.min(run.score(), Score.TOP);
         Steadiness.noteRun(track, plot, run.periodMs() > 0 ? run.periodMs() : track.usualGapMs);
         Track before = run.before().last().track;

@@ -77,13 +77,17 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
         return missSquared > GATE_SQUARED * (variance + square(turnMps2(speedMps) * square(seconds) / 4));
     }
 
+    /** Several sensors' first plots of several ships can line up, so one must have seen it again. */
     boolean isProven() {
-        return plots >= PLOTS_TO_PROVE && score >= Score.TO_SHOW;
+        return plots >= PLOTS_TO_PROVE && score >= Score.TO_SHOW && hasRepeat();
     }
 
-    /** True once one of its strays has gone to prove another run. */
-    boolean isSpentFor(Report plot) {
-        return last.isSpentFor(plot) || (before != null && before.isSpentFor(plot));
+    private boolean hasRepeat() {
+        return before != null && (periodMs() > 0 || before.hasRepeat());
+    }
+
+    boolean isExplained(Report plot) {
+        return last.isExplained(plot) || (before != null && before.isExplained(plot));
     }
 
     /** Spends all but its last stray, and returns what goes on from that. */

@@ -95,7 +95,7 @@ final class Runs {
         for (int last = 0; last < count; last++) {
             if (mayFollow(stray, strays[last]) && isMoving(last, plot)) {
                 Run run = strays[last].run;
-                if (run != null && !run.isSpentFor(plot)) {
+                if (run != null && !run.isExplained(plot)) {
                     offer(run, stray, last);
                 }
                 offerPairs(stray, last);

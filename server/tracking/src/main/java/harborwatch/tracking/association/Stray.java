@@ -15,6 +15,9 @@ final class Stray {
     private static final double RARITY = 2;
     private static final double NEW_PER_M2_MS = 3e-12;
 
+    private static final int SLOW_HITS = 4;
+    private static final double SHARP_M = 50;
+
     final Sensor sensor;
     final long timeMs;
     /** The track that it began or moved, if any. */
@@ -81,17 +84,18 @@ final class Stray {
                 - PER_CHOICE * Numbers.roughLog(Math.max(1, gapMs * scansPerMs));
     }
 
-    /** True once its track has been shown, and has found the next plots by itself. */
+    /** True once its track has found the next plots by itself, or it has gone to prove a run. */
     boolean isExplained(Report plot) {
-        return isSpentFor(plot)
-                || (track != null
-                        && track.wasEverLive
-                        && !track.isShownUnproven()
-                        && (run == null || track.timeMs != timeMs));
+        if (track == null || track.isShownUnproven()) {
+            return isSpentFor(plot);
+        }
+        // A slow track can keep up with a flight for a while, if the plots are coarse.
+        boolean isSlow = track.hits >= SLOW_HITS && track.errM < SHARP_M && !track.isFlying();
+        return isSpentFor(plot) || ((track.wasEverLive || isSlow) && (run == null || track.timeMs != timeMs));
     }
 
     /** A second plot in the scan that has proven a run is a second object's, which has flown beside the first. */
-    boolean isSpentFor(Report plot) {
+    private boolean isSpentFor(Report plot) {
         return spentOn != null
                 && (spentOn.sensor != plot.sensor
                         || Math.abs(plot.timeMs - spentOn.timeMs) > 1000 * Runs.SHORTEST_SCAN_S);

@@ -24,10 +24,17 @@ class TakeoverWorldsTest {
         assertThat(verdict.shows(Symptom.DIFFERS)).as("%s", verdict).isFalse();
     }
 
-    @KnownBug("takeover-changes-some-small-worlds")
     @Test
     void aWorldLooksTheSameAfterATakeover() {
         assertThat(LongStream.of(84, 113, 243, 393))
+                .noneMatch(seed ->
+                        new WorldRun(Recipe.of(seed), Variant.TAKEOVER).judge().shows(Symptom.DIFFERS));
+    }
+
+    @KnownBug("takeover-changes-some-small-worlds")
+    @Test
+    void soDoesOneInWhichACallIsClose() {
+        assertThat(LongStream.of(5_005, 5_129, 5_306, 5_309, 5_380, 5_487, 5_816, 5_926))
                 .noneMatch(seed ->
                         new WorldRun(Recipe.of(seed), Variant.TAKEOVER).judge().shows(Symptom.DIFFERS));
     }
