@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent test of the fixes
-- Test: `CallOrderTest`, `CallsTest`, `FeedTest.aCancellationIsOfferedAgainUnderItsOwnTime`
+- Test: `CallOrderTest`, `CallsTest`, `FeedTest.wordsWithoutAPositionOutlastAnOutageAndARestartHoweverOldAndKeepTheirOrder`
 
 It showed in four ways:
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent test of the clients
-- Test: `FeedTest.aCallThatGrewOldWhileTheClusterWasAwayIsSentAsOfNow`, `LateSignalsTest`
+- Test: `FeedTest.aBeaconThatIsRefusedAsAnObservationIsDeliveredAsACall`, `SharedAlertsTest`
 
 A late signal was renewed only as it was decoded. One that grew old in the spool, as in an upgrade, was only logged as `late`, and so was a cancellation.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent record of requests
-- Test: `LastingCorrectionsTest.anIdentifiedShipCallsAndCancelsUnderEitherIdentity`, `CallsTest.aCallFindsATrackByWhatItSendsThoughASupervisorHasRenamedOrRemovedIt`
+- Test: `LastingCorrectionsTest.anIdentifiedShipCallsAndCancelsUnderEitherIdentity`, `CallsTest.aCallFindsATrackByWhatItSendsThoughASupervisorHasRenamedIt`
 
 Both cancellations were answered `over`. The endpoint found no row with the identity that the ship sends, and the tracker found no track with the given one.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent test of the clients
-- Test: `LateSignalsTest.eachOfTwoNamelessCasualtiesIsRenewed`, `BacklogTest.aBacklogOfAQuarterOfAnHourDoesNotPassForAnotherZone`
+- Test: `FeedTest.aBeaconThatIsRefusedAsAnObservationIsDeliveredAsACall`, `BacklogTest.aBacklogOfAQuarterOfAnHourDoesNotPassForAnotherZone`
 
 `LateSignals` took all nameless craft for one. It now tells them apart by squares of a tenth of a degree, or a degree for aircraft. One that crosses a border in a backlog gets two alarms.
 A call from a source whose clock is fast was refused as `future`, and is now renewed too.

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent test of the fixes
-- Test: `AisSignalsTest.aCancellationGoesToEveryTrackOfItsIdentityOnlyIfItOrItsCallHadNoPlace`
+- Test: `AisSignalsTest.aCancellationIsAnObservationUnlessItHasNoPlace`
 
 Two ships 111 km apart shared an MMSI. One called. The other sent a DSC cancellation with its own position, and the alarm ended for good. 0.8.0 kept it.
 

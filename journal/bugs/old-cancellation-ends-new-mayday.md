@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent test of the clients
-- Test: `LateSignalsTest.whatAStalledLinkBringsDoesNotUndoALaterWord`, `AisSignalsTest.anOldTextThatComesAfterANewOneChangesNothing`
+- Test: `CallsTest.theListIsTheSameInWhateverOrderTheWordsCome`, `AisSignalsTest.anOldTextThatComesAfterANewOneChangesNothing`
 
 Two receivers on one feed heard the same ships, and one link stalled for 48 s. Its backlog was dated truly. But [the fix for late calls](distress-in-backlog-refused-as-late.md)
 then sent each craft's last signal in that batch as of now, which defeated the tracker's check of order. `Calls` also took any text as the newest.

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent test of the fixes
-- Test: `FeedTest.aCallThatIsOverByTheFeedsClockIsOfferedAgainByItsAge`
+- Test: `CallsTest.aNewCallFromASlowClockIsListedDespiteACancellation`
 
 A feed's clock was 20 s slow. It alone heard a call without a position, 10 s after the boat had cancelled an earlier one. The node answered `over`. 0.8.0 raised the alarm.
 

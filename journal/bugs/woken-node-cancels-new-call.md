@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent test of the feeds
-- Test: `CallsTest.aCallThatWaitedAtAPausedNodeKeepsItsTimeButOneFromAWrongClockDoesNotLapse`, `CallOrderTest`
+- Test: `AlertsTest.aCallIsDatedByItsTimeAndItsAgeHoweverOld`, `CallOrderTest`
 
 A node was paused for 13 s just as a boat cancelled, and the boat called again meanwhile. The request had only an age, so the node dated it by its waking.
 

@@ -170,9 +170,8 @@ final class BackupRun {
             List<byte[]> parts =
                     folder.read(item).orElseThrow(() -> new IOException(item.id() + " cannot be read back"));
             if (item.kind().equals(BackupItem.TABLE)) {
-                // A token, a mute or a sensor that is gone may have been taken away on purpose.
-                Optional<BackupItem> former = item.id().equals(FormerNames.ID)
-                        ? FormerNames.write(folder, versions, before.time(), item, parts)
+                Optional<BackupItem> former = FormerEntries.areKeptOf(item)
+                        ? FormerEntries.write(folder, versions, before.time(), item, parts)
                         : Optional.empty();
                 versions.clear();
                 versions.add(item);

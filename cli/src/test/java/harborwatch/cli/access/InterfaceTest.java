@@ -136,7 +136,7 @@ final class InterfaceTest {
         Map<String, String> bodies = Map.of(
                 "/v1/observations", "{\"sensor\":\"a\",\"seq\":1,\"time\":1,\"lat\":0,\"lon\":0}\nrubbish",
                 "/v1/tokens", "{\"name\":\"n\",\"role\":\"officer\"}");
-        List<String> endless = List.of("/v1/updates", "/v1/view", "/v1/cot");
+        List<String> endless = List.of("/v1/updates", "/v1/view", "/v1/cot", "/v1/alerts/stream");
         for (Operation operation : operations()) {
             if (operation.method.equals("GET")
                     ? !endless.contains(operation.path)
@@ -181,6 +181,7 @@ final class InterfaceTest {
                 "nodes/1/activate",
                 "nodes/1/vouch",
                 "cells/149d54/move",
+                "alerts/1",
                 "backup",
                 "restore"
             })

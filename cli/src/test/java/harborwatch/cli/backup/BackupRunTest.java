@@ -76,6 +76,17 @@ final class BackupRunTest {
     }
 
     @Test
+    void alertsThatTheClusterNoLongerHasStayInTheirLastVersion() throws Exception {
+        run(table("alerts", Map.of("a", "a1", "b", "b1")));
+        run(table("alerts", Map.of("b", "b2")));
+
+        assertThat(run(table("alerts", Map.of("c", "c1"))).manifest().items().stream()
+                        .flatMap(item -> folder.read(item).orElseThrow().stream())
+                        .flatMap(part -> Change.readTable(new ByteReader(part)).values().stream()))
+                .containsExactlyInAnyOrder("a1", "b2", "c1");
+    }
+
+    @Test
     void aNameThatTheClusterHasLostOutranksTheOneBeforeIt() throws Exception {
         Map<String, String> renamed = Map.of(
                 "cX", stored(1, "NEW"), "pX", stored(1, past(minute(1) + 9, "OLD")), "hX", stored(2, "70 90 12"));

@@ -12,7 +12,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
-import harborwatch.model.UnplacedCall;
+import harborwatch.model.alert.Signal;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,7 +32,7 @@ public final class Heard implements Sink {
 
     public final Observations rows = new Observations();
     public final List<Name> names = new ArrayList<>();
-    public final List<UnplacedCall> calls = new ArrayList<>();
+    public final List<Signal> calls = new ArrayList<>();
     public final List<String> assumptions = new ArrayList<>();
 
     private final List<Skip> skips = new ArrayList<>();
@@ -110,7 +110,7 @@ public final class Heard implements Sink {
     }
 
     @Override
-    public boolean onCall(UnplacedCall call) {
+    public boolean onCall(Signal call) {
         calls.add(call);
         return false;
     }

@@ -185,15 +185,6 @@ public final class TrackRows {
         return copy;
     }
 
-    /** A copy for the first binary stream format, whose readers take the whole of word 2 for the time. */
-    public TrackRows withoutConditions() {
-        var copy = new TrackRows(size);
-        for (int row = 0; row < size; row++) {
-            copy.setCondition(copy.addPublished(this, row), Condition.NONE);
-        }
-        return copy;
-    }
-
     public void setHead(int row, long version, Status status, Kind kind, int flags) {
         words[row * WORDS + HEAD] = head(version, status.ordinal(), kind.ordinal(), flags);
     }

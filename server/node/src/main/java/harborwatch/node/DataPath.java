@@ -11,6 +11,7 @@ import harborwatch.node.gossip.Gossip;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.StreamNetwork;
 import harborwatch.picture.Picture;
+import harborwatch.picture.alerts.AlertPicture;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
@@ -29,6 +30,7 @@ record DataPath(
         StreamNetwork network,
         HostedShards shards,
         Picture picture,
+        AlertPicture alerts,
         History history,
         Backups backups,
         NameDirectory names) {
@@ -51,6 +53,7 @@ record DataPath(
                 gossip.clock()::bestEstimateMs,
                 SpareTime::waitedNanos);
         var picture = new Picture(context, thread("updates"), thread("views"));
+        var alerts = new AlertPicture(context, thread("alerts"));
         Executor later = CompletableFuture.delayedExecutor(Picture.NEW_NAME_MS, TimeUnit.MILLISECONDS);
         names.watch(identities -> later.execute(() -> shards.onRenamed(identities)));
         // History takes up to 1.4 times its budget, and a disk that it had filled would refuse observations for days.
@@ -59,7 +62,7 @@ record DataPath(
                 config.tuning().historyAge(), Math.min(config.tuning().historyBytes(), mostForHistory));
         var history = new History(peers, directory, router::barrier, retention);
         var backups = new Backups(history, peers, directory, shards);
-        return new DataPath(network, shards, picture, history, backups, names);
+        return new DataPath(network, shards, picture, alerts, history, backups, names);
     }
 
     Router router() {

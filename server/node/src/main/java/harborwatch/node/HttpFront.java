@@ -2,6 +2,12 @@ package harborwatch.node;
 
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
+import harborwatch.api.alerts.AlertBackup;
+import harborwatch.api.alerts.AlertEndpoints;
+import harborwatch.api.alerts.AlertMetrics;
+import harborwatch.api.alerts.CallEndpoint;
+import harborwatch.api.alerts.EmergencyEndpoint;
+import harborwatch.api.alerts.ListedCalls;
 import harborwatch.api.cluster.AdminEndpoints;
 import harborwatch.api.cluster.ClusterEndpoints;
 import harborwatch.api.cluster.ClusterMetrics;
@@ -18,12 +24,8 @@ import harborwatch.api.http.Limits;
 import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.ingest.IngestRehearsal;
 import harborwatch.api.monitoring.MonitoringEndpoints;
-import harborwatch.api.picture.CallEndpoint;
-import harborwatch.api.picture.CallList;
 import harborwatch.api.picture.CorrectionEndpoint;
-import harborwatch.api.picture.EmergencyEndpoint;
 import harborwatch.api.picture.PictureEndpoints;
-import harborwatch.api.picture.ReportedCancellations;
 import harborwatch.api.picture.SearchEndpoint;
 import harborwatch.api.sensors.SensorEndpoints;
 import harborwatch.api.sensors.SensorLedger;
@@ -37,6 +39,7 @@ import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
+import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.stream.message.Message.Submit;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
@@ -62,6 +65,7 @@ final class HttpFront implements AutoCloseable {
     private final FoundingToken foundingToken;
     private final Tokens tokens;
     private final SensorEndpoints sensors;
+    private final ListedCalls listedCalls;
     private final List<Endpoints> endpoints;
 
     HttpFront(
@@ -91,31 +95,29 @@ final class HttpFront implements AutoCloseable {
                 data.shards()::sensorEstimates,
                 metrics);
         NodeConfig.Chart chart = config.chart();
-        var calls = new CallList(cluster.controller(), clock);
+        AlertDesk desk = data.router().alerts();
+        listedCalls = new ListedCalls(cluster.controller(), desk);
         endpoints = List.of(
-                new IngestEndpoints(
-                        new ReportedCancellations(data.router()::submit, calls, clock),
-                        data.router()::savedAmong,
-                        ledger,
-                        limits,
-                        metrics),
+                new IngestEndpoints(data.router()::submit, data.router()::savedAmong, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(
                         cluster.self(), config.data(), data.history(), cluster.controller(), clock, metrics),
                 new BackupEndpoints(
-                        config.clusterId(), ranBefore070, data.backups(), cluster.controller(), tokens, clock),
+                        config.clusterId(),
+                        ranBefore070,
+                        data.backups(),
+                        new AlertBackup(data.alerts(), desk),
+                        cluster.controller(),
+                        tokens,
+                        clock),
                 new ObservationEndpoints(data.history()),
                 new HistoryEndpoints(data.history(), data.picture(), data.names()),
                 sensors,
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
-                new EmergencyEndpoint(data.picture()::emergencies, calls, data.names()::find),
-                new CallEndpoint(
-                        (_, _) -> data.picture().possibleCallers(),
-                        signals -> data.router().submit(Submit.UNKNOWN_SENDER, signals),
-                        calls,
-                        ledger::isMuted,
-                        clock),
+                new AlertEndpoints(data.alerts(), desk, data.names()),
+                new EmergencyEndpoint(data.alerts(), data.names()),
+                new CallEndpoint(desk, ledger::isMuted, clock),
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),
                 new CotEndpoints(data.picture()::tracksWithUnconfirmed, clock),
@@ -131,6 +133,7 @@ final class HttpFront implements AutoCloseable {
                                 .or(cluster::whyAWorkerIsOutOfReach)
                                 .or(data::whyReadersLag)));
         ClusterMetrics.register(metrics, cluster);
+        AlertMetrics.register(metrics, data.alerts(), clock);
     }
 
     void open() throws IOException {
@@ -142,6 +145,7 @@ final class HttpFront implements AutoCloseable {
                 address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
         var _ = ApiServer.start(vertx, api, tokens, metrics, endpoints);
         vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
+        vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());
         recordFoundingToken();
     }
 

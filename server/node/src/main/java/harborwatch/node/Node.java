@@ -26,6 +26,7 @@ import harborwatch.node.hosting.RemoteWorkers;
 import harborwatch.node.link.Address;
 import harborwatch.node.link.Detours;
 import harborwatch.node.link.PeerLinks;
+import harborwatch.picture.alerts.AlertPicture;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.storage.disk.PrivateFolder;
@@ -165,6 +166,7 @@ public final class Node implements Closeable {
                         gossip,
                         data.network(),
                         data.picture(),
+                        data.alerts(),
                         data.history(),
                         new PromiseWatch(metrics),
                         new QuarantineFolder(config.data(), metrics),
@@ -291,6 +293,7 @@ public final class Node implements Closeable {
                         timers.onDemand(Router.CALM_POLL_INTERVAL_MS, "router", data.router()::poll));
         gossip.directory().onNewLeader(timers.onDemand(0, "router", data.router()::poll));
         timers.every(data.picture()::pollIntervalMs, "picture", data.picture()::poll);
+        timers.every(AlertPicture.POLL_INTERVAL_MS, "alerts", data.alerts()::poll);
         timers.every(
                 REFRESH_REPORTS_EVERY_MS,
                 "reports",

@@ -121,18 +121,8 @@ public final class Picture implements CommitListener {
         return views.reads().tracks(box, true, mayBePartial);
     }
 
-    /** The tracks on the screen, and those that a supervisor keeps off it. May be partial. */
-    public CompletableFuture<TrackList> possibleCallers() {
-        return views.reads().possibleCallers();
-    }
-
     /** What has become of one track. May be partial. */
     public CompletableFuture<Fate> fate(long id) {
         return views.reads().fate(id);
-    }
-
-    /** The tracks on the screen that signal distress, as far as their shards answer. */
-    public CompletableFuture<TrackList> emergencies() {
-        return views.reads().emergencies();
     }
 }

@@ -4,7 +4,6 @@ import static harborwatch.feeds.ais.AisClock.NO_SECOND;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.Bits;
-import harborwatch.feeds.decode.Calls;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
@@ -56,9 +55,6 @@ final class AisMessages {
     private static final int MAX_BURST = 200_000;
     /** The middle of the minute in which the last waiting report is taken to lie, before the first date. */
     private static final long USUAL_WAIT_MS = 25_000;
-
-    /** How long a radio's alert was held up is only inferred, so it is never dated too far back to be raised. */
-    private static final long OLDEST_ALERT_MS = Calls.LIFE_MS - Units.MINUTE;
 
     private static final float DIFFERENTIAL_ERROR_M = 5;
     /** Seconds over 60 mean a position that was typed in or dead-reckoned. */
@@ -136,8 +132,7 @@ final class AisMessages {
         clock.onReception(receivedMs);
         String where = place.get();
         if (receivedMs != NO_TIME && byArrival) {
-            long oldestMs = call.emergency() == Emergency.NONE ? NO_TIME : receivedMs - OLDEST_ALERT_MS;
-            onWord(call.mmsi(), receivedMs, oldestMs, timeMs -> signals.onCall(call, timeMs, () -> where));
+            onWord(call.mmsi(), receivedMs, timeMs -> signals.onCall(call, timeMs, () -> where));
         } else if (clock.isSet()) {
             signals.onCall(call, clock.nowMs(), place);
         } else {
@@ -201,7 +196,7 @@ final class AisMessages {
         }
         if (receivedMs != NO_TIME && byArrival) {
             if (isText(bits)) {
-                onWord(mmsi(bits), receivedMs, NO_TIME, undated(bits, source).onDated);
+                onWord(mmsi(bits), receivedMs, undated(bits, source).onDated);
             } else if (out.isInBurst()) {
                 hold(undated(bits, source), receivedMs);
             } else {
@@ -217,11 +212,11 @@ final class AisMessages {
     }
 
     /** A ship's calls and cancellations keep the order in which the link brought them, however its delay is judged. */
-    private void onWord(int mmsi, long arrivalMs, long oldestMs, LongConsumer onDated) {
+    private void onWord(int mmsi, long arrivalMs, LongConsumer onDated) {
         String speaker = out.link() + " " + mmsi;
         LongConsumer inOrder = timeMs -> {
             long lastMs = Math.min(lastWordsMs.getOrDefault(speaker, NO_TIME), arrivalMs + Units.MAX_LEAD_MS);
-            long saidMs = Math.max(timeMs, Math.max(oldestMs, lastMs));
+            long saidMs = Math.max(timeMs, lastMs);
             lastWordsMs.put(speaker, saidMs);
             onDated.accept(saidMs);
         };

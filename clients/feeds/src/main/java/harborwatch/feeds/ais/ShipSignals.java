@@ -31,12 +31,17 @@ final class ShipSignals {
     }
 
     void onText(Sensor sensor, int mmsi, String text, long timeMs, Supplier<String> place) {
-        Emergency emergency = SafetyText.read(text).signal();
+        SafetyText meaning = SafetyText.read(text);
+        Emergency emergency = meaning.signal();
         if (emergency == null) {
             out.skip(OTHER_TEXT, place);
         } else {
-            note(sensor, mmsi, emergency, timeMs);
+            note(mmsi, emergency, timeMs);
             reportUnplaced(sensor, mmsi, emergency, timeMs, place);
+        }
+        // A call that names no ship has no place either, so its words are all that there is.
+        if (meaning.needsJudging() || (mmsi == 0 && emergency != null && emergency != Emergency.NONE)) {
+            signals.mention(sensor, AisValues.identity(mmsi), text.strip(), timeMs);
         }
     }
 
@@ -48,7 +53,7 @@ final class ShipSignals {
             out.skip(ANSWER, place);
             return;
         }
-        note(sensor, call.mmsi(), call.emergency(), timeMs);
+        note(call.mmsi(), call.emergency(), timeMs);
         boolean cancels = call.emergency() == Emergency.NONE;
         if (Double.isNaN(call.lat()) || (cancels && signals.knowsPlaceOf(identity, timeMs))) {
             reportUnplaced(sensor, call.mmsi(), call.emergency(), timeMs, place);
@@ -78,9 +83,9 @@ final class ShipSignals {
     }
 
     /** Many ships share the MMSI 0, so it stands for none of them. */
-    private void note(Sensor sensor, int mmsi, Emergency emergency, long timeMs) {
+    private void note(int mmsi, Emergency emergency, long timeMs) {
         if (mmsi != 0 && emergency == Emergency.NONE) {
-            signals.close(sensor, AisValues.identity(mmsi), timeMs);
+            signals.close(AisValues.identity(mmsi), timeMs);
         } else if (mmsi != 0) {
             signals.open(AisValues.identity(mmsi), emergency, timeMs, timeMs + Calls.LIFE_MS);
         }

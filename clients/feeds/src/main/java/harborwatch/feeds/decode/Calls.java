@@ -6,7 +6,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
-import harborwatch.model.UnplacedCall;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * may come from different sources, so all the inputs of a feed share one. Thread-safe.
  */
 public final class Calls {
-    public static final long LIFE_MS = UnplacedCall.LIFE_MS;
+    /** A call is repeated about every four minutes until it is answered, and a ship at anchor reports every three. */
+    public static final long LIFE_MS = 15 * Units.MINUTE;
 
     /** The cluster refuses a report that is 5 s ahead. */
     static final long MOST_LEAD_MS = 3_000;
@@ -53,21 +53,6 @@ public final class Calls {
         return senderOfAlert.getOrDefault(alert, otherwise);
     }
 
-    /** When each craft last called, if the cluster was asked to place that call. */
-    private final Map<Long, Long> unplacedMs = new Recent<>(10_000);
-
-    synchronized void noteUnplaced(long identity, Emergency emergency, long timeMs) {
-        if (emergency != Emergency.NONE) {
-            unplacedMs.put(identity, timeMs);
-        }
-    }
-
-    /** Whether the cluster was asked to place a call whose alarm may still be on. It says so once. */
-    synchronized boolean takeUnplaced(long identity, long timeMs) {
-        Long calledMs = unplacedMs.remove(identity);
-        return calledMs != null && timeMs - calledMs <= 2 * LIFE_MS;
-    }
-
     /** Marks the craft's positions for a while, so that the alarm is raised even if the cluster misses the call itself. */
     synchronized void open(long identity, Emergency emergency, long timeMs, long untilMs) {
         note(identity, emergency, timeMs, timeMs, untilMs);
@@ -80,7 +65,7 @@ public final class Calls {
     }
 
     /** Whether the craft has said something since, as when this came over a link that had stalled. */
-    synchronized boolean isOutdated(long identity, long timeMs) {
+    private boolean isOutdated(long identity, long timeMs) {
         Call last = calls.get(identity);
         return last != null && last.heardMs > timeMs && last.heardMs - timeMs < LIFE_MS;
     }

@@ -7,7 +7,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
-import harborwatch.model.UnplacedCall;
+import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -242,9 +242,14 @@ public final class Decoding {
         }
     }
 
-    void call(UnplacedCall call) {
-        if (!sink.onCall(call) && !call.cancels()) {
+    void call(Signal call) {
+        if (sink.onCall(call)) {
+            return;
+        }
+        if (call.type() == Signal.Type.CALL) {
             assume(call.identity() + " signals distress with no position, so it is shown only when one comes");
+        } else if (call.type() == Signal.Type.MENTION) {
+            assume(call.identity() + " speaks of trouble, but not in the form of a call: " + call.text());
         }
     }
 

@@ -7,13 +7,14 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
-import harborwatch.model.UnplacedCall;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Signal;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on distress, and its end, that a message signals without a position. Each becomes an observation at the craft's
- * last known position, with an error that fits its age. With none, the cluster is asked to place it.
+ * last known position, with an error that fits its age. With none, it goes to the cluster as it is.
  */
 public final class Signals {
     public static final char CANCELLED = Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
@@ -36,16 +37,16 @@ public final class Signals {
         calls.open(key, ofBeacon == Emergency.NONE ? emergency : ofBeacon, timeMs, untilMs);
     }
 
-    /**
-     * It follows a call that had no position to the cluster. Any other is only reported at its place, if it has one, since
-     * that tells ships with one identity apart.
-     */
-    public void close(Sensor sensor, String identity, long timeMs) {
+    /** The craft's later positions are no longer marked. */
+    public void close(String identity, long timeMs) {
         calls.cancel(Identity.keyOf(identity), timeMs);
-        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)
-                && calls.takeUnplaced(Identity.keyOf(identity), timeMs)) {
-            out.call(new UnplacedCall(sensor.name(), identity, Emergency.NONE, saidMs(identity, timeMs)));
-        }
+    }
+
+    /** For words that a person must judge. */
+    public void mention(Sensor sensor, String identity, String text, long timeMs) {
+        Sighting last = knowsPlaceOf(identity, timeMs) ? lastSighting(identity) : null;
+        Place place = last == null ? null : new Place(last.latE7(), last.lonE7(), last.errorAt(timeMs));
+        out.call(new Signal(Signal.Type.MENTION, Emergency.NONE, sensor.name(), identity, timeMs, timeMs, place, text));
     }
 
     /** The time to give a call that was heard then. It is a little later if it would else not follow the craft's last word. */
@@ -91,12 +92,18 @@ public final class Signals {
             report(sensor, last, emergency, timeMs, place);
             return;
         }
+        boolean cancels = emergency == Emergency.NONE;
         Emergency ofBeacon = Emergency.ofBeacon(Identity.keyOf(identity));
-        if (!calls.isOutdated(Identity.keyOf(identity), timeMs)) {
-            Emergency named = emergency == Emergency.NONE ? emergency : Transponders.either(ofBeacon, emergency);
-            calls.noteUnplaced(Identity.keyOf(identity), named, timeMs);
-            out.call(new UnplacedCall(sensor.name(), identity, named, saidMs(identity, timeMs)));
-        }
+        long saidMs = saidMs(identity, timeMs);
+        out.call(new Signal(
+                cancels ? Signal.Type.CANCELLATION : Signal.Type.CALL,
+                cancels ? emergency : Transponders.either(ofBeacon, emergency),
+                sensor.name(),
+                identity,
+                saidMs,
+                saidMs,
+                null,
+                null));
         out.skip(UNPLACED, place);
     }
 

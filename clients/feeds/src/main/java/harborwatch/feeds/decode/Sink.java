@@ -2,7 +2,7 @@ package harborwatch.feeds.decode;
 
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
-import harborwatch.model.UnplacedCall;
+import harborwatch.model.alert.Signal;
 import java.util.function.Supplier;
 
 /** Takes what decoders find. */
@@ -12,8 +12,8 @@ public interface Sink {
 
     void onName(Name name);
 
-    /** False unless there is a cluster to place it. */
-    default boolean onCall(UnplacedCall call) {
+    /** For word on distress that is no observation. False unless there is a cluster to take it. */
+    default boolean onCall(Signal call) {
         return false;
     }
 

@@ -195,7 +195,7 @@ final class CotEvents {
 
     private void cancel(String sender, String identity, long timeMs) {
         alerts.remove(sender);
-        out.signals().close(sensor, identity, timeMs);
+        out.signals().close(identity, timeMs);
         out.signals().report(sensor, identity, Emergency.NONE, timeMs, place);
     }
 

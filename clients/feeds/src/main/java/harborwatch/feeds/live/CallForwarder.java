@@ -2,13 +2,22 @@ package harborwatch.feeds.live;
 
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
-import harborwatch.feeds.decode.Recent;
-import harborwatch.model.UnplacedCall;
+import harborwatch.model.Condition;
+import harborwatch.model.DistressLane;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Observations;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -16,137 +25,182 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Passes on the calls that the feed has no position for, and offers each again until its craft has a track. A cancellation
- * is offered for as long as another feed may still bring the call that it ended. Thread-safe.
+ * Carries the word on distress that is no saved observation. Each stays in the spool until the cluster has answered for it,
+ * however long that takes. Thread-safe.
  */
 final class CallForwarder {
     private static final Logger log = LoggerFactory.getLogger(CallForwarder.class);
     private static final int CALLS_PER_REQUEST = 50;
-    private static final long OFFER_EVERY_MS = 2_000;
+    private static final int MOST_WAITING = 20_000;
     private static final long RETRY_MS = 1_000;
-    private static final long CANCEL_EVERY_MS = 4_000;
 
-    private enum Stage {
-        UNSENT,
-        OPEN,
-        /** It was said to be over, perhaps only because our clock is slow. So it is offered by its age alone. */
-        DOUBTED,
-        DONE
-    }
-
-    /** {@code heardMs} is by the machine's clock, which a receiver on this machine may have dated the call by. */
-    private record Offer(UnplacedCall call, long heardMs, Stage stage, long dueMs) {
-        Offer next(Stage nextStage, long nextDueMs) {
-            return new Offer(call, heardMs, nextStage, nextDueMs);
-        }
-    }
+    /** {@code heardMs} is by the machine's clock, so that its age is true whatever that or the source's clock shows. */
+    record Waiting(Call call, long heardMs) {}
 
     private final HarborClient client;
-    private final InstantSource clock;
+    private final Spool spool;
+    private final RefusalLog refusals;
     private final InstantSource machine;
-    private final Map<String, Offer> offers = new Recent<>(10_000);
+    private final Object saving = new Object();
+    private final Map<String, Waiting> waiting = new HashMap<>();
+    private final Set<String> inFlight = new HashSet<>();
+    private final Map<String, Long> triedMs = new HashMap<>();
+    private boolean isSaved = true;
 
-    CallForwarder(HarborClient client, InstantSource clock, InstantSource machine) {
+    CallForwarder(HarborClient client, Spool spool, RefusalLog refusals, InstantSource machine) throws IOException {
         this.client = client;
-        this.clock = clock;
+        this.spool = spool;
+        this.refusals = refusals;
         this.machine = machine;
+        spool.readCalls().forEach(left -> waiting.put(left.call.key(), left));
     }
 
-    /** Keeps only a craft's last word. */
-    synchronized void submit(UnplacedCall call) {
-        var heard = new UnplacedCall(
-                call.sensor(), call.identity(), call.emergency(), Math.min(call.timeMs(), clock.millis()));
-        Offer last = offers.get(call.identity());
-        if (clock.millis() - heard.timeMs() > UnplacedCall.LIFE_MS) {
-            log.warn("call-without-position identity=\"{}\" outcome=\"too old\"", call.identity());
-        } else if (last == null || last.call.timeMs() <= heard.timeMs()) {
-            long dueMs = last != null && last.call.emergency() == call.emergency() ? last.dueMs : 0;
-            offers.put(
-                    call.identity(), new Offer(heard, Math.min(call.timeMs(), machine.millis()), Stage.UNSENT, dueMs));
+    void submit(Signal signal) {
+        add(new Waiting(Call.of(signal), machine.millis()));
+    }
+
+    /** For a report that was not saved, and reached the feed so long ago. Nothing happens unless it tells of distress. */
+    void submit(Observations rows, int row, long heardAgoMs) {
+        boolean cancels = Condition.cancels(rows.condition[row]);
+        if (cancels || DistressLane.isDistress(rows, row)) {
+            var signal = new Signal(
+                    cancels ? Signal.Type.CANCELLATION : Signal.Type.CALL,
+                    cancels
+                            ? Emergency.NONE
+                            : Condition.emergency(Condition.withBeacon(rows.condition[row], rows.identity[row])),
+                    rows.sensor[row],
+                    Identity.text(rows.identity[row], rows.identityText[row]),
+                    rows.signalTime(row),
+                    rows.signalTime(row),
+                    new Place(rows.latE7[row], rows.lonE7[row], rows.errM[row]),
+                    null);
+            long saidBeforeMs = rows.time[row] - rows.signalTime(row);
+            add(new Waiting(Call.of(signal), machine.millis() - heardAgoMs - saidBeforeMs));
         }
     }
 
-    synchronized boolean hasUnsent() {
-        return offers.values().stream()
-                .anyMatch(offer -> offer.stage == Stage.UNSENT || (offer.stage == Stage.DOUBTED && offer.dueMs == 0));
-    }
-
-    /** What cannot be delivered now waits for the next time. */
-    void flushCalls() {
-        flush(false);
-    }
-
-    /** Call it from a thread of its own, since a cancellation may wait for a shard that is down, and no call must. */
-    void flushCancellations() {
-        flush(true);
-    }
-
-    private void flush(boolean cancellations) {
-        List<Offer> due = due(cancellations);
-        if (due.isEmpty()) {
-            return;
+    /** Mere mentions leave room for calls. */
+    private synchronized void add(Waiting next) {
+        Waiting last = waiting.get(next.call.key());
+        int room = next.call.emergency().equals(Call.MENTIONED) ? MOST_WAITING / 2 : MOST_WAITING;
+        if (last == null && waiting.size() >= room) {
+            refuse(next, "too many calls wait for the cluster");
+        } else if (last == null || last.call.time() < next.call.time()) {
+            waiting.put(next.call.key(), next);
+            isSaved = false;
         }
+    }
+
+    synchronized boolean hasUnanswered() {
+        return !waiting.isEmpty();
+    }
+
+    /** Returns once all that has been submitted would survive a power cut, unless the disk is full. */
+    void save() throws IOException {
+        synchronized (saving) {
+            List<Waiting> all;
+            synchronized (this) {
+                if (isSaved) {
+                    return;
+                }
+                isSaved = true;
+                all = List.copyOf(waiting.values());
+            }
+            if (!spool.writeCalls(all)) {
+                synchronized (this) {
+                    isSaved = false;
+                }
+            }
+        }
+    }
+
+    /** Sends one request. Several threads should take turns at this, since a request may wait for a shard that is down. */
+    void sendSome() throws RefusedException {
+        List<Waiting> due = takeDue();
         try {
-            byte[] body = JsonMapper.shared()
-                    .writeValueAsBytes(
-                            Map.of("calls", due.stream().map(this::toJson).toList()));
-            JsonNode outcomes = JsonMapper.shared()
-                    .readTree(client.postUrgently("/v1/calls", body))
-                    .path("outcomes");
-            for (int i = 0; i < due.size(); i++) {
-                settle(due.get(i), outcomes.path(i).asString(""));
+            if (!due.isEmpty()) {
+                post(due);
             }
         } catch (RefusedException e) {
-            due.forEach(offer -> settle(offer, "refused: " + e.getMessage()));
+            throw e;
         } catch (IOException e) {
             log.warn("calls wait count={} detail=\"{}\"", due.size(), e.getMessage());
-            due.forEach(this::putLast);
+        } finally {
+            release(due);
         }
     }
 
-    /** Calls that the cluster has no room for must not hold up the others. */
-    private synchronized void putLast(Offer sent) {
-        offers.replace(sent.call.identity(), sent, sent.next(sent.stage, clock.millis() + RETRY_MS));
+    private void post(List<Waiting> calls) throws IOException {
+        JsonMapper json = JsonMapper.shared();
+        List<ObjectNode> entries = calls.stream()
+                .map(each -> json.<ObjectNode>valueToTree(each.call)
+                        .put("age_ms", Math.max(0, machine.millis() - each.heardMs)))
+                .toList();
+        try {
+            byte[] reply = client.postUrgently("/v1/calls", json.writeValueAsBytes(Map.of("calls", entries)));
+            JsonNode outcomes = json.readTree(reply).path("outcomes");
+            for (int i = 0; i < calls.size(); i++) {
+                settle(calls.get(i), outcomes.path(i).asString(""));
+            }
+        } catch (RefusedException e) {
+            if (e.status() != 400) {
+                throw e;
+            }
+            if (calls.size() == 1) {
+                settle(calls.getFirst(), "invalid: " + e.getMessage());
+                return;
+            }
+            // One bad call must not take the others with it.
+            for (Waiting alone : calls) {
+                post(List.of(alone));
+            }
+        }
     }
 
-    private synchronized List<Offer> due(boolean cancellations) {
-        long nowMs = clock.millis();
-        offers.values().removeIf(offer -> nowMs - offer.call.timeMs() > UnplacedCall.LIFE_MS);
-        return offers.values().stream()
-                .filter(offer ->
-                        offer.stage != Stage.DONE && offer.dueMs <= nowMs && offer.call.cancels() == cancellations)
-                .sorted(Comparator.comparingLong(Offer::dueMs))
+    /** Those that have waited longest for a try. A cancellation that overtook its call would leave no trace of that. */
+    private synchronized List<Waiting> takeDue() {
+        long nowMs = machine.millis();
+        Map<String, Long> firstMs = waiting.values().stream()
+                .map(Waiting::call)
+                .collect(Collectors.toMap(call -> String.valueOf(call.identity()), Call::time, Math::min));
+        List<Waiting> due = waiting.values().stream()
+                .filter(each -> !each.call.emergency().equals(Call.CANCELLED)
+                        || Long.valueOf(each.call.time()).equals(firstMs.get(String.valueOf(each.call.identity()))))
+                .filter(each -> !inFlight.contains(each.call.key()) && Math.abs(nowMs - triedMs(each)) >= RETRY_MS)
+                .sorted(Comparator.comparingLong(this::triedMs))
                 .limit(CALLS_PER_REQUEST)
                 .toList();
+        due.forEach(each -> inFlight.add(each.call.key()));
+        return due;
     }
 
-    private synchronized void settle(Offer sent, String outcome) {
-        UnplacedCall call = sent.call;
-        if (!call.cancels() && outcome.equals("over") && sent.stage != Stage.DOUBTED) {
-            offers.replace(call.identity(), sent, sent.next(Stage.DOUBTED, 0));
+    private long triedMs(Waiting each) {
+        return triedMs.getOrDefault(each.call.key(), 0L);
+    }
+
+    private synchronized void release(List<Waiting> sent) {
+        sent.forEach(each -> {
+            inFlight.remove(each.call.key());
+            if (each.equals(waiting.get(each.call.key()))) {
+                triedMs.put(each.call.key(), machine.millis());
+            }
+        });
+    }
+
+    private synchronized void settle(Waiting sent, String outcome) {
+        if (outcome.isEmpty() || outcome.equals("full")) {
             return;
         }
-        if ((sent.stage == Stage.UNSENT || (sent.stage == Stage.DOUBTED && sent.dueMs == 0))
-                && !(call.cancels() && outcome.equals("over"))
-                && (sent.dueMs == 0 || !List.of("placed", "listed").contains(outcome))) {
-            log.warn("call-without-position identity=\"{}\" outcome=\"{}\"", call.identity(), outcome);
+        if (!List.of("placed", "listed", "over").contains(outcome)) {
+            refuse(sent, outcome);
         }
-        boolean isOpen = (call.cancels() ? List.of("over") : List.of("listed", "full")).contains(outcome);
-        long dueMs = clock.millis() + (call.cancels() ? CANCEL_EVERY_MS : OFFER_EVERY_MS);
-        Stage open = sent.stage == Stage.DOUBTED ? Stage.DOUBTED : Stage.OPEN;
-        offers.replace(call.identity(), sent, sent.next(isOpen ? open : Stage.DONE, dueMs));
+        triedMs.remove(sent.call.key());
+        isSaved &= !waiting.remove(sent.call.key(), sent);
     }
 
-    private JsonNode toJson(Offer offer) {
-        UnplacedCall call = offer.call;
-        ObjectNode json = JsonMapper.shared()
-                .createObjectNode()
-                .put("sensor", call.sensor())
-                .put("identity", call.identity())
-                .put(
-                        "emergency",
-                        call.cancels() ? "cancelled" : call.emergency().label())
-                .put("age_ms", Math.clamp(machine.millis() - offer.heardMs, 0, Integer.MAX_VALUE));
-        return offer.stage == Stage.DOUBTED ? json : json.put("time", call.timeMs());
+    private void refuse(Waiting refused, String reason) {
+        String call = JsonMapper.shared().writeValueAsString(refused.call);
+        log.warn("call-refused outcome=\"{}\" call={}", reason, call);
+        refusals.addInput("a call was not taken: " + reason, call);
     }
 }

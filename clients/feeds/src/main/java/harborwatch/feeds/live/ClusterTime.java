@@ -1,6 +1,5 @@
 package harborwatch.feeds.live;
 
-import harborwatch.model.UnplacedCall;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.function.LongSupplier;
@@ -18,7 +17,7 @@ final class ClusterTime {
     private static final long SLACK_MS = 250;
 
     /** A larger error may be the cluster's, and is for a person to mend. Reports are then refused as late. */
-    private static final long MOST_ERROR_MS = UnplacedCall.LIFE_MS;
+    private static final long MOST_ERROR_MS = 15 * 60_000;
 
     private static final long WARN_FROM_MS = 2_000;
     private static final long UNKNOWN = Long.MIN_VALUE;

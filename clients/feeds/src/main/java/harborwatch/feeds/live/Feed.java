@@ -12,7 +12,7 @@ import harborwatch.feeds.live.Spool.Batch;
 import harborwatch.feeds.live.Spool.Progress;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
-import harborwatch.model.UnplacedCall;
+import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -37,7 +37,8 @@ public final class Feed implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(Feed.class);
     private static final long SPOOL_INTERVAL_MS = 20;
     private static final long NAME_INTERVAL_MS = 500;
-    private static final long CALL_INTERVAL_MS = 250;
+    private static final long CALL_INTERVAL_MS = 50;
+    private static final int CALL_SENDERS = 3;
     private static final long TIME_INTERVAL_MS = 5_000;
     private static final long STATUS_INTERVAL_MS = 5_000;
     private static final Duration READER_ENDS_WITHIN = Duration.ofMillis(500);
@@ -70,7 +71,7 @@ public final class Feed implements AutoCloseable {
     private final RefusalLog refusals;
     private final Forwarder forwarder;
     private final NameForwarder names;
-    private final CallForwarder unplaced;
+    private final CallForwarder callForwarder;
     private final Resumption resumption;
     private final Calls calls = new Calls();
     private final SkipTally skips = new SkipTally();
@@ -101,14 +102,15 @@ public final class Feed implements AutoCloseable {
         sender = client.sender(Format.BINARY, clusterTime.correct(InstantSource.system()));
         refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), disk, clock);
         names = new NameForwarder(client, clock);
-        unplaced = new CallForwarder(client, clock, machine);
+        callForwarder = new CallForwarder(client, spool, refusals, machine);
         var start = new Progress(source, resumption.reports, nextSeq);
-        forwarder = new Forwarder(spool, start, sender, refusals, clock, random, ended::completeExceptionally);
+        forwarder = new Forwarder(
+                spool, start, sender, refusals, callForwarder, clock, random, ended::completeExceptionally);
     }
 
     /** Whether an earlier run left reports in this spool. */
     public static boolean hasUnanswered(Path spoolFolder) throws IOException {
-        return Files.isDirectory(spoolFolder) && !Spool.waitingIn(spoolFolder).isEmpty();
+        return Files.isDirectory(spoolFolder) && Spool.hasUnanswered(spoolFolder);
     }
 
     /** Returns when every input has ended and every report has its answer, or when {@link #stop} is called. */
@@ -121,8 +123,9 @@ public final class Feed implements AutoCloseable {
             threads.add(repeat(TIME_INTERVAL_MS, this::followTime));
             threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
             threads.add(repeat(NAME_INTERVAL_MS, names::flush));
-            threads.add(repeat(CALL_INTERVAL_MS, unplaced::flushCalls));
-            threads.add(repeat(CALL_INTERVAL_MS, unplaced::flushCancellations));
+            for (int i = 0; i < CALL_SENDERS; i++) {
+                threads.add(repeat(CALL_INTERVAL_MS, callForwarder::sendSome));
+            }
             threads.add(repeat(STATUS_INTERVAL_MS, () -> logStatus(inputs)));
             threads.add(start(this::finish));
             ended.get();
@@ -200,8 +203,8 @@ public final class Feed implements AutoCloseable {
         names.submit(name);
     }
 
-    void submit(UnplacedCall call) {
-        unplaced.submit(call);
+    void submit(Signal call) {
+        callForwarder.submit(call);
     }
 
     void skip(String origin, Skip skip, Supplier<String> place) {
@@ -257,6 +260,7 @@ public final class Feed implements AutoCloseable {
     }
 
     private void writeOut() throws IOException {
+        callForwarder.save();
         forwarder.flush();
         refusals.flush();
     }
@@ -265,12 +269,13 @@ public final class Feed implements AutoCloseable {
         for (Thread reader : readers) {
             reader.join();
         }
-        while (forwarder.unanswered() > 0 || unplaced.hasUnsent()) {
+        while (forwarder.unanswered() > 0 || callForwarder.hasUnanswered()) {
             Thread.sleep(SPOOL_INTERVAL_MS);
         }
         if (!ended.isDone() && !stopping) {
             names.flush();
             refusals.flush();
+            callForwarder.save();
             forwarder.forgetPosition();
             ended.complete(true);
         }

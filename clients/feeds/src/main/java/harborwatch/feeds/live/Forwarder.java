@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,23 +33,20 @@ final class Forwarder {
     /** The cluster forgets a saved id a minute after its time. The rest allows for a difference in clocks. */
     private static final long SURELY_REMEMBERED_MS = Verdict.REPEAT_WINDOW_MS - 5_000;
 
-    private record Pending(@Nullable Batch spooled, int rows) {}
+    private record Pending(@Nullable Batch spooled, int rows, long sinceMs) {}
 
     private final Spool spool;
     private final RandomGenerator random;
     private final Sender sender;
     private final RefusalLog refusals;
+    private final CallForwarder calls;
     private final InstantSource clock;
     private final Consumer<Throwable> onFailure;
     private final Object spooling = new Object();
     private final Map<String, long[]> nextSeqBySensor = new Recent<>(MAX_SENSORS);
     private final LongAdder saved = new LongAdder();
-    private final LateSignals lateSignals = new LateSignals();
     private Observations unspooled = new Observations();
     private BitSet unnumbered = new BitSet();
-    /** So many of the unspooled rows are no reports of the source. */
-    private int renewals;
-
     private Progress progress;
     private boolean isDiskFull;
     private long unanswered;
@@ -60,6 +56,7 @@ final class Forwarder {
             Progress start,
             Sender sender,
             RefusalLog refusals,
+            CallForwarder calls,
             InstantSource clock,
             RandomGenerator random,
             Consumer<Throwable> onFailure) {
@@ -67,19 +64,18 @@ final class Forwarder {
         this.progress = start;
         this.sender = sender;
         this.refusals = refusals;
+        this.calls = calls;
         this.clock = clock;
         this.random = random;
         this.onFailure = onFailure;
     }
 
     void resendRecovered() {
-        List<Batch> recovered = spool.takeRecovered();
-        recovered.forEach(batch -> lateSignals.note(batch.rows(), clock.millis()));
-        for (Batch batch : recovered) {
+        for (Batch batch : spool.takeRecovered()) {
             synchronized (this) {
                 unanswered += batch.rows().size();
             }
-            send(new Pending(batch, batch.rows().size()), batch.rows(), true);
+            send(new Pending(batch, batch.rows().size(), clock.millis()), batch.rows(), true);
         }
     }
 
@@ -88,19 +84,6 @@ final class Forwarder {
         while (unspooled.size() >= MAX_UNSPOOLED_ROWS) {
             wait();
         }
-        lateSignals.note(rows, clock.millis());
-        add(rows, haveIds);
-        // A row that is about to be late may still be saved, but it cannot be counted on.
-        renew(rows);
-    }
-
-    private synchronized void renew(Observations rows) {
-        Observations renewed = lateSignals.renew(rows, clock.millis());
-        renewals += renewed.size();
-        add(renewed, false);
-    }
-
-    private void add(Observations rows, boolean haveIds) {
         if (!haveIds) {
             unnumbered.set(unspooled.size(), unspooled.size() + rows.size());
         }
@@ -114,20 +97,17 @@ final class Forwarder {
         Observations rows;
         synchronized (spooling) {
             BitSet toNumber;
-            int reports;
             synchronized (this) {
                 if (unspooled.size() == 0) {
                     return;
                 }
                 rows = unspooled;
                 toNumber = unnumbered;
-                reports = rows.size() - renewals;
-                renewals = 0;
                 unspooled = new Observations();
                 unnumbered = new BitSet();
                 notifyAll();
             }
-            progress = new Progress(progress.source(), progress.reports() + reports, progress.nextSeq());
+            progress = new Progress(progress.source(), progress.reports() + rows.size(), progress.nextSeq());
             number(rows, toNumber);
             batch = spool.append(progress, rows);
             if (batch == null && !isDiskFull) {
@@ -139,7 +119,7 @@ final class Forwarder {
             }
             isDiskFull = batch == null;
         }
-        send(new Pending(batch, rows.size()), rows, false);
+        send(new Pending(batch, rows.size(), clock.millis()), rows, false);
     }
 
     /** Records that the source was read to its end, so that the next run begins it anew. */
@@ -183,7 +163,6 @@ final class Forwarder {
 
     private void onReceipt(Pending batch, Observations rows, Receipt receipt, boolean inDoubt) {
         var again = new Observations();
-        var unsaved = new Observations(0);
         long now = clock.millis();
         for (int row = 0; row < rows.size(); row++) {
             Verdict verdict = receipt.verdict(row);
@@ -203,11 +182,11 @@ final class Forwarder {
             } else {
                 refusals.addObservation(verdict.label(), receipt.detail(row), rows, row);
             }
-            if (verdict == null || verdict == Verdict.LATE || verdict == Verdict.OVERLOAD) {
-                unsaved.add(rows, row);
+            // A report may be too late or too early to be an observation, but its distress is still news.
+            if (verdict != Verdict.SAVED && verdict != Verdict.FORBIDDEN && verdict != Verdict.MUTED) {
+                calls.submit(rows, row, now - batch.sinceMs);
             }
         }
-        renew(unsaved);
         if (again.size() > 0) {
             CompletableFuture.delayedExecutor(OVERLOAD_RETRY_MS, MILLISECONDS)
                     .execute(() -> send(batch, again, inDoubt));
@@ -219,6 +198,7 @@ final class Forwarder {
     private void settle(Pending batch) {
         try {
             refusals.flush();
+            calls.save();
             if (batch.spooled != null) {
                 spool.settle(batch.spooled);
             }

@@ -10,7 +10,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
-import harborwatch.model.UnplacedCall;
+import harborwatch.model.alert.Signal;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -150,7 +150,7 @@ final class Receiver implements Sink {
     }
 
     @Override
-    public boolean onCall(UnplacedCall call) {
+    public boolean onCall(Signal call) {
         feed.submit(call);
         return true;
     }

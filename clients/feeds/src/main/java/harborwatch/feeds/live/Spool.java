@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import harborwatch.feeds.live.CallForwarder.Waiting;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
@@ -22,6 +23,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Numbered reports that the cluster has not yet answered for, one file a batch. A batch is on disk before it is
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Spool implements AutoCloseable {
     private static final int VERSION = 1;
     private static final String WAITING = ".waiting";
+    /** The calls that wait, as one JSON list. */
+    private static final String CALLS = "calls.json";
+
     /** For whole blocks, and the folder's own growth. */
     private static final int SLACK_BYTES = 64 << 10;
 
@@ -92,25 +98,51 @@ final class Spool implements AutoCloseable {
     Batch append(Progress progress, Observations rows) throws IOException {
         Batch previous = newest();
         var batch = new Batch(previous == null ? 1 : previous.number + 1, progress, rows);
-        Path draft = folder.resolve("draft");
-        byte[] bytes = encode(batch);
-        if (disk.freeBytes() < bytes.length) {
+        if (!write(encode(batch), folder.resolve("draft"), fileOf(batch))) {
             return null;
         }
-        try {
-            Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
-            Files.move(draft, fileOf(batch), ATOMIC_MOVE);
-        } catch (IOException e) {
-            if (disk.freeBytes() < bytes.length + SLACK_BYTES) {
-                return null;
-            }
-            throw e;
-        }
-        sync(folder);
         synchronized (this) {
             newest = batch;
         }
         return batch;
+    }
+
+    List<Waiting> readCalls() throws IOException {
+        Path file = folder.resolve(CALLS);
+        try {
+            return Files.exists(file)
+                    ? List.of(JsonMapper.shared().readValue(Files.readAllBytes(file), Waiting[].class))
+                    : List.of();
+        } catch (JacksonException e) {
+            throw unreadable(file, e.getOriginalMessage(), e);
+        }
+    }
+
+    /** In place of the earlier ones. False if the disk is full. One thread at a time may call this. */
+    boolean writeCalls(List<Waiting> calls) throws IOException {
+        if (calls.isEmpty()) {
+            Files.deleteIfExists(folder.resolve(CALLS));
+            return true;
+        }
+        return write(
+                JsonMapper.shared().writeValueAsBytes(calls), folder.resolve("calls.draft"), folder.resolve(CALLS));
+    }
+
+    private boolean write(byte[] bytes, Path draft, Path file) throws IOException {
+        if (disk.freeBytes() < bytes.length) {
+            return false;
+        }
+        try {
+            Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
+            Files.move(draft, file, ATOMIC_MOVE);
+        } catch (IOException e) {
+            if (disk.freeBytes() < bytes.length + SLACK_BYTES) {
+                return false;
+            }
+            throw e;
+        }
+        sync(folder);
+        return true;
     }
 
     /** Every row of the batch is saved, or is in the refusal log. */
@@ -146,6 +178,10 @@ final class Spool implements AutoCloseable {
         }
     }
 
+    static boolean hasUnanswered(Path folder) throws IOException {
+        return !waitingIn(folder).isEmpty() || Files.exists(folder.resolve(CALLS));
+    }
+
     static List<Path> waitingIn(Path folder) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
             return files.filter(path -> path.toString().endsWith(WAITING))
@@ -177,9 +213,12 @@ final class Spool implements AutoCloseable {
             }
             return batch;
         } catch (FormatException e) {
-            throw new IOException(
-                    "cannot read " + file + ": " + e.getMessage() + "; remove the file to go on without it", e);
+            throw unreadable(file, String.valueOf(e.getMessage()), e);
         }
+    }
+
+    private static IOException unreadable(Path file, String why, Exception cause) {
+        return new IOException("cannot read " + file + ": " + why + "; remove the file to go on without it", cause);
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -14,6 +14,8 @@ import harborwatch.feeds.decode.Decoding;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -144,6 +146,18 @@ final class AisSignalsTest {
     }
 
     @Test
+    void aTextThatOnlyMentionsDistressIsPassedOnWithItsWordsAndPlace() {
+        Heard heard = Heard.in(fix(0) + text(5, 14, "DID YOU CALL MAYDAY?") + text(6, 14, "GOOD MORNING") + fix(10));
+
+        assertThat(heard.emergencies()).containsOnly(Emergency.NONE);
+        assertThat(heard.calls).singleElement().satisfies(mention -> {
+            assertThat(mention.type()).isEqualTo(Signal.Type.MENTION);
+            assertThat(mention.text()).isEqualTo("DID YOU CALL MAYDAY?");
+            assertThat(mention.place()).extracting(Place::latE7).isEqualTo(391_000_000);
+        });
+    }
+
+    @Test
     void aCallCanBeCancelled() {
         assertThat(Heard.in(text(0, 14, "MAYDAY") + text(5, 14, "CANCEL MAYDAY") + fix(10))
                         .emergencies())
@@ -179,14 +193,13 @@ final class AisSignalsTest {
     }
 
     @Test
-    void aCancellationGoesToEveryTrackOfItsIdentityOnlyIfItOrItsCallHadNoPlace() {
+    void aCancellationIsAnObservationUnlessItHasNoPlace() {
         String placed = dsc(5, "CDDSC,12,2400001230,12,06,00,0393002315,1200,2400001230,,S,");
         String unplaced = text(5, 14, "CANCEL MAYDAY");
 
         assertThat(Heard.in(placed).calls).isEmpty();
         assertThat(Heard.in(fix(0) + unplaced).calls).isEmpty();
-        assertThat(Heard.in(unplaced).calls).singleElement().matches(call -> call.cancels());
-        assertThat(Heard.in(text(0, 14, "MAYDAY") + placed).calls).last().matches(call -> call.cancels());
+        assertThat(Heard.in(unplaced).calls).singleElement().matches(call -> call.type() == Signal.Type.CANCELLATION);
     }
 
     @Test
@@ -287,7 +300,7 @@ final class AisSignalsTest {
         Heard placed = Heard.in(both + dsc(5, "CDDSC,12,2400001230,12,06,00,0403002312,1200,2400001230,,S,"));
 
         assertThat(unplaced.rows.size()).isEqualTo(2);
-        assertThat(unplaced.calls).singleElement().matches(call -> call.cancels());
+        assertThat(unplaced.calls).singleElement().matches(call -> call.type() == Signal.Type.CANCELLATION);
         assertThat(placed.lat(2)).isEqualTo(40.5);
     }
 

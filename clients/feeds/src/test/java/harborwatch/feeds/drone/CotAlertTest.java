@@ -72,9 +72,7 @@ final class CotAlertTest {
                 event("777-9-1-1", "b-a-o-tbl", 1, 54.2, LINK) + boat(2) + here)) {
             Heard heard = Heard.in(boat(0) + events);
 
-            assertThat(heard.calls)
-                    .singleElement()
-                    .matches(call -> call.identity().equals("cot:555"));
+            assertThat(heard.calls).singleElement().matches(call -> "cot:555".equals(call.identity()));
         }
     }
 

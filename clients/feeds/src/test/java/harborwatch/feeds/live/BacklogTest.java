@@ -10,6 +10,7 @@ import harborwatch.feeds.ais.AisSentences;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Degrees;
+import harborwatch.model.Verdict;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -119,10 +120,13 @@ final class BacklogTest {
         for (long at = 2_000; at <= 50_000; at += 2_000) {
             link.add(50_000, ais(2, at, at) + (at == 4_000 ? mayday : ""));
         }
+        node.verdictByLatitude = latE7 -> latE7 == Degrees.toE7(1) ? Verdict.LATE : Verdict.SAVED;
         run();
 
-        assertThat(node.latitudesInDistress).contains(Degrees.toE7(1));
-        assertThat(node.timeByLatitude).containsEntry(Degrees.toE7(1), Heard.NOON + 50_000);
+        assertThat(node.calls()).singleElement().satisfies(call -> {
+            assertThat(call.toString()).contains("mmsi:000000001", "distress", "\"lat\":1.0");
+            assertThat(call.required("time").asLong() - Heard.NOON).isBetween(2_000L, 6_000L);
+        });
     }
 
     @ParameterizedTest

@@ -16,10 +16,16 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Saves observations by id, as a cluster does. Tests tell reports apart by their latitudes. */
 final class FakeNode implements AutoCloseable {
@@ -32,8 +38,8 @@ final class FakeNode implements AutoCloseable {
     /** With 503, rows are saved but the sender is not told. */
     volatile int status = 200;
 
-    /** Later than the time that any call states, but not than its age. */
-    volatile boolean hasLaterCancellation;
+    /** For the next calls. Then they are listed. */
+    final Queue<String> outcomes = new ConcurrentLinkedQueue<>();
 
     volatile int whoamiStatus = 200;
 
@@ -57,11 +63,10 @@ final class FakeNode implements AutoCloseable {
             if (ignoresCalls.test(body)) {
                 return;
             }
-            reply(
-                    exchange,
-                    status,
-                    "{\"outcomes\":[\"%s\"]}"
-                            .formatted(body.contains("cancelled") || isCancelled(body) ? "over" : "listed"));
+            List<String> answers = callsIn(body)
+                    .map(_ -> Objects.requireNonNullElse(outcomes.poll(), "listed"))
+                    .toList();
+            reply(exchange, status, JsonMapper.shared().writeValueAsString(Map.of("outcomes", answers)));
         });
         server.createContext(
                 "/v1/whoami",
@@ -69,8 +74,12 @@ final class FakeNode implements AutoCloseable {
         server.start();
     }
 
-    private boolean isCancelled(String calls) {
-        return hasLaterCancellation && calls.contains("\"time\"");
+    List<JsonNode> calls() {
+        return callBodies.stream().flatMap(FakeNode::callsIn).toList();
+    }
+
+    private static Stream<JsonNode> callsIn(String body) {
+        return JsonMapper.shared().readTree(body).required("calls").valueStream();
     }
 
     URI address() {

@@ -10,9 +10,9 @@ import harborwatch.feeds.ais.AisSentences;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.recording.Recording;
 import harborwatch.feeds.recording.Timeline;
+import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
-import harborwatch.model.UnplacedCall;
 import harborwatch.model.Verdict;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -205,77 +206,64 @@ final class FeedTest {
         assertThat(node.callBodies).first().asString().contains("mmsi:000000001", "distress");
     }
 
-    @Test
-    void aCallThatGrewOldWhileTheClusterWasAwayIsSentAsOfNow() throws Exception {
-        long calledMs = System.currentTimeMillis() - 20_000;
-        Observations call = LateSignalsTest.word(false, 0);
-        call.time[0] = calledMs;
-        var asked = new AtomicInteger();
-        node.verdictByLatitude = _ -> {
-            aheadMs.set(10_000);
-            return asked.getAndIncrement() == 0 ? Verdict.LATE : Verdict.SAVED;
-        };
-        runToEnd(feed -> feed.submit(call, false));
+    @ParameterizedTest
+    @EnumSource(names = {"LATE", "FUTURE", "INVALID"})
+    void aBeaconThatIsRefusedAsAnObservationIsDeliveredAsACall(Verdict verdict) throws Exception {
+        long saidMs = (System.currentTimeMillis() - 16 * 60_000) / 1000 * 1000;
+        var rows = new Observations();
+        rows.setIdentity(rows.add("ais", 0, saidMs, 39 * DEGREE, 23 * DEGREE), "mmsi:970000001");
+        rows.setIdentity(rows.add("ais", 0, saidMs, 40 * DEGREE, 23 * DEGREE), "mmsi:240000001");
+        for (int lat : new int[] {41, 42}) {
+            int nameless = rows.add("drone", 0, saidMs, lat * DEGREE, 23 * DEGREE);
+            rows.condition[nameless] = Condition.with(Condition.NONE, Emergency.DISTRESS);
+        }
+        node.verdictByLatitude = _ -> verdict;
+        runToEnd(feed -> feed.submit(rows, false));
 
-        assertThat(node.latitudesInDistress).containsExactly(call.latE7[0]);
-        assertThat(node.timeByLatitude.get(call.latE7[0])).isGreaterThanOrEqualTo(calledMs + 30_000);
+        assertThat(node.latitudeById).isEmpty();
+        assertThat(node.calls())
+                .extracting(call -> call.required("lat").asInt())
+                .containsExactlyInAnyOrder(39, 41, 42);
+        assertThat(node.calls())
+                .filteredOn(call -> call.has("identity"))
+                .singleElement()
+                .satisfies(call -> {
+                    assertThat(call.toString()).contains("mmsi:970000001", "sart");
+                    assertThat(call.required("time").asLong()).isEqualTo(saidMs);
+                    assertThat(call.required("age_ms").asLong()).isLessThan(60_000);
+                });
     }
 
     @Test
-    void theClusterHearsOfACancellationWithoutAPositionAndOfNoCallThatIsHoursOld() throws Exception {
-        String cancel =
-                AisSentences.sentences(AisSentences.header(14, 1).append(0, 2).appendText("CANCEL SOS", 10), 'A', 0);
-        String mayday =
-                AisSentences.sentences(AisSentences.header(14, 2).append(0, 2).appendText("MAYDAY", 6), 'A', 0);
-        runToEnd(feed -> {
-            input(cancel).run(feed);
-            input((System.currentTimeMillis() - 7_200_000) + " " + mayday).run(feed);
-        });
-
-        assertThat(String.join("", node.callBodies))
-                .contains("mmsi:000000001", "cancelled")
-                .doesNotContain("mmsi:000000002");
-    }
-
-    @Test
-    void aBeaconThatIsSetOffAgainAfterACancellationStaysListed() throws Exception {
-        runUntil(() -> node.callBodies.size() >= 2, feed -> {
-            input(AisSentences.sentences(AisSentences.header(14, 1).append(0, 2).appendText("CANCEL SOS", 10), 'A', 0))
+    void wordsWithoutAPositionOutlastAnOutageAndARestartHoweverOldAndKeepTheirOrder() throws Exception {
+        long saidMs = System.currentTimeMillis() - 7_200_000;
+        node.status = 503;
+        runUntil(() -> node.calls().size() >= 2, feed -> {
+            input(saidMs + " " + text(1, "MAYDAY") + (saidMs + 5_000) + " " + text(1, "CANCEL MAYDAY") + saidMs + " "
+                            + text(2, "ARE YOU SINKING?"))
                     .run(feed);
-            feed.submit(new UnplacedCall("ais", "mmsi:000000001", Emergency.SART, System.currentTimeMillis()));
             Thread.sleep(Long.MAX_VALUE);
         });
+        node.callBodies.clear();
+        node.status = 200;
+        aheadMs.set(3_600_000);
+        runToEnd(input(""));
 
-        assertThat(node.callBodies.getLast()).contains("sart");
+        assertThat(node.calls())
+                .allMatch(call -> call.required("age_ms").asLong() >= 3_600_000)
+                .extracting(call -> call.required("emergency").asString() + " "
+                        + (call.required("time").asLong() - saidMs))
+                .containsOnly("distress 0", "mentioned 0", "cancelled 5000")
+                .containsSubsequence("distress 0", "cancelled 5000");
+        assertThat(Feed.hasUnanswered(spool)).isFalse();
     }
 
     @Test
-    void aCancellationIsOfferedAgainUnderItsOwnTime() throws Exception {
-        long saidMs = System.currentTimeMillis() - 60_000;
-        runUntil(() -> node.callBodies.size() >= 2, feed -> {
-            feed.submit(new UnplacedCall("ais", "mmsi:000000001", Emergency.NONE, saidMs));
-            while (true) {
-                Thread.sleep(100);
-                aheadMs.addAndGet(1_000);
-            }
-        });
+    void aCallIsOfferedUntilItIsTakenAndThenNoMore() throws Exception {
+        node.outcomes.addAll(List.of("full", "listed"));
+        runToEnd(input(unplacedAlert(1)));
 
-        assertThat(node.callBodies).allMatch(body -> body.contains("\"time\":" + saidMs));
-    }
-
-    @Test
-    void aCallThatIsOverByTheFeedsClockIsOfferedAgainByItsAge() throws Exception {
-        node.hasLaterCancellation = true;
-        runUntil(() -> node.callBodies.size() >= 3, feed -> {
-            feed.submit(new UnplacedCall("ais", "mmsi:000000001", Emergency.DISTRESS, System.currentTimeMillis()));
-            while (true) {
-                Thread.sleep(100);
-                aheadMs.addAndGet(1_000);
-            }
-        });
-
-        assertThat(node.callBodies.subList(1, 3))
-                .allMatch(body -> body.contains("\"age_ms\"") && !body.contains("\"time\""));
+        assertThat(node.calls()).hasSize(2);
     }
 
     @ParameterizedTest
@@ -306,7 +294,7 @@ final class FeedTest {
     void aCancellationThatWaitsHoldsUpNoCall() throws Exception {
         node.ignoresCalls = body -> body.contains("cancelled");
         runUntil(() -> node.callBodies.size() >= 2, feed -> {
-            feed.submit(new UnplacedCall("ais", "mmsi:000000001", Emergency.NONE, System.currentTimeMillis()));
+            input(text(1, "CANCEL MAYDAY")).run(feed);
             while (node.callBodies.isEmpty()) {
                 Thread.sleep(5);
             }
@@ -424,6 +412,11 @@ final class FeedTest {
 
     private static Feed.Input input(String text) {
         return LIVE.stream("test", new ByteArrayInputStream(text.getBytes(UTF_8)));
+    }
+
+    private static String text(int ship, String text) {
+        return AisSentences.sentences(
+                AisSentences.header(14, ship).append(0, 2).appendText(text, text.length()), 'A', 0);
     }
 
     private static String unplacedAlert(int ship) {

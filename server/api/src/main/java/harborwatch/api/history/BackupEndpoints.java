@@ -1,7 +1,9 @@
 package harborwatch.api.history;
 
+import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
+import harborwatch.api.alerts.AlertBackup;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -27,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +37,14 @@ import org.slf4j.LoggerFactory;
 public final class BackupEndpoints implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(BackupEndpoints.class);
     private static final String TOKENS = "tokens";
-    /** The tables of the registry that are worth keeping. */
-    private static final List<String> TABLES = List.of("names", "sensors", "muted-sensors", TOKENS);
+    private static final String ALERTS = "alerts";
+    /** The tables of the registry that are worth keeping, and the shards' alerts. */
+    private static final List<String> TABLES = List.of("names", "sensors", "muted-sensors", TOKENS, ALERTS);
 
     private static final String TABLE_PREFIX = BackupItem.TABLE + "-";
 
     public static final String TOKENS_ITEM = TABLE_PREFIX + TOKENS;
+    public static final String ALERTS_ITEM = TABLE_PREFIX + ALERTS;
     /** In place of an item's id. */
     private static final String GAPS = "gaps";
 
@@ -59,6 +62,7 @@ public final class BackupEndpoints implements Endpoints {
 
     private final String cluster;
     private final Backups backups;
+    private final AlertBackup alerts;
     private final Registry registry;
     private final Tokens tokens;
     private final InstantSource clock;
@@ -84,12 +88,14 @@ public final class BackupEndpoints implements Endpoints {
             String cluster,
             BooleanSupplier ranBefore070,
             Backups backups,
+            AlertBackup alerts,
             Registry registry,
             Tokens tokens,
             InstantSource clock) {
         this.ranBefore070 = ranBefore070;
         this.cluster = cluster;
         this.backups = backups;
+        this.alerts = alerts;
         this.registry = registry;
         this.tokens = tokens;
         this.clock = clock;
@@ -111,30 +117,35 @@ public final class BackupEndpoints implements Endpoints {
                 request,
                 reads,
                 "application/json",
-                () -> backups.list()
-                        .thenCompose(stored -> registry.sync().thenApply(_ -> stored))
-                        .thenApply(stored -> {
-                            // All the past counts as a gap until then, and a backup's folder never forgets a gap.
-                            if (!registry.table(RESTORE).isEmpty()) {
-                                throw new ApiException(
-                                        409,
-                                        "a restore is unfinished; run it to its end, or give it up with DELETE /v1/restore");
-                            }
-                            var items = new ArrayList<>(stored.items());
-                            for (String name : TABLES) {
-                                Map<String, String> table = table(name);
-                                items.add(new BackupItem(
-                                        TABLE_PREFIX + name, "at" + now, 1 + table.size() / ENTRIES_PER_PART, 0));
-                            }
-                            return Replies.JSON.writeValueAsBytes(new Listing(
-                                    cluster,
-                                    now,
-                                    stored.completeFrom(),
-                                    items,
-                                    stored.expiries(),
-                                    stored.trailsFrom(),
-                                    stored.gaps()));
-                        }));
+                () -> backups.list().thenCombine(tableItems(now), (stored, tables) -> {
+                    // All the past counts as a gap until then, and a backup's folder never forgets a gap.
+                    if (!registry.table(RESTORE).isEmpty()) {
+                        throw new ApiException(
+                                409,
+                                "a restore is unfinished; run it to its end, or give it up with DELETE /v1/restore");
+                    }
+                    var items = new ArrayList<>(stored.items());
+                    items.addAll(tables);
+                    return Replies.JSON.writeValueAsBytes(new Listing(
+                            cluster,
+                            now,
+                            stored.completeFrom(),
+                            items,
+                            stored.expiries(),
+                            stored.trailsFrom(),
+                            stored.gaps()));
+                }));
+    }
+
+    private CompletableFuture<List<BackupItem>> tableItems(long now) {
+        var items = new ArrayList<BackupItem>();
+        CompletableFuture<Void> listed = registry.sync();
+        for (String name : TABLES) {
+            listed = listed.thenCompose(_ -> table(name))
+                    .thenAccept(table -> items.add(
+                            new BackupItem(TABLE_PREFIX + name, "at" + now, 1 + table.size() / ENTRIES_PER_PART, 0)));
+        }
+        return listed.thenApply(_ -> items);
     }
 
     private void noteDone(RoutingContext request) {
@@ -159,16 +170,18 @@ public final class BackupEndpoints implements Endpoints {
         var item = new BackupItem(
                 request.pathParam("item"), version, parts, Params.number(request, "as_of", 0, Long.MAX_VALUE, 0));
         if (item.id().startsWith(TABLE_PREFIX)) {
-            var out = new ByteWriter();
-            Change.writeTable(
-                    out,
-                    table(tableOf(item.id())).entrySet().stream()
-                            .filter(entry -> Math.floorMod(entry.getKey().hashCode(), parts) == part)
-                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-            Replies.bytes(request, "application/octet-stream", out.toBytes());
+            Replies.when(
+                    request,
+                    table(tableOf(item.id())).thenApply(table -> partOf(table, part, parts)),
+                    bytes -> Replies.bytes(request, "application/octet-stream", bytes));
         } else {
             Replies.bounded(request, reads, "application/octet-stream", () -> backups.read(item, part));
         }
+    }
+
+    private static byte[] partOf(Map<String, String> table, int part, int parts) {
+        Map<String, String> entries = Maps.filterKeys(table, key -> Math.floorMod(key.hashCode(), parts) == part);
+        return ByteWriter.bytesOf(out -> Change.writeTable(out, entries));
     }
 
     private void begin(RoutingContext request) {
@@ -225,6 +238,9 @@ public final class BackupEndpoints implements Endpoints {
             Origin origin = Origin.read(new ByteReader(content));
             return backups.restoreGaps(origin.gaps(), origin.asOf());
         }
+        if (id.equals(ALERTS_ITEM)) {
+            return alerts.restore(Change.readTable(new ByteReader(content)));
+        }
         return id.startsWith(TABLE_PREFIX)
                 ? registry.update(tableOf(id), Change.readTable(new ByteReader(content)), Set.of())
                 : backups.restore(id, content, completeFrom, asOf);
@@ -234,8 +250,10 @@ public final class BackupEndpoints implements Endpoints {
         answerWhen(request, registry.update(RESTORE, Map.of(), Set.of(BACKUP)));
     }
 
-    private Map<String, String> table(String name) {
-        return name.equals(TOKENS) ? tokens.encodeAll() : registry.table(name);
+    private CompletableFuture<Map<String, String>> table(String name) {
+        return name.equals(ALERTS)
+                ? alerts.table(Replies.SPARE_TIME)
+                : CompletableFuture.completedFuture(name.equals(TOKENS) ? tokens.encodeAll() : registry.table(name));
     }
 
     private static String tableOf(String id) {

@@ -235,73 +235,6 @@ paths:
           description: The change is durable, and reaches every node within about a second.
           content: {application/json: {schema: {type: object, properties: {sensor: {type: string}, muted: {type: boolean}}}}}
         default: {$ref: '#/components/responses/Error'}
-  /v1/emergencies:
-    get:
-      operationId: listEmergencies
-      summary: The tracks that signal distress, as of up to 2 s ago
-      responses:
-        '200':
-          description: At most 1,000 are listed.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [count, emergencies, unplaced, missing_shards]
-                properties:
-                  count: {type: integer}
-                  missing_shards: {type: array, items: {type: integer}}
-                  emergencies:
-                    type: array
-                    items:
-                      type: object
-                      required: [track, emergency, time]
-                      properties: {track: {type: string}, emergency: {type: string}, time: {type: integer, format: int64}, episode: {$ref: '#/components/schemas/Episode'}, identity: {type: string}, name: {type: string}}
-                  unplaced:
-                    description: Calls from craft whose position nobody knows. `count` leaves them out.
-                    type: array
-                    items:
-                      type: object
-                      required: [emergency, time, identity]
-                      properties: {emergency: {type: string}, time: {type: integer, format: int64}, episode: {$ref: '#/components/schemas/Episode'}, identity: {type: string}, name: {type: string}}
-        default: {$ref: '#/components/responses/Error'}
-  /v1/calls:
-    post:
-      operationId: postCalls
-      summary: Distress calls that have no position. It is safe to repeat.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [calls]
-              properties:
-                calls:
-                  type: array
-                  maxItems: 50
-                  items:
-                    type: object
-                    required: [sensor, identity, emergency]
-                    properties:
-                      sensor: {type: string, maxLength: 128}
-                      identity: {type: string, maxLength: 128}
-                      emergency: {type: string, description: 'As in an observation, or `cancelled`.'}
-                      age_ms: {type: integer, minimum: 0, description: How long ago it was heard.}
-                      time: {type: integer, format: int64, minimum: 0, description: 'When it was heard. Unlike `age_ms`, this stays true if the request is held up. With both, a wrong clock is noticed.'}
-      responses:
-        '200':
-          description: >-
-            One outcome for each call. `placed` raised the alarm on its identity's track. `listed` is among the `unplaced`
-            emergencies, and should be sent again every few seconds. `over` has been cancelled, or is 15 minutes old, or is
-            a cancellation that has been taken. `ambiguous` is a cancellation that ended nothing, since two craft have its identity.
-            `full` found no room among the token's 200 calls. If no call did, the status is 429.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [outcomes]
-                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, ambiguous, full, forbidden, muted]}}}
-        default: {$ref: '#/components/responses/Error'}
   /v1/whoami:
     get:
       operationId: getOwnToken
@@ -396,10 +329,6 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Token'}
   schemas:
-    Episode:
-      description: If it has changed to anything but 0, the alarm that was listed has ended, and this is a new one.
-      type: integer
-      format: int64
     Gaps:
       description: >-
         The periods that may lack something, if there are several, as after a restore. The first is all

@@ -41,6 +41,7 @@ public final class NodeMachines implements Hosting.Machines {
             Gossip gossip,
             Network network,
             Picture picture,
+            CommitListener alerts,
             History history,
             PromiseWatch promises,
             Evidence evidence,
@@ -73,7 +74,7 @@ public final class NodeMachines implements Hosting.Machines {
             ShardHistory history = parts.history().open(group, store, background);
             CommitListener promises =
                     parts.promises().forReplica(() -> parts.gossip().leads(group), background);
-            var listeners = new Listeners(List.of(parts.picture(), history, promises));
+            var listeners = new Listeners(List.of(parts.picture(), parts.alerts(), history, promises));
             shard.complete(shard(group, log, listeners, background));
             return history.around(shard.resultNow(), shard.resultNow()::offer);
         });

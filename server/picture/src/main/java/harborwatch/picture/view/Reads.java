@@ -1,8 +1,6 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
-import harborwatch.model.Condition;
-import harborwatch.model.Emergency;
 import harborwatch.model.Name;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.port.PictureException;
@@ -51,7 +49,7 @@ public final class Reads {
         }
     }
 
-    private record CopyKey(Bbox box, boolean unconfirmed, boolean removed, List<Integer> missingShards) {}
+    private record CopyKey(Bbox box, boolean unconfirmed, List<Integer> missingShards) {}
 
     private final TileTable table;
     private final Mirror mirror;
@@ -72,21 +70,8 @@ public final class Reads {
                 box,
                 scope -> mayBePartial && hasWaitedForTheRest(scope),
                 scope -> copies.computeIfAbsent(
-                        new CopyKey(box, unconfirmed, false, scope.unconfirmed()),
+                        new CopyKey(box, unconfirmed, scope.unconfirmed()),
                         _ -> copy(find(box, unconfirmed, scope), scope)));
-    }
-
-    public CompletableFuture<TrackList> possibleCallers() {
-        return read(
-                Bbox.WORLD,
-                this::hasWaitedForTheRest,
-                scope -> copies.computeIfAbsent(new CopyKey(Bbox.WORLD, true, true, scope.unconfirmed()), _ -> {
-                    List<Entry> found = find(Bbox.WORLD, true, scope);
-                    table.entries().stream()
-                            .filter(entry -> entry.tile.rows.followsRemoved(entry.slot) && !scope.withholds(entry))
-                            .forEach(found::add);
-                    return copy(found, scope);
-                }));
     }
 
     public CompletableFuture<Fate> fate(long id) {
@@ -109,14 +94,6 @@ public final class Reads {
                     end == null || !end.status().isFinal() ? null : end.status(),
                     end == null ? 0 : end.survivor(),
                     copyOfOne(suppressed, scope));
-        });
-    }
-
-    public CompletableFuture<TrackList> emergencies() {
-        return read(Bbox.WORLD, this::hasWaitedForTheRest, scope -> {
-            List<Entry> found = find(Bbox.WORLD, true, scope);
-            found.removeIf(entry -> Condition.emergency(entry.tile.rows.condition(entry.slot)) == Emergency.NONE);
-            return copy(found, scope);
         });
     }
 

@@ -1,0 +1,180 @@
+package harborwatch.api.alerts;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Outlet;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.api.picture.PictureEndpoints;
+import harborwatch.model.Names;
+import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertOutcome;
+import harborwatch.model.alert.PublishedAlert;
+import harborwatch.picture.alerts.AlertCursor;
+import harborwatch.picture.alerts.AlertList;
+import harborwatch.picture.alerts.AlertSource;
+import harborwatch.picture.port.Subscriber;
+import harborwatch.stream.gateway.AlertDesk;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/** The list of alerts, their stream, and what officers do to them. */
+public final class AlertEndpoints implements Endpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(AlertEndpoints.class);
+    private static final int MOST_IN_A_SPAN = 50_000;
+
+    private static final Comparator<Alert> MOST_URGENT_FIRST = Comparator.comparing(Alert::priority)
+            .reversed()
+            .thenComparing(alert -> alert.acknowledged() != null)
+            .thenComparingLong(Alert::raisedMs)
+            .thenComparingLong(Alert::id);
+
+    private record Listing(
+            List<PublishedAlert> alerts, String cursor, List<Integer> missingShards, List<PublishedAlert> lastKnown) {}
+
+    private final AlertSource alerts;
+    private final AlertDesk desk;
+    private final AlertJson json;
+
+    public AlertEndpoints(AlertSource alerts, AlertDesk desk, Names names) {
+        this.alerts = alerts;
+        this.desk = desk;
+        json = new AlertJson(names);
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/alerts", Access.READ, this::list);
+        routes.subscription("/v1/alerts/stream", Access.READ, this::stream);
+        routes.post("/v1/alerts/:id", Access.ACKNOWLEDGE, this::act);
+    }
+
+    private void list(RoutingContext request) {
+        OptionalLong from = Params.time(request, "from");
+        OptionalLong to = Params.time(request, "to");
+        if (from.isPresent() != to.isPresent() || from.orElse(0) > to.orElse(0)) {
+            throw new ApiException(400, "give both from and to, or neither; from must not be after to");
+        }
+        Predicate<Alert> isWanted =
+                from.isEmpty() ? alert -> !alert.isClosed() : alert -> alert.wasOpenIn(from.orElse(0), to.orElse(0));
+        Replies.whileWanted(request, alerts.read(isWanted), found -> {
+            if (from.isPresent() && found.alerts().size() > MOST_IN_A_SPAN) {
+                throw new ApiException(
+                        400, "over " + MOST_IN_A_SPAN + " alerts were open then; ask for a shorter span");
+            }
+            Replies.after(
+                    request,
+                    Replies.IN_TURN,
+                    () -> Replies.JSON.writeValueAsBytes(listingOf(found)),
+                    body -> Replies.bytes(request, "application/json", body));
+        });
+    }
+
+    private Listing listingOf(AlertList found) {
+        return new Listing(inOrder(found.alerts()), found.cursor(), found.missingShards(), inOrder(found.lastKnown()));
+    }
+
+    private List<PublishedAlert> inOrder(List<Alert> found) {
+        return found.stream().sorted(MOST_URGENT_FIRST).map(json::published).toList();
+    }
+
+    private void stream(RoutingContext request, Outlet outlet) {
+        String after = request.queryParams().get("after");
+        if (after == null) {
+            Replies.whileWanted(request, alerts.read(_ -> false), now -> follow(request, outlet, now.cursor()));
+        } else {
+            follow(request, outlet, after.strip());
+        }
+    }
+
+    private void follow(RoutingContext request, Outlet outlet, String after) {
+        AlertCursor cursor = AlertCursor.parse(after);
+        Subscriber subscriber = PictureEndpoints.linesTo(request, outlet);
+        alerts.subscribe(cursor, json, subscriber);
+    }
+
+    private void act(RoutingContext request) {
+        JsonNode body = Params.order(request, "action", "version", "note");
+        Action action = switch (body.path("action").stringValue("")) {
+            case "acknowledge" -> Action.ACKNOWLEDGE;
+            case "close" -> Action.CLOSE;
+            case "note" -> Action.NOTE;
+            default -> throw new ApiException(400, "action must be acknowledge, close or note");
+        };
+        JsonNode version = body.path("version");
+        boolean isVersion = version.isIntegralNumber() && version.canConvertToLong() && version.asLong() > 0;
+        if (!isVersion && !(action == Action.NOTE && version.isMissingNode())) {
+            throw new ApiException(400, "version must be that of the alert as you saw it, a whole number from 1");
+        }
+        String note = freeText(body, "note");
+        if (note == null && action == Action.NOTE) {
+            throw new ApiException(400, "note must have some text");
+        }
+        String id = request.pathParam("id");
+        if (!id.matches("\\p{XDigit}{1,16}")) {
+            throw unknown();
+        }
+        var command = new AlertCommand.Act(
+                action,
+                TrackRows.parseId(id),
+                version.asLong(0),
+                Routes.caller(request).name(),
+                note);
+        Replies.when(request, desk.submit(List.of(command)), outcomes -> {
+            Alert alert = resultOf(outcomes.getFirst());
+            LOG.info(
+                    "alert-handled token={} alert={} action={}",
+                    Routes.caller(request).id(),
+                    id,
+                    action);
+            Replies.json(request, json.published(alert));
+        });
+    }
+
+    private static Alert resultOf(AlertOutcome outcome) {
+        return switch (outcome.result()) {
+            case DONE -> Objects.requireNonNull(outcome.alert());
+            case ESCALATED ->
+                throw new ApiException(409, "the alert has become graver since that version; look at it again");
+            case STILL_ACTIVE -> throw new ApiException(409, "the alert is still active, so it cannot be closed");
+            default -> throw unknown();
+        };
+    }
+
+    private static ApiException unknown() {
+        return new ApiException(404, "no alert has that id");
+    }
+
+    /** Null if there is none, or only blanks. It may have several lines. */
+    static @Nullable String freeText(JsonNode body, String field) {
+        JsonNode value = body.path(field);
+        if (value.isMissingNode() || value.isNull()) {
+            return null;
+        }
+        if (!value.isString() || value.asString().length() > AlertCommand.LONGEST_TEXT) {
+            throw new ApiException(400, field + " must be text of up to " + AlertCommand.LONGEST_TEXT + " characters");
+        }
+        if (value.asString().codePoints().anyMatch(AlertEndpoints::isUnprintable)) {
+            throw new ApiException(400, field + " must have no control characters but tabs and line ends");
+        }
+        return value.asString().isBlank() ? null : value.asString().strip();
+    }
+
+    private static boolean isUnprintable(int point) {
+        return (Character.isISOControl(point) && "\t\r\n".indexOf(point) < 0)
+                || Character.getType(point) == Character.SURROGATE;
+    }
+}

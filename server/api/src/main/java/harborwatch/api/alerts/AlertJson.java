@@ -1,0 +1,60 @@
+package harborwatch.api.alerts;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.primitives.Bytes;
+import harborwatch.api.http.Replies;
+import harborwatch.model.Identity;
+import harborwatch.model.Name;
+import harborwatch.model.Names;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.PublishedAlert;
+import harborwatch.picture.alerts.AlertLines;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes alerts for clients, each with its craft's name as it is now. Thread-safe. */
+final class AlertJson implements AlertLines {
+    private record CursorLine(
+            String cursor,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> missingShards) {}
+
+    private final Names names;
+
+    /** All the streams that keep up get the same object within a moment, so it is written once. */
+    private final LoadingCache<Alert, byte[]> lines = CacheBuilder.newBuilder()
+            .weakKeys()
+            .maximumSize(5_000)
+            .expireAfterWrite(Duration.ofSeconds(2))
+            .build(CacheLoader.from(alert -> lineOf(published(alert))));
+
+    AlertJson(Names names) {
+        this.names = names;
+    }
+
+    PublishedAlert published(Alert alert) {
+        String identity = alert.identity();
+        return PublishedAlert.of(alert, identity == null ? null : titleOf(names.find(Identity.keyOf(identity))));
+    }
+
+    @Override
+    public byte[] alert(Alert alert) {
+        return lines.getUnchecked(alert);
+    }
+
+    @Override
+    public byte[] cursor(String text, List<Integer> missingShards) {
+        return lineOf(new CursorLine(text, missingShards));
+    }
+
+    private static byte[] lineOf(Object value) {
+        return Bytes.concat(Replies.JSON.writeValueAsBytes(value), new byte[] {'\n'});
+    }
+
+    private static @Nullable String titleOf(@Nullable Name name) {
+        return name == null ? null : name.name() == null ? name.callsign() : name.name();
+    }
+}

@@ -1,0 +1,169 @@
+package harborwatch.api.alerts;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Grant;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
+import harborwatch.model.ObservationRules;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.AlertOutcome;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Signal;
+import harborwatch.stream.gateway.AlertDesk;
+import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Takes the word on distress that cannot be an observation, since it has no position or is too late, and hands it to the alerts. */
+public final class CallEndpoint implements Endpoints {
+    private static final int MOST_CALLS = 50;
+    private static final int MOST_BYTES = 256 << 10;
+    private static final int POSTS_AT_ONCE = 16;
+    private static final String CANCELLED = "cancelled";
+    private static final String MENTIONED = "mentioned";
+    private static final double UNSTATED_ERROR_M = 200;
+    private static final double MOST_ERROR_M = 1_000_000;
+
+    private final AlertDesk desk;
+    private final Predicate<String> isMuted;
+    private final InstantSource clock;
+    private final Permits posts = new Permits(POSTS_AT_ONCE);
+
+    public CallEndpoint(AlertDesk desk, Predicate<String> isMuted, InstantSource clock) {
+        this.desk = desk;
+        this.isMuted = isMuted;
+        this.clock = clock;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.post("/v1/calls", Access.WRITE, MOST_BYTES, this::post);
+    }
+
+    private void post(RoutingContext request) {
+        JsonNode entries = Params.jsonBody(request).path("calls");
+        if (!entries.isArray() || entries.size() > MOST_CALLS) {
+            throw new ApiException(400, "calls must be a list of up to " + MOST_CALLS + " objects");
+        }
+        long nowMs = clock.millis();
+        Grant caller = Routes.caller(request);
+        var outcomes = new ArrayList<String>(Collections.nCopies(entries.size(), ""));
+        var commands = new ArrayList<AlertCommand>();
+        for (int i = 0; i < entries.size(); i++) {
+            Signal signal = signalOf(entries.get(i), isCancelledBelow(entries, i) ? nowMs - 1 : nowMs);
+            if (!caller.mayWriteAs(signal.sensor())) {
+                outcomes.set(i, "forbidden");
+            } else if (isMuted.test(signal.sensor())) {
+                outcomes.set(i, "muted");
+            } else {
+                commands.add(new AlertCommand.Hear(signal, caller.id()));
+            }
+        }
+        Runnable release = posts.acquire(request);
+        request.addEndHandler(_ -> release.run());
+        CompletableFuture<List<AlertOutcome>> heard =
+                commands.isEmpty() ? CompletableFuture.completedFuture(List.of()) : desk.submit(commands);
+        Replies.when(request, heard, results -> {
+            for (AlertOutcome outcome : results) {
+                outcomes.set(outcomes.indexOf(""), outcome.result().name().toLowerCase(Locale.ROOT));
+            }
+            if (!outcomes.isEmpty() && outcomes.stream().allMatch("full"::equals)) {
+                throw new ApiException(429, "this token has too many open alerts; send these again");
+            }
+            Replies.json(request, Map.of("outcomes", outcomes));
+        });
+    }
+
+    /** Entries that state no time count in the order of the list. */
+    private static boolean isCancelledBelow(JsonNode entries, int index) {
+        return IntStream.range(index + 1, entries.size())
+                .mapToObj(entries::get)
+                .anyMatch(later ->
+                        later.path("identity").equals(entries.get(index).path("identity"))
+                                && CANCELLED.equals(later.path("emergency").stringValue(null)));
+    }
+
+    private static Signal signalOf(JsonNode entry, long arrivalMs) {
+        String label = name(entry, "emergency");
+        Signal.Type type = switch (label) {
+            case CANCELLED -> Signal.Type.CANCELLATION;
+            case MENTIONED -> Signal.Type.MENTION;
+            default -> Signal.Type.CALL;
+        };
+        Place place = placeOf(entry);
+        String text = AlertEndpoints.freeText(entry, "text");
+        if (type == Signal.Type.MENTION && text == null) {
+            throw new ApiException(400, "a mention needs its words, as text");
+        }
+        long latestMs = Math.max(0, arrivalMs - milliseconds(entry, "age_ms", 0));
+        return new Signal(
+                type,
+                type == Signal.Type.CALL ? emergencyOf(label) : Emergency.NONE,
+                name(entry, "sensor"),
+                place != null && !entry.hasNonNull("identity") ? null : name(entry, "identity"),
+                Math.min(milliseconds(entry, "time", latestMs), latestMs),
+                latestMs,
+                place,
+                text);
+    }
+
+    private static Emergency emergencyOf(String label) {
+        return Stream.of(Emergency.values())
+                .filter(one -> one != Emergency.NONE && label.equals(one.label()))
+                .findAny()
+                .orElseThrow(() -> new ApiException(
+                        400, "emergency must be as in an observation, or " + CANCELLED + ", or " + MENTIONED));
+    }
+
+    private static @Nullable Place placeOf(JsonNode entry) {
+        if (!entry.hasNonNull("lat") && !entry.hasNonNull("lon")) {
+            return null;
+        }
+        double errM = entry.hasNonNull("err_m") ? number(entry, "err_m", 0, MOST_ERROR_M) : UNSTATED_ERROR_M;
+        return new Place(
+                Degrees.toE7(number(entry, "lat", -90, 90)), Degrees.toE7(number(entry, "lon", -180, 180)), (float)
+                        errM);
+    }
+
+    private static double number(JsonNode entry, String field, double least, double most) {
+        JsonNode value = entry.path(field);
+        double number = value.isNumber() ? value.doubleValue(Double.NaN) : Double.NaN;
+        if (!(number >= least && number <= most)) {
+            throw new ApiException(400, "%s must be a number from %.0f to %.0f".formatted(field, least, most));
+        }
+        return number;
+    }
+
+    private static long milliseconds(JsonNode entry, String field, long ifAbsent) {
+        JsonNode value = entry.path(field);
+        if (!value.isMissingNode() && (!value.isIntegralNumber() || !value.canConvertToLong() || value.asLong() < 0)) {
+            throw new ApiException(400, field + " must be a whole number of milliseconds, from 0");
+        }
+        return value.asLong(ifAbsent);
+    }
+
+    private static String name(JsonNode entry, String field) {
+        if (!entry.path(field).isString()) {
+            throw new ApiException(400, "each call needs " + field + ", as text");
+        }
+        String text = entry.path(field).asString();
+        ObservationRules.checkText(field, text);
+        return text;
+    }
+}

@@ -1,0 +1,183 @@
+paths:
+  /v1/alerts:
+    get:
+      operationId: listAlerts
+      summary: The alerts that are not closed, never older than anything that a client has seen
+      parameters:
+        - {name: from, in: query, description: 'With `to`, gives all that were open in that span, closed ones too.', schema: {type: string}}
+        - {name: to, in: query, description: Milliseconds or RFC 3339., schema: {type: string}}
+      responses:
+        '200':
+          description: By priority, then the unacknowledged first, then the oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [alerts, cursor, missing_shards, last_known]
+                properties:
+                  alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
+                  cursor: {type: string, description: From which the stream goes on.}
+                  missing_shards: {type: array, description: Their alerts are left out., items: {type: integer}}
+                  last_known:
+                    type: array
+                    description: What this node last knew of the alerts that are left out. These may be old.
+                    items: {$ref: '#/components/schemas/Alert'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/alerts/stream:
+    get:
+      operationId: streamAlerts
+      summary: Every version of every alert, endlessly
+      description: >-
+        A cursor line comes first, after each batch, and at least every second. Act on a batch when its cursor arrives.
+        When the stream ends, resume from the last cursor, on any node.
+      parameters:
+        - {name: after, in: query, description: A cursor of the list or of this stream., schema: {type: string}}
+      responses:
+        '200':
+          description: Lines that are each an alert or a cursor.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: '#/components/schemas/Alert'
+                  - type: object
+                    required: [cursor]
+                    properties: {cursor: {type: string}, missing_shards: {type: array, items: {type: integer}}}
+        '410': {$ref: '#/components/responses/Error'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/alerts/{id}:
+    post:
+      operationId: handleAlert
+      summary: Acknowledges or closes an alert, or adds a note. It is safe to repeat.
+      description: >-
+        The first acknowledgement stands. The status is 409 if the priority has risen or the emergency has changed since
+        `version`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [action]
+              additionalProperties: false
+              properties:
+                action: {type: string, enum: [acknowledge, close, note]}
+                version: {type: integer, format: int64, minimum: 1, description: The one that was seen. A note needs none.}
+                note: {type: string, maxLength: 1000}
+      responses:
+        '200':
+          description: The action is durable, and every read shows it. This is the alert after it.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Alert'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/emergencies:
+    get:
+      operationId: listEmergencies
+      summary: The open alerts of distress that are still active
+      responses:
+        '200':
+          description: Each list has at most 1,000, the oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [count, emergencies, unplaced, missing_shards]
+                properties:
+                  count: {type: integer, description: Of the tracks in distress.}
+                  missing_shards: {type: array, items: {type: integer}}
+                  emergencies: {type: array, description: One for each track., items: {$ref: '#/components/schemas/Emergency'}}
+                  unplaced: {type: array, description: Those with no track., items: {$ref: '#/components/schemas/Emergency'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/calls:
+    post:
+      operationId: postCalls
+      summary: Distress calls that have no position, or are too late to be observations. It is safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [calls]
+              properties:
+                calls:
+                  type: array
+                  maxItems: 50
+                  items:
+                    type: object
+                    required: [sensor, emergency]
+                    properties:
+                      sensor: {type: string, maxLength: 128}
+                      identity: {type: string, maxLength: 128, description: Needed unless there is a position.}
+                      emergency: {type: string, description: 'As in an observation, `cancelled`, or `mentioned` for words that a person must judge.'}
+                      time: {type: integer, format: int64, minimum: 0, description: 'When it was made. By this, a repeat is told from a new call.'}
+                      age_ms: {type: integer, format: int64, minimum: 0, description: How long ago it reached the sender.}
+                      lat: {type: number}
+                      lon: {type: number}
+                      err_m: {type: number, default: 200}
+                      text: {type: string, maxLength: 1000, description: The words. A mention needs them.}
+      responses:
+        '200':
+          description: >-
+            One outcome for each call. `placed` has an alert at its craft's track, and `listed` one with no track. `over` has been
+            cancelled or closed, or is a cancellation that is saved. `ambiguous` is a cancellation that ended nothing, since two
+            craft have its identity. Only `full` must be sent again: its token has too many open alerts. If all are, the status is 429.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcomes]
+                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, ambiguous, full, forbidden, muted]}}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  schemas:
+    Alert:
+      type: object
+      required: [alert, version, 'on', priority, raised, changed, active, notes, closed, shard]
+      properties:
+        alert: {type: string, description: One id for one occurrence.}
+        version: {type: integer, format: int64}
+        'on': {type: string, enum: [distress]}
+        priority: {type: string, enum: [emergency, alarm, warning, caution]}
+        emergency: {type: string, description: Absent if a text only mentions distress.}
+        track: {type: string}
+        identity: {type: string}
+        name: {type: string}
+        sensor: {type: string, description: The one that raised it.}
+        raised: {type: integer, format: int64}
+        changed: {type: integer, format: int64}
+        lat: {type: number}
+        lon: {type: number}
+        err_m: {type: number}
+        active: {type: boolean, description: 'Its condition still holds, for all that is known.'}
+        stale: {type: boolean, description: Nothing has confirmed it for a long time.}
+        lost: {type: boolean, description: Its track has ended.}
+        doubt: {type: string, description: Why it may be false.}
+        text: {type: string, description: The caller's own words.}
+        count: {type: integer, format: int64, description: 'If it stands for a storm of calls, how many.'}
+        acknowledged: {$ref: '#/components/schemas/AlertEntry'}
+        notes: {type: array, items: {$ref: '#/components/schemas/AlertEntry'}}
+        closed: {type: boolean}
+        closed_by: {$ref: '#/components/schemas/AlertEntry'}
+        into: {type: string, description: The alert that it was merged into.}
+        shard: {type: integer, description: The one that published this version.}
+    AlertEntry:
+      type: object
+      required: [by, time]
+      properties: {by: {type: string}, time: {type: integer, format: int64}, text: {type: string}}
+    Emergency:
+      type: object
+      required: [alert, emergency, time, episode]
+      properties:
+        alert: {type: string}
+        track: {type: string}
+        emergency: {type: string}
+        time: {type: integer, format: int64, description: When it was raised.}
+        episode: {type: integer, format: int64, description: 'If it has changed, the alarm that was listed has ended, and this is a new one.'}
+        identity: {type: string}
+        name: {type: string}
+        lat: {type: number}
+        lon: {type: number}

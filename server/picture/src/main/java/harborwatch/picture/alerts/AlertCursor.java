@@ -1,0 +1,112 @@
+package harborwatch.picture.alerts;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.alert.Alert;
+import harborwatch.picture.updates.CursorText;
+import harborwatch.stream.commit.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A place in the stream of alerts: a position in each shard's log. It moves with its stream. */
+public final class AlertCursor {
+    /** Apart from the versions of the update stream's cursors, so that neither passes for the other. */
+    private static final int VERSION = 65;
+
+    /** By shard. Null for one that was missing when the stream began. A shard beyond the end was added later. */
+    private final List<@Nullable LogPosition> positions = new ArrayList<>();
+
+    /** By alert, a version that the client got ahead of its turn. None up to that may follow. */
+    final Map<Long, Long> floors = new TreeMap<>();
+
+    /** When the stream began, and about when it was at this place. */
+    final long beganMs;
+
+    long timeMs;
+
+    AlertCursor(long beganMs) {
+        this.beganMs = beganMs;
+        timeMs = beganMs;
+    }
+
+    @Nullable
+    LogPosition position(int shard) {
+        return shard < positions.size() ? positions.get(shard) : LogPosition.START;
+    }
+
+    void moveTo(int shard, @Nullable LogPosition position) {
+        while (positions.size() <= shard) {
+            positions.add(LogPosition.START);
+        }
+        positions.set(shard, position);
+    }
+
+    boolean hasMissing() {
+        return positions.contains(null);
+    }
+
+    /** Moves to another place, if that has a shard which this lacks. */
+    boolean moveToIfFuller(AlertCursor other) {
+        boolean isFuller = IntStream.range(0, positions.size())
+                .anyMatch(shard -> position(shard) == null && other.position(shard) != null);
+        if (isFuller) {
+            positions.clear();
+            positions.addAll(other.positions);
+            other.floors.forEach((alert, version) -> floors.merge(alert, version, Math::max));
+        }
+        return isFuller;
+    }
+
+    boolean covers(int shard, long sequence) {
+        LogPosition position = position(shard);
+        return position != null && position.sequence() >= sequence;
+    }
+
+    void onGivenEarly(Alert alert) {
+        floors.merge(alert.id(), alert.version(), Math::max);
+    }
+
+    boolean isOutdated(Alert alert) {
+        return floors.getOrDefault(alert.id(), 0L) >= alert.version();
+    }
+
+    /** Safe in a URL as it is. */
+    public String text() {
+        var out = new ByteWriter().putByte(VERSION).putVarint(beganMs).putSignedVarint(timeMs - beganMs);
+        out.putVarint(positions.size());
+        for (LogPosition position : positions) {
+            out.putByte(position == null ? 0 : 1);
+            if (position != null) {
+                Change.write(out, position);
+            }
+        }
+        out.putVarint(floors.size());
+        floors.forEach((alert, version) -> out.putVarint(alert).putVarint(version));
+        return CursorText.of(out);
+    }
+
+    /** Throws {@link harborwatch.model.FormatException} for any text but a cursor's. */
+    public static AlertCursor parse(String text) {
+        ByteReader in = CursorText.content(text);
+        if (in.getByte() != VERSION) {
+            throw CursorText.notACursor();
+        }
+        var cursor = new AlertCursor(in.getVarint());
+        cursor.timeMs += in.getSignedVarint();
+        for (int left = in.getCount(); left > 0; left--) {
+            LogPosition position = in.getByte() == 0 ? null : Change.readPosition(in);
+            if (position != null && (position.sequence() < 0 || position.index() < LogPosition.START.index())) {
+                throw CursorText.notACursor();
+            }
+            cursor.positions.add(position);
+        }
+        for (int left = in.getCount(); left > 0; left--) {
+            cursor.floors.put(in.getVarint(), in.getVarint());
+        }
+        return cursor;
+    }
+}
