@@ -59,6 +59,7 @@ public final class Watch {
     /** The tracks that may be out of step with their alerts. */
     private final SortedSet<Long> unsettled = new TreeSet<>();
 
+    private boolean isInRepair;
     private long steppedMs;
     private long reviewedMs;
     private long trimmedMs;
@@ -104,7 +105,7 @@ public final class Watch {
             skipTime(nowMs - steppedMs);
         }
         steppedMs = nowMs;
-        takeArrivals(fleet, nowMs);
+        List<Case> arrivals = takeArrivals(fleet, nowMs);
         if (nowMs - reviewedMs >= REVIEW_MS) {
             review(fleet, nowMs);
         }
@@ -124,8 +125,9 @@ public final class Watch {
         unsettled.clear();
 
         if (turn.versionSkip() > 0) {
-            skipVersions(turn.versionSkip());
+            skipVersions(isInRepair ? arrivals : cases.all(), turn.versionSkip());
         }
+        isInRepair = turn.versionSkip() > 0;
         cases.save(new Origin(shard, turn.sequence(), nowMs));
         mail.post();
         return findings.stream().map(Supplier::get).toList();
@@ -141,13 +143,15 @@ public final class Watch {
         }
     }
 
-    private void takeArrivals(Fleet fleet, long nowMs) {
+    /** Loads the cases that have come, or have a new anchor. */
+    private List<Case> takeArrivals(Fleet fleet, long nowMs) {
         var keys = new LinkedHashSet<TableRow.Key>();
         Stream.concat(tables.arrived().stream(), tables.moved().stream())
                 .map(TableRow::key)
                 .filter(key -> key.table() == Table.CASES)
                 .forEach(keys::add);
-        for (Case one : keys.stream().map(cases::load).toList()) {
+        List<Case> arrivals = keys.stream().map(cases::load).toList();
+        for (Case one : arrivals) {
             casualties.noteAnchor(one);
             search.lookHere(one, fleet);
             canceller.catchUp(one, fleet, nowMs);
@@ -159,6 +163,7 @@ public final class Watch {
                         nowMs);
             }
         }
+        return arrivals;
     }
 
     /** Returns the tracks on which a call was found to be over. */
@@ -228,8 +233,9 @@ public final class Watch {
         return Objects.requireNonNull(closed.alert.closed).timeMs();
     }
 
-    private void skipVersions(long skip) {
-        for (Case one : cases.all()) {
+    /** A repair takes many records, and each alert skips in the first that has it. */
+    private void skipVersions(List<Case> some, long skip) {
+        for (Case one : some) {
             if (one.published != null && !one.published.isClosed()) {
                 one.alert.version += skip;
                 cases.touch(one);

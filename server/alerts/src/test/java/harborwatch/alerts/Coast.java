@@ -45,6 +45,8 @@ final class Coast {
     /** If set, every step is a new worker's. */
     boolean forgets;
 
+    long versionSkip;
+
     private final List<Shard> shards =
             IntStream.range(0, SHARDS).mapToObj(Shard::new).toList();
     private final Map<Long, Ship> ships = new TreeMap<>();
@@ -207,7 +209,7 @@ final class Coast {
             inbox.forEach(tables::adopt);
             inbox.clear();
             tables.follow(changes, successions);
-            findings = watch.step(new Turn(++sequence, nowMs, changes, applied, successions, queries, 0), this);
+            findings = watch.step(new Turn(++sequence, nowMs, changes, applied, successions, queries, versionSkip), this);
             for (TableRow row : List.copyOf(tables.changed())) {
                 if (row.shard() >= 0 && row.shard() != number) {
                     tables.release(row.key());
@@ -226,7 +228,7 @@ final class Coast {
             if (alert.origin().sequence() != sequence) {
                 assertThat(alert).isEqualTo(before);
             } else if (before != null) {
-                assertThat(alert.version()).isEqualTo(before.version() + 1);
+                assertThat(alert.version()).isIn(before.version() + 1, before.version() + 1 + versionSkip);
                 assertThat(alert.previous()).isEqualTo(before.origin());
                 assertThat(before.closed()).isIn(null, alert.closed());
             }

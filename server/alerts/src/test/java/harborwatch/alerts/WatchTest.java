@@ -361,6 +361,17 @@ final class WatchTest {
     }
 
     @Test
+    void anAlertSkipsTheVersionsThatLostRecordsMayHaveHadOnceInARepair() {
+        coast.tell(0, call("dsc", 0));
+        coast.forgets = false;
+
+        coast.versionSkip = 1_000;
+        coast.pass(2_000);
+
+        assertThat(coast.only().version()).isEqualTo(1_002);
+    }
+
+    @Test
     void aLeapOfTheClockIsNoSilence() {
         Ship ship = coast.ship(0, SHIP, 0);
         ship.reports("ais", DISTRESS);
