@@ -350,10 +350,10 @@ class AlarmLifeTest {
         assertAlarmOutlastsASplit(250);
     }
 
-    @Test
-    @KnownBug("split-echo-leaves-alarm-behind")
-    void soDoesThatOfAShortOne() {
-        assertAlarmOutlastsASplit(60);
+    @ParameterizedTest
+    @ValueSource(doubles = {40, 60, 90, 120})
+    void soDoesThatOfAShortOne(double lengthM) {
+        assertAlarmOutlastsASplit(lengthM);
     }
 
     private void assertAlarmOutlastsASplit(double lengthM) {

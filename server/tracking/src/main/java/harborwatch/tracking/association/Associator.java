@@ -448,7 +448,7 @@ public final class Associator {
                 && track.column == Track.NONE
                 && track.isLive()
                 && !track.isGhost()
-                && !track.hasCompany
+                && !track.isInDistress()
                 && plot.clutter == null
                 && plot.fit.distanceSquared < UNCONTESTED_SQUARED
                 && !mayLieBelow(track, plot);

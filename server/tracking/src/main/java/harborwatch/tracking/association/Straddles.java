@@ -39,6 +39,8 @@ final class Straddles {
     private static final double BETTER_IN_A_CROWD_SQUARED = 6;
 
     private static final double SLID_SHARE = 0.5;
+    private static final double EVEN_SHARE = 0.35;
+    private static final double BLURRED_ERRORS = 8;
 
     /** The two plots of one hull. The first has been moved to the middle, or is missing. */
     record Straddle(Track track, @Nullable Report middle, Report spare) {}
@@ -169,9 +171,11 @@ final class Straddles {
     private boolean fuse(Track track, Report plot, Report mate) {
         apart.between(plot.position.latE7, plot.position.lonE7, mate.position.latE7, mate.position.lonE7);
         span.at(apart.east, apart.north);
-        if (span.length() < SHORTEST_M
-                || span.length() > Math.min(LONGEST_M, Hull.longestM(track) + 2 * plot.errorM)
-                || !Hull.liesAlong(track, span)) {
+        boolean isLoneCasualty = Casualties.isAlone(track) && !plot.signals() && !mate.signals();
+        // Noise hides the length and the lie of a short hull.
+        boolean isBlurred = isLoneCasualty && span.length() < BLURRED_ERRORS * Math.min(plot.errorM, SHORTEST_M / 2);
+        if (span.length() > Math.min(LONGEST_M, Hull.longestM(track) + 2 * plot.errorM)
+                || (!isBlurred && (span.length() < SHORTEST_M || !(isLoneCasualty || Hull.liesAlong(track, span))))) {
             return false;
         }
         end.set(plot.position.latE7, plot.position.lonE7);
@@ -187,9 +191,10 @@ final class Straddles {
         boolean liesBetween =
                 gate.distanceSquared < FITTING_SQUARED && gain > BETTER_SQUARED && (isPlain || room.allowsLong(track));
         // A few unfused scans draw a track towards one end.
-        if (!(liesBetween
-                        || (Hull.hasEndsApart(track, span.length(), plot.timeMs)
-                                && residual.length() < SLID_SHARE * span.length()))
+        boolean hasSlid = Hull.hasEndsApart(track, span.length(), plot.timeMs)
+                && residual.length() < SLID_SHARE * span.length();
+        boolean liesEvenly = isLoneCasualty && residual.length() < EVEN_SHARE * span.length();
+        if (!(liesBetween || hasSlid || isBlurred || liesEvenly)
                 || Casualties.excludes(track, plot)
                 || !Hull.mayBeSplitAgain(track)) {
             plot.position.set(end.latE7, end.lonE7);

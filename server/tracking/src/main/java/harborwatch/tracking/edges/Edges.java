@@ -53,9 +53,6 @@ public final class Edges {
 
     private static final int MOST_FORWARDED_PER_STEP = 15_000;
 
-    private static final double FURTHEST_PASSED_M = 8_000;
-    private static final int RINGS = 8;
-    private static final int BEARING_STEP_DEG = 30;
 
     public final Ghosts ghosts;
 
@@ -129,35 +126,6 @@ public final class Edges {
             forward(plot, owner);
         }
         return sends;
-    }
-
-    /**
-     * Sends a rough report on to the neighbours within its reach, the nearest first, as far as its hops last. Each holder
-     * finds the same order. Returns false if it stays here.
-     */
-    public boolean passAround(Report report) {
-        var owners = new LinkedHashSet<Integer>();
-        var place = new Position();
-        double reachM = Math.min(report.reachM(), FURTHEST_PASSED_M);
-        for (int ring = 0; ring <= RINGS; ring++) {
-            for (int bearingDeg = 0; bearingDeg < 360; bearingDeg += BEARING_STEP_DEG) {
-                double radiusM = reachM * ring / RINGS;
-                place.set(report.position.latE7, report.position.lonE7)
-                        .move(
-                                radiusM * Numbers.sineOfDegrees(bearingDeg),
-                                radiusM * Numbers.cosineOfDegrees(bearingDeg));
-                owners.add(territory.ownerAt(place.latE7, place.lonE7));
-            }
-        }
-        Optional<Integer> next = owners.stream()
-                .skip(queue.hops(report) + 1L)
-                .filter(this::canReach)
-                .findFirst();
-        boolean passes = next.isPresent() && queue.hops(report) < MOST_HOPS && forwarded < MOST_FORWARDED_PER_STEP;
-        if (passes) {
-            forward(report, next.orElseThrow());
-        }
-        return passes;
     }
 
     /** False for a track that has strayed into the cells of a neighbour that is down: its reports cannot reach us. */

@@ -35,6 +35,14 @@ public final class Casualties {
         return timeMs - track.timeMs > Math.clamp(patienceMs, SOONEST_LOST_MS, LATEST_LOST_MS);
     }
 
+    /**
+     * True for a casualty that scans have long seen with no boat beside it. A boat comes from somewhere, so a second plot that no
+     * track accounts for is its own other end.
+     */
+    public static boolean isAlone(Track track) {
+        return track.isInDistress() && !track.hasCompany && track.spanMs() > LATEST_LOST_MS;
+    }
+
     /** True if the report, however well it fits, could put an alarm on the wrong object. */
     public static boolean excludes(Track track, Report report) {
         if (!(track.isInDistress() || report.signals())
