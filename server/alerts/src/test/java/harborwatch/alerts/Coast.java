@@ -209,7 +209,8 @@ final class Coast {
             inbox.forEach(tables::adopt);
             inbox.clear();
             tables.follow(changes, successions);
-            findings = watch.step(new Turn(++sequence, nowMs, changes, applied, successions, queries, versionSkip), this);
+            findings =
+                    watch.step(new Turn(++sequence, nowMs, changes, applied, successions, queries, versionSkip), this);
             for (TableRow row : List.copyOf(tables.changed())) {
                 if (row.shard() >= 0 && row.shard() != number) {
                     tables.release(row.key());

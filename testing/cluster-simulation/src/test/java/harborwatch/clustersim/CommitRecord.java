@@ -47,6 +47,7 @@ final class CommitRecord {
     /** Those that lost records were forwarding. The shard that saved them still takes them for repeats. */
     final Set<ObservationId> mayBeLost = new HashSet<>();
 
+    final AlertRecord alerts = new AlertRecord();
     final TrackTable tracks = new TrackTable();
     final TableRecord tables = new TableRecord();
     final Set<Long> everShown = new LinkedHashSet<>();
@@ -111,6 +112,7 @@ final class CommitRecord {
         digest = 31 * digest + commit.entry().hashCode();
         checkLineage(commit.lineage());
         checkTracks(commit);
+        alerts.onCommit(commit);
         tables.onCommit(commit);
         scorer.published(commit.tracks(), commit.lineage(), Math.min(commit.logTime(), clocks.trueTimeMs()));
         noteLedger(commit.shard(), commit.ledger());

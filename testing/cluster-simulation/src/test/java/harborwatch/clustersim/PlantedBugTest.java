@@ -25,6 +25,27 @@ class PlantedBugTest {
 
     static final List<Bug> BUGS = List.of(
             new Bug(
+                    "a new worker forgets its alerts",
+                    "alerts/Watch.java",
+                    "tables.rows(Table.CASES).forEach(row -> cases.load(row.key()));",
+                    "",
+                    "ONE_ALERT|TRUE_ANSWERS",
+                    "runWithDistress"),
+            new Bug(
+                    "a cancellation is not remembered",
+                    "alerts/Cancellations.java",
+                    "tables.put(TableRow.onShard(keyOf(news.identity()), shard, payload));",
+                    "",
+                    "ONE_ALERT",
+                    "runWithDistress"),
+            new Bug(
+                    "an acknowledgement is not saved",
+                    "alerts/Actions.java",
+                    "on.alert.acknowledged = new Mark(act.by(), nowMs);",
+                    "",
+                    "ALERTS_LAST",
+                    "runWithDistress"),
+            new Bug(
                     "counters carry on from where a rewound log ends",
                     "stream/shard/Resumption.java",
                     "outageMs < SHORTEST_OUTAGE_MS ? 0 : outageMs",

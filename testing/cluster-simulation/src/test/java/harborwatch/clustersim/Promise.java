@@ -14,6 +14,8 @@ enum Promise {
     STAYS_LIVE,
     FRESH_READS,
     SHOWN_ONCE,
+    ONE_ALERT,
+    ALERTS_LAST,
     SETTLES,
     ROWS_KEPT,
     RECOVERS;

@@ -141,7 +141,7 @@ final class SensorClients {
                 batch.lonE7[0]);
     }
 
-    private void send(Observations batch) {
+    void send(Observations batch) {
         var attempt = new Attempt(batch);
         open.add(attempt);
         Host host = cluster.anyHost();

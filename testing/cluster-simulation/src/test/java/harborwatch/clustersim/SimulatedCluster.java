@@ -111,8 +111,21 @@ final class SimulatedCluster {
 
     /** Mostly three nodes; sometimes four, where not every node has every shard, or five. */
     static CommitRecord runSmall(long seed) {
+        return small(seed).run();
+    }
+
+    static CommitRecord runWithDistress(long seed) {
+        SimulatedCluster cluster = small(seed);
+        var coastguard = new Coastguard(cluster);
+        cluster.scheduler.after(FAULTS_MS + RECOVERY_MS, coastguard::goOffDuty);
+        CommitRecord record = cluster.run();
+        coastguard.judge();
+        return record;
+    }
+
+    private static SimulatedCluster small(long seed) {
         int nodes = List.of(3, 3, 3, 4, 5).get(Math.floorMod(seed, 5));
-        return new SimulatedCluster(seed, nodes, 4, 30, true).run();
+        return new SimulatedCluster(seed, nodes, 4, 30, true);
     }
 
     /** Shards with many tracks take some seconds over storing a minute of history, and those with few do not. */

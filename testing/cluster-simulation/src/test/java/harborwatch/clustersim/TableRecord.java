@@ -67,12 +67,14 @@ final class TableRecord {
                     Promise.ROWS_KEPT,
                     "%s left in no transfer",
                     key);
-            inTransit.put(
-                    key,
-                    new Sent(
-                            Objects.requireNonNull(row),
-                            commit.shard(),
-                            commit.position().sequence()));
+            if (isCounting(key)) {
+                inTransit.put(
+                        key,
+                        new Sent(
+                                Objects.requireNonNull(row),
+                                commit.shard(),
+                                commit.position().sequence()));
+            }
         }
     }
 

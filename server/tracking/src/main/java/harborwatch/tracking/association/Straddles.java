@@ -191,8 +191,8 @@ final class Straddles {
         boolean liesBetween =
                 gate.distanceSquared < FITTING_SQUARED && gain > BETTER_SQUARED && (isPlain || room.allowsLong(track));
         // A few unfused scans draw a track towards one end.
-        boolean hasSlid = Hull.hasEndsApart(track, span.length(), plot.timeMs)
-                && residual.length() < SLID_SHARE * span.length();
+        boolean hasSlid =
+                Hull.hasEndsApart(track, span.length(), plot.timeMs) && residual.length() < SLID_SHARE * span.length();
         boolean liesEvenly = isLoneCasualty && residual.length() < EVEN_SHARE * span.length();
         if (!(liesBetween || hasSlid || isBlurred || liesEvenly)
                 || Casualties.excludes(track, plot)

@@ -11,8 +11,6 @@ import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.Part;
-import harborwatch.tracking.geometry.Numbers;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
@@ -25,8 +23,6 @@ import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.LinkedHashSet;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -52,7 +48,6 @@ public final class Edges {
     private static final int MOST_HANDOFFS_PER_STEP = 2_000;
 
     private static final int MOST_FORWARDED_PER_STEP = 15_000;
-
 
     public final Ghosts ghosts;
 

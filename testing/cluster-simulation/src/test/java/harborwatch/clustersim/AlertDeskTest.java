@@ -1,0 +1,237 @@
+package harborwatch.clustersim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Cells;
+import harborwatch.model.Condition;
+import harborwatch.model.Correction;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertCommand.Hear;
+import harborwatch.model.alert.AlertCommand.Restore;
+import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.AlertOutcome;
+import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Priority;
+import harborwatch.model.alert.Signal;
+import harborwatch.stream.gateway.UnavailableException;
+import harborwatch.stream.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How a gateway's commands find their shards, with real workers and trackers. */
+final class AlertDeskTest {
+    private static final String SHIP = "mmsi:240000123";
+    private static final String OTHER = "mmsi:240000456";
+    private static final int LAT_E7 = 100_000_000;
+
+    private record Boat(String identity, int latE7) {}
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 30);
+    private final AlertRecord alerts = cluster.record.alerts;
+    private final List<Boat> boats = new ArrayList<>();
+    private long lastSeq;
+
+    AlertDeskTest() {
+        cluster.sensors.stop();
+        cluster.hosts.forEach(Host::start);
+        cluster.scheduler.runFor(5_000);
+        cluster.scheduler.every(1_000, () -> boats.forEach(boat -> cluster.sensors.send(fixOf(boat))));
+    }
+
+    @Test
+    void aCallIsListedUntilItsCraftHasATrackAndThenIsThatTracksAlert() {
+        assertThat(say(Signal.Type.CALL, SHIP).result()).isEqualTo(Result.LISTED);
+
+        long track = launch(SHIP, awayFromHome());
+        assertThat(alerts.newest.values()).singleElement().matches(alert -> alert.track() == track);
+        assertThat(emergencyOf(track)).isEqualTo(Emergency.DISTRESS);
+        assertThat(say(Signal.Type.CALL, SHIP).result()).isEqualTo(Result.PLACED);
+
+        assertThat(say(Signal.Type.CANCELLATION, SHIP).result()).isEqualTo(Result.OVER);
+        assertThat(emergencyOf(track)).isEqualTo(Emergency.NONE);
+        assertThat(alerts.newest.values()).singleElement().matches(alert -> !alert.isActive());
+    }
+
+    @Test
+    void aCallFindsATrackByWhatItSendsThoughASupervisorHasRenamedOrRemovedIt() {
+        long renamed = launch(SHIP, LAT_E7);
+        correct(Correction.Action.IDENTIFY, renamed, LAT_E7, "mmsi:240000789");
+        launch(OTHER, LAT_E7 + 1_000_000);
+        correct(Correction.Action.END, trackOf(OTHER), LAT_E7 + 1_000_000, null);
+
+        assertThat(alertOf(say(Signal.Type.CALL, SHIP)).track()).isEqualTo(renamed);
+        long removed = alertOf(say(Signal.Type.CALL, OTHER)).track();
+        say(Signal.Type.CANCELLATION, "mmsi:240000789");
+
+        assertThat(emergencyOf(renamed)).isEqualTo(Emergency.NONE);
+        assertThat(emergencyOf(removed)).isEqualTo(Emergency.DISTRESS);
+        assertThat(rows().isOnScreen(cluster.record.tracks.rowOf(removed))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancellationThatEitherOfTwoShipsMayHaveSentEndsNoAlert(boolean isRenamed) {
+        launch(SHIP, LAT_E7);
+        long second = launch(isRenamed ? OTHER : SHIP, LAT_E7 + 2_000_000);
+        if (isRenamed) {
+            correct(Correction.Action.IDENTIFY, second, LAT_E7 + 2_000_000, SHIP);
+        }
+
+        assertThat(say(Signal.Type.CALL, SHIP).result()).isEqualTo(Result.PLACED);
+        assertThat(say(Signal.Type.CANCELLATION, SHIP).result()).isEqualTo(Result.AMBIGUOUS);
+        assertThat(alerts.newest.values()).hasSize(2).allMatch(Alert::isActive);
+    }
+
+    @Test
+    void aTrackThatOnlyACallHasStartedIsNoSecondShip() {
+        launch(SHIP, LAT_E7);
+        Observations wrongPlace = fixOf(new Boat(SHIP, LAT_E7 + 2_000_000));
+        wrongPlace.condition[0] = Condition.with(Condition.NONE, Emergency.DISTRESS);
+        cluster.sensors.send(wrongPlace);
+        cluster.scheduler.runFor(1_000);
+
+        assertThat(say(Signal.Type.CALL, SHIP).result()).isEqualTo(Result.PLACED);
+        assertThat(say(Signal.Type.CANCELLATION, SHIP).result()).isEqualTo(Result.OVER);
+        assertThat(alerts.newest.values()).singleElement().matches(alert -> !alert.isActive());
+    }
+
+    @Test
+    void aSilentShardHoldsUpNoCallAndItsAlertTakesOverLater() {
+        int latE7 = awayFromHome();
+        launch(SHIP, latE7);
+        Alert first = alertOf(say(Signal.Type.CALL, SHIP));
+        cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(latE7);
+
+        Alert second = alertOf(say(Signal.Type.CALL, SHIP));
+        assertThat(submit(acknowledge(first)).exceptionNow()).isInstanceOf(UnavailableException.class);
+        cluster.isLost = _ -> false;
+
+        assertThat(alerts.survivorOf(second.id()).id()).isEqualTo(first.id());
+        assertThat(alertOf(outcomeOf(acknowledge(second)))).matches(alert -> alert.id() == first.id());
+        assertThat(alerts.survivorOf(first.id()).acknowledged()).isNotNull();
+    }
+
+    @Test
+    void aCancellationReachesAShardThatDidNotAnswerForIt() {
+        int latE7 = awayFromHome();
+        long track = launch(SHIP, latE7);
+        say(Signal.Type.CALL, SHIP);
+        cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(latE7);
+
+        assertThat(say(Signal.Type.CANCELLATION, SHIP).result()).isEqualTo(Result.OVER);
+        assertThat(emergencyOf(track)).isEqualTo(Emergency.NONE);
+    }
+
+    @Test
+    void anAlertOfABackupIsUnknownUntilItIsRestoredAndNoLaterAlertTakesItsId() {
+        var stored = new AlertDraft(1 << 12 | 2, Cause.DISTRESS, Priority.EMERGENCY, 1, new Alert.Origin(2, 9, 1));
+        stored.emergency = Emergency.SART;
+        stored.identity = OTHER;
+        assertThat(outcomeOf(acknowledge(stored.toAlert())).result()).isEqualTo(Result.UNKNOWN);
+
+        outcomeOf(new Restore(stored.toAlert()));
+        outcomeOf(acknowledge(stored.toAlert()));
+        assertThat(alertOf(outcomeOf(new Restore(stored.toAlert()))).acknowledged())
+                .isNotNull();
+
+        IntStream.range(0, 12).forEach(craft -> say(Signal.Type.CALL, "uas:" + craft));
+        assertThat(alerts.newest).hasSize(13);
+    }
+
+    private AlertOutcome say(Signal.Type type, String identity) {
+        long nowMs = cluster.scheduler.nowMs();
+        Emergency emergency = type == Signal.Type.CALL ? Emergency.DISTRESS : Emergency.NONE;
+        return outcomeOf(new Hear(new Signal(type, emergency, "dsc", identity, nowMs, nowMs, null, null), "feed"));
+    }
+
+    private static Act acknowledge(Alert seen) {
+        return new Act(Action.ACKNOWLEDGE, seen.id(), seen.version(), "north", null);
+    }
+
+    private AlertOutcome outcomeOf(AlertCommand command) {
+        return submit(command).resultNow().getFirst();
+    }
+
+    private CompletableFuture<List<AlertOutcome>> submit(AlertCommand command) {
+        var outcomes = Objects.requireNonNull(cluster.host(1).process())
+                .router
+                .alerts()
+                .submit(List.of(command));
+        cluster.scheduler.runFor(5_000);
+        return outcomes;
+    }
+
+    private long launch(String identity, int latE7) {
+        boats.add(new Boat(identity, latE7));
+        cluster.scheduler.runFor(8_000);
+        return IntStream.range(0, rows().size())
+                .filter(row -> rows().isOnScreen(row) && Math.abs(rows().latE7(row) - latE7) < 1_000)
+                .mapToLong(rows()::id)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private long trackOf(String identity) {
+        return rows().id(IntStream.range(0, rows().size())
+                .filter(row -> rows().identity(row) == Identity.keyOf(identity))
+                .findFirst()
+                .orElseThrow());
+    }
+
+    private void correct(Correction.Action action, long track, int latE7, @Nullable String identity) {
+        var target = new Correction.Target(track, shardAt(latE7));
+        cluster.sensors.send(new Correction(action, target, Correction.Target.NONE, identity)
+                .toObservation("test", ++lastSeq, cluster.scheduler.nowMs(), latE7, 0));
+        cluster.scheduler.runFor(2_000);
+    }
+
+    private Observations fixOf(Boat boat) {
+        var fix = new Observations();
+        int row = fix.add("ais", ++lastSeq, cluster.scheduler.nowMs(), boat.latE7, 0);
+        fix.setIdentity(row, boat.identity);
+        fix.errM[row] = 5;
+        fix.speedMps[row] = 0;
+        fix.courseDeg[row] = 0;
+        return fix;
+    }
+
+    /** A latitude on another shard than the one that the ship's identity picks. */
+    private int awayFromHome() {
+        int home = cluster.foundingCells.ownerOf(Cells.leafFor(Identity.keyOf(SHIP)));
+        return IntStream.iterate(LAT_E7, latE7 -> latE7 + 100_000)
+                .filter(latE7 -> shardAt(latE7) != home)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private int shardAt(int latE7) {
+        return cluster.foundingCells.ownerOf(Cells.leafAt(latE7, 0));
+    }
+
+    private Emergency emergencyOf(long track) {
+        return Condition.emergency(rows().condition(cluster.record.tracks.rowOf(track)));
+    }
+
+    private TrackRows rows() {
+        return cluster.record.tracks.rows();
+    }
+
+    private static Alert alertOf(AlertOutcome outcome) {
+        return Objects.requireNonNull(outcome.alert());
+    }
+}
