@@ -5,6 +5,7 @@ import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
+import harborwatch.model.Sources;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -240,6 +241,8 @@ final class AreaScan {
         row.setHead(0, last.version(0), last.status(0), last.kind(0), last.flags(0) & ~TrackRows.FLAG_COASTING);
         float altM = point.altM() == Point.NO_ALTITUDE ? Float.NaN : point.altM();
         row.setPosition(0, point.time(), point.latE6() * 10, point.lonE6() * 10, last.errM(0), altM);
+        // Only a minute's last update says when its track was heard and seen.
+        Sources.set(row, 0, Sources.NEVER, Sources.NEVER, false);
         row.setVelocity(0, point.eastDmps() / 10f, point.northDmps() / 10f);
         long identity = point.identity() == null ? Identity.NONE : Identity.keyOf(point.identity());
         row.setIdentity(0, identity, Identity.needsText(identity) ? point.identity() : null);

@@ -14,6 +14,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.SearchText.Match;
+import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import java.io.IOException;
@@ -174,6 +175,26 @@ class HistoryTest {
         for (long stepMs : new long[] {1, 1_000, 2_000}) {
             assertThat(seconds(playback(Bbox.WORLD, 0, 80, stepMs).tracks().getFirst()))
                     .isEqualTo(even);
+        }
+    }
+
+    @Test
+    void theNewestUpdateSaysWhenItsTrackWasHeardAndAnEarlierMomentClaimsNothing() {
+        run(
+                30,
+                now -> Sources.set(
+                        node.shards.get(0).updates, sail(0, 7, now), START + 3_000, START + now * 1_000L, now > 20));
+
+        for (int wait : new int[] {0, 120}) {
+            run(wait, _ -> {});
+            TrackRows newest = trail(7).orElseThrow().track().last();
+            assertThat(Sources.heardMs(newest, 0)).isEqualTo(START + 3_000);
+            assertThat(Sources.seenMs(newest, 0)).isEqualTo(START + 29_000);
+            assertThat(Sources.haveParted(newest, 0)).isTrue();
+            TrackRows earlier =
+                    playback(Bbox.WORLD, 0, 10, 1).tracks().getFirst().last();
+            assertThat(Sources.heardMs(earlier, 0)).isEqualTo(Sources.NEVER);
+            assertThat(Sources.haveParted(earlier, 0)).isFalse();
         }
     }
 

@@ -122,6 +122,7 @@ public final class TrackRows {
     public int addPublished(TrackRows source, int sourceRow) {
         int row = add(source.id(sourceRow));
         System.arraycopy(source.words, sourceRow * WORDS, words, row * WORDS, SURVIVOR);
+        words[row * WORDS + MARKS] = source.words[sourceRow * WORDS + MARKS] & Sources.BITS;
         identityText[row] = source.identityText[sourceRow];
         setMergedInto(row, source.status(sourceRow) == Status.MERGED ? source.mergedInto(sourceRow) : 0);
         return row;

@@ -28,9 +28,9 @@ record StoredName(long heardMs, long heldMinute, String holder, String text) {
         this(heardMs, minuteOf(heardMs), holder, text);
     }
 
-    /** Null if there is no value. One in a later release's format is an error, or the name would seem lost and be overwritten. */
+    /** Null if the value is no name. One in a later release's format is an error, or the name would seem lost and be overwritten. */
     static @Nullable StoredName decode(@Nullable String value) {
-        if (value == null) {
+        if (value == null || value.isEmpty() || !Character.isDigit(value.charAt(0))) {
             return null;
         }
         if (value.startsWith("1")) {
