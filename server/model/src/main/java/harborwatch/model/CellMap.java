@@ -50,6 +50,14 @@ public final class CellMap {
         return foundingShards;
     }
 
+    /** Each shard that may own a cell, once. */
+    public IntStream owners() {
+        return Arrays.stream(owners)
+                .distinct()
+                .flatMap(owner -> owner == HASHED ? IntStream.range(0, foundingShards) : IntStream.of(owner))
+                .distinct();
+    }
+
     /** All that is not hashed, in order. */
     public List<Run> assigned() {
         return IntStream.range(0, starts.length)

@@ -1,5 +1,7 @@
 package harborwatch.tracking;
 
+import java.util.stream.IntStream;
+
 /** How the world is divided between this tracker and its neighbours, which are known by number. */
 public interface Territory {
     /** The whole Earth, for a tracker with no neighbours. */
@@ -12,6 +14,11 @@ public interface Territory {
         @Override
         public int ownerAt(int latE7, int lonE7) {
             return 0;
+        }
+
+        @Override
+        public IntStream others() {
+            return IntStream.empty();
         }
 
         @Override
@@ -30,6 +37,9 @@ public interface Territory {
 
     /** Whether the answer is {@link #self} is exact. Which neighbour it is can be out of date. */
     int ownerAt(int latE7, int lonE7);
+
+    /** Those who own any cells, however far away. */
+    IntStream others();
 
     /** False while parcels to the neighbour are not being taken. They would wait, and their tracks with them. */
     boolean isReachable(int neighbour);

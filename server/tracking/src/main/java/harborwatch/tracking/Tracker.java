@@ -16,6 +16,7 @@ import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Updater;
+import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
@@ -55,6 +56,7 @@ public final class Tracker implements Tracking {
     private final OwnFleet fleet;
     private final Edges edges;
     private final Lifecycle lifecycle;
+    private final Rivalry rivalry;
     private final LateReports lateReports;
     private final Budget budget;
     private final Room room;
@@ -85,6 +87,7 @@ public final class Tracker implements Tracking {
         budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, queue, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, vigilance, doubleOdds, clock);
+        rivalry = new Rivalry(tracks, changes);
         lateReports = new LateReports(tracks, changes, clock);
         var calibration = new Calibration(tracks, clock);
         var updater = new Updater(tracks, changes, edges, lifecycle, calibration, lateReports, clock);
@@ -271,7 +274,10 @@ public final class Tracker implements Tracking {
             return;
         }
         lateReports.review(track);
-        lifecycle.review(track);
+        rivalry.review(track);
+        if (tracks.holds(track)) {
+            lifecycle.review(track);
+        }
         if (isOurs(track)) {
             corrections.review(track);
         }

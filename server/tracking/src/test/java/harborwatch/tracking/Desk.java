@@ -356,6 +356,11 @@ final class Desk {
                     }
 
                     @Override
+                    public IntStream others() {
+                        return IntStream.range(0, trackers.size()).filter(other -> other != number);
+                    }
+
+                    @Override
                     public boolean isReachable(int neighbour) {
                         return neighbour != down;
                     }

@@ -8,6 +8,7 @@ import harborwatch.tracking.Territory;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A worker's view of who owns what: its own map decides what is its own, and the cluster's hint names the rest. */
@@ -74,6 +75,11 @@ final class ShardTerritory implements Territory {
         }
         int hinted = hint.ownerOf(leaf);
         return hinted == shard ? lastKnown : hinted;
+    }
+
+    @Override
+    public IntStream others() {
+        return hint.owners().filter(other -> other != shard);
     }
 
     @Override

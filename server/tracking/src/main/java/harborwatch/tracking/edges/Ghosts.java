@@ -39,7 +39,7 @@ public final class Ghosts {
     /** It keeps its object off the screen, for as long as its course says where that is. */
     private static final long SUPPRESSED_ORPHAN_LIFE_MS = 60_000;
 
-    private static final int FORMAT = 6;
+    private static final int FORMAT = 7;
 
     private static final int MOST_GHOSTS = 250_000;
     private static final long NAMESAKE_SEARCH_MS = 12_000;
@@ -59,6 +59,7 @@ public final class Ghosts {
     private final AwakeClock clock;
     private final RowCodec codec;
     private final Counterparts counterparts;
+    private final Inquiries inquiries;
     private final SortedMap<Integer, Message> messages = new TreeMap<>();
     private final List<Track> announced = new ArrayList<>();
     private final Position place = new Position();
@@ -71,6 +72,7 @@ public final class Ghosts {
         /** For each suppressed track of the neighbour's whose survivor has moved on: its id, and that one's id and shard. */
         final LongArrayList redirections = new LongArrayList();
 
+        final LongArrayList asked = new LongArrayList();
         final TrackRows rows = new TrackRows();
         final ByteWriter renewals = new ByteWriter();
         long radarsToldAwakeMs;
@@ -86,6 +88,7 @@ public final class Ghosts {
         this.clock = clock;
         codec = new RowCodec(tracks);
         counterparts = new Counterparts(tracks);
+        inquiries = new Inquiries(tracks);
     }
 
     /** Has the track's ghosts sent at the end of this step, and not only at its next review. */
@@ -98,13 +101,15 @@ public final class Ghosts {
 
     /** Returns false if there is nobody to ask. A neighbour that has the identity too sends a ghost back. */
     public boolean askForNamesakes(Track track) {
+        inquiries.consider(track);
         send(track, audienceOf(track), REVIEW_MS);
         return track.shownTo.length > 0;
     }
 
     /** Call it after each review of one of our tracks, with the longest time to the next. */
     public void renew(Track track, long restMs) {
-        int[] audience = audienceOf(track);
+        inquiries.consider(track);
+        int[] audience = inquiries.withRivals(track, audienceOf(track));
         if (track.isLive()
                 || track.isSuppressed()
                 || clock.awakeMs() + restMs - REVIEW_MS / 2 > track.renewalAwakeMs
@@ -137,6 +142,12 @@ public final class Ghosts {
         for (int left = in.getCount(); left > 0; left--) {
             redirect(tracks.withId(in.getLong()), in.getLong(), (int) in.getLong());
         }
+        for (int left = in.getCount(); left > 0; left--) {
+            Track holder = inquiries.answer(in.getLong());
+            if (holder != null) {
+                write(holder, neighbour, HIDDEN_RENEWAL_MS);
+            }
+        }
         TrackRows rows = TrackRows.readWhole(in);
         fetchKnown(rows);
         for (int row = 0; row < rows.size(); row++) {
@@ -159,13 +170,20 @@ public final class Ghosts {
         for (Track track : announced) {
             track.isAnnounced = false;
             if (tracks.holds(track) && !track.isGhost()) {
-                send(track, audienceOf(track), Math.max(REVIEW_MS, tracks.timers.leftMs(track)));
+                send(
+                        track,
+                        inquiries.withRivals(track, audienceOf(track)),
+                        Math.max(REVIEW_MS, tracks.timers.leftMs(track)));
             }
         }
         announced.clear();
+        long[] asked = inquiries.take();
+        if (asked.length > 0) {
+            territory.others().forEach(other -> messageFor(other).asked.addElements(0, asked));
+        }
         var taken = new TreeMap<Integer, byte[]>();
         messages.forEach((neighbour, message) -> {
-            if (message.rows.size() + message.withdrawn.size() + message.redirections.size() > 0
+            if (message.rows.size() + message.withdrawn.size() + message.redirections.size() + message.asked.size() > 0
                     // A neighbour can get a misaligned radar's plots of ships that are far from its edge.
                     || (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS && sensors.isAnyTurned())) {
                 taken.put(neighbour, seal(message));
@@ -325,6 +343,8 @@ public final class Ghosts {
         message.withdrawn.forEach(out::putLong);
         out.putVarint(message.redirections.size() / 3);
         message.redirections.forEach(out::putLong);
+        out.putVarint(message.asked.size());
+        message.asked.forEach(out::putLong);
         message.rows.writeWhole(out);
         out.putBytes(message.renewals.view());
         if (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS) {
@@ -333,6 +353,7 @@ public final class Ghosts {
         }
         message.withdrawn.clear();
         message.redirections.clear();
+        message.asked.clear();
         message.rows.clear();
         message.renewals.clear();
         return out.toBytes();

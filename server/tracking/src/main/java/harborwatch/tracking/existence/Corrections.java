@@ -325,6 +325,10 @@ public final class Corrections {
         if (!sharesAlarm(track, survivor)) {
             takeBackName(track, survivor);
         }
+        if (survivor != null) {
+            // The tracker must not merge at once what a supervisor has just called two.
+            track.distinctUntilMs = survivor.distinctUntilMs = clock.nowMs() + Tracing.DISTINCT_MS;
+        }
         track.removal = null;
         track.status = Status.LIVE;
         track.wasEverLive = true;

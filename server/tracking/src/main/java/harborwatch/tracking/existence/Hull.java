@@ -143,7 +143,7 @@ public final class Hull {
     }
 
     /** How far from the track its echoes can lie. */
-    static double reachM(Track ship) {
+    public static double reachM(Track ship) {
         if (Outline.lengthM(ship.outline) == 0) {
             return HALF_LONGEST_M;
         }
@@ -169,7 +169,7 @@ public final class Hull {
         return covers(ship, gap, slack, false);
     }
 
-    static boolean covers(Track ship, Measurement gap, double slack, boolean maySlew) {
+    public static boolean covers(Track ship, Measurement gap, double slack, boolean maySlew) {
         double errorM = slack * ERRORS * Math.min(Math.sqrt((gap.ee + gap.nn) / 2), LARGEST_ERROR_M);
         if (reachM(ship) == 0 || gap.length() > reachM(ship) + errorM) {
             return false;

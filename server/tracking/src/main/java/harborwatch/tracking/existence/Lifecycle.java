@@ -461,7 +461,9 @@ public final class Lifecycle {
         flag(track, quietMs);
         if (quietMs > longestShownQuietMs(track)
                 || Identities.outrunsItsShip(track)
-                || (!supportedByFixes && hasLostItsObject(track, quietMs))
+                || (!supportedByFixes
+                        && !Identities.restsOnTime(track, clock.nowMs())
+                        && hasLostItsObject(track, quietMs))
                 || isPastFinding(track, quietMs)
                 || (track.isLoneFix() && !isProven(track))) {
             track.score = (float) Math.min(track.score, Score.TO_SHOW / 2);

@@ -25,7 +25,7 @@ final class Tracing {
     private static final long UNSEEN_MS = 50_000;
 
     private static final long DOWNTIME_MS = 30_000;
-    private static final long DISTINCT_MS = 20_000;
+    static final long DISTINCT_MS = 20_000;
     private static final double ERRORS = 3;
     private static final double AT_ANCHOR_INTERVAL_S = 60;
     /** Of the way that a ship makes unseen, it may end up this much off its course. */

@@ -7,6 +7,7 @@ import harborwatch.tracking.existence.Score;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.state.Track;
 import java.util.Arrays;
 
@@ -213,7 +214,8 @@ public final class Filters {
      * move, so it wanders until it lands on a ship that has no track, or on one that has and is merged.
      */
     private static double stillDrift(Track track) {
-        return STILL_DRIFT_M2_PER_S + SEEKING_M2_PER_S * Score.shortOfTop(track);
+        return STILL_DRIFT_M2_PER_S
+                + (Identities.restsOnTime(track, track.timeMs) ? 0 : SEEKING_M2_PER_S * Score.shortOfTop(track));
     }
 
     /** Loads the models, each mixed with what may have turned into it, and their prior probabilities. */

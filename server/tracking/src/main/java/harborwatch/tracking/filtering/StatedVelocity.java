@@ -31,6 +31,7 @@ public final class StatedVelocity {
     private float allowedM;
     private int excesses;
     private boolean isBelied;
+    private int print;
 
     /** For a track whose velocities another tracker has found false. */
     public static StatedVelocity belied(Track track) {
@@ -61,6 +62,9 @@ public final class StatedVelocity {
         if (seconds <= 0) {
             return;
         }
+        // One that is the very same as the last may have stuck, and gets no benefit of the doubt.
+        boolean isRepeated = report.velocityPrint == print && report.speedMps > Motion.ANCHORED_MPS;
+        print = report.velocityPrint;
         if (seconds < LONGEST_GAP_S) {
             way.between(latE7, lonE7, report.position.latE7, report.position.lonE7);
             double east = report.velocity.east;
@@ -72,7 +76,7 @@ public final class StatedVelocity {
             allowedM =
                     (float) (kept * allowedM + seconds * (LEEWAY_MPS + LEEWAY_SHARE * report.speedMps + changeMps / 2));
             // Once it is belied, it must fit well to be believed again.
-            double limitM = (allowedM + marginM(report)) / (isBelied ? 2 : 1);
+            double limitM = (allowedM + marginM(report)) / (isBelied || isRepeated ? 2 : 1);
             // One wild fix is undone by the next. A plot has passed a gate.
             excesses = driftEast * driftEast + driftNorth * driftNorth > limitM * limitM
                     ? Math.min(excesses + (report.hasIdentity() ? 1 : 2), 2)

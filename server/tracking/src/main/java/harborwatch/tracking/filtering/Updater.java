@@ -116,6 +116,7 @@ public final class Updater {
             advance(track, report, contest);
         }
         if (!report.hasIdentity()) {
+            track.sight.note(report);
             crossedPairs.weigh(track, report);
         }
     }
@@ -183,10 +184,10 @@ public final class Updater {
         if (report.hasVelocity()) {
             boolean wasBelieved = track.believesVelocities();
             statedVelocityOf(track).weigh(report, way);
+            if (wasBelieved && !track.believesVelocities()) {
+                tracks.filters.loosen(track, report.errorM, Filters.LOOSE_MPS + report.speedMps);
+            }
             if (!track.believesVelocities()) {
-                if (wasBelieved) {
-                    tracks.filters.loosen(track, report.errorM, Filters.LOOSE_MPS + report.speedMps);
-                }
                 report.velocity.at(0, 0).spread(0, 0, 0);
             }
         }
@@ -239,6 +240,9 @@ public final class Updater {
             edges.forward(report, track);
         } else {
             changes.apply(track, report);
+            if (!report.hasIdentity() && report.explainedBy == track) {
+                track.sight.note(report);
+            }
         }
     }
 

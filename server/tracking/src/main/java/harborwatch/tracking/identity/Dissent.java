@@ -76,12 +76,12 @@ public record Dissent(Course origin, Course first, Course last, Proof proof, Tra
     }
 
     /** False if the fixes began too far off for the track's own object to have sent them. */
-    boolean isWithinReach() {
+    boolean isWithinReach(double unaccountedS) {
         double paceMps = Math.max(LEAST_PACE_MPS, Math.max(origin.speedMps(), last.speedMps()));
         return new Offset()
                         .between(origin.latE7(), origin.lonE7(), first.latE7(), first.lonE7())
                         .length()
-                < PACE_MARGIN * paceMps * secondsBetween(origin, first) + marginM(origin, first);
+                < PACE_MARGIN * paceMps * (secondsBetween(origin, first) + unaccountedS) + marginM(origin, first);
     }
 
     /** True if an object on one course could have come to be on the other, by a smooth turn or change of speed. */
@@ -89,13 +89,9 @@ public record Dissent(Course origin, Course first, Course last, Proof proof, Tra
         double seconds = (to.timeMs() - from.timeMs()) * 1e-3;
         double speedMps = Math.max(from.speedMps(), to.speedMps());
         double changeMps = Math.hypot(to.eastMps() - from.eastMps(), to.northMps() - from.northMps());
-        Offset way = new Offset().between(from.latE7(), from.lonE7(), to.latE7(), to.lonE7());
-        double missM = Math.hypot(
-                way.east - (from.eastMps() + to.eastMps()) * seconds / 2,
-                way.north - (from.northMps() + to.northMps()) * seconds / 2);
         double turnedMps = Math.min(changeMps, Math.min(speedMps / 2, Motion.swerveM(speedMps, seconds) / seconds));
         return seconds > 0
-                && missM
+                && Route.missM(from, to)
                         < marginM(from, to)
                                 + MISTIMING_S * speedMps
                                 + (OFF_COURSE_SHARE * speedMps + turnedMps / 2) * seconds;
@@ -111,7 +107,7 @@ public record Dissent(Course origin, Course first, Course last, Proof proof, Tra
                 fix.errorM);
     }
 
-    private static Course madeGood(Course from, Course to) {
+    static Course madeGood(Course from, Course to) {
         Offset way = new Offset().between(from.latE7(), from.lonE7(), to.latE7(), to.lonE7());
         double seconds = secondsBetween(from, to);
         return new Course(

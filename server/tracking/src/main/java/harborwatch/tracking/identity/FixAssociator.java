@@ -11,6 +11,7 @@ import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Antennas;
 import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.filtering.Updater;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Decides which track a report with an identity belongs to. Each is decided alone, by the rules of {@link Identities}. */
 public final class FixAssociator {
     private static final double GOOD_FIT_SQUARED = 6;
+    private static final int HITS_TO_LEAD = 5;
+    private static final double REJOINED_SQUARED = 12;
     private static final double HOLDER_GATE_SQUARED = 60;
     private static final double SAME_IDENTITY_BONUS = 8;
     /** How far off a fix may be, unless it comes from a ship's satellite receiver. */
@@ -43,6 +46,8 @@ public final class FixAssociator {
     private final Gate gate;
     private final Antennas antennas;
     private final LastWord lastWord;
+    private final Rivalry rivalry;
+    private final Stations stations;
     private final CorrectedCallers correctedCallers;
     private final Contest contest = new Contest();
     private boolean isRelayed;
@@ -59,12 +64,17 @@ public final class FixAssociator {
         antennas = new Antennas(tracks);
         correctedCallers = new CorrectedCallers(tracks, edges);
         lastWord = new LastWord(tracks, changes, updater);
+        rivalry = new Rivalry(tracks, changes);
+        stations = new Stations(tracks, changes);
     }
 
     public void associate(Report fix, double newTrackCost) {
         Track corrected = correctedCallers.find(fix);
         if (corrected != null) {
             updater.list(corrected, fix);
+            return;
+        }
+        if (isFrozen(fix) || isAtAStation(fix)) {
             return;
         }
         isRelayed = isSurelyOld = false;
@@ -81,7 +91,9 @@ public final class FixAssociator {
         Course fixBefore = track == null ? null : track.transponder.fix;
         if (track == null) {
             track = births.start(fix, contest.unopposed(0));
+            rivalry.noteBirth(track, fix, gate.candidates(fix));
         } else if (!isRelayed) {
+            rivalry.noteTurn(track, fix);
             updater.apply(track, fix, contest.unopposed(Score.IDENTITY_EVIDENCE));
             hearIfBehind(track, fix);
         } else if (!track.isGhost() || ((fix.signals() || fix.cancels()) && edges.mayTake(track, fix))) {
@@ -92,9 +104,46 @@ public final class FixAssociator {
             // Its owner did not hear the first reception, and would take this one for news.
             births.startAndEnd(fix);
         }
+        rivalry.reviewAround(track);
         if (!fix.cancels() && !track.isGhost() && !isSurelyOld) {
             lastWord.review(fix, track, fixBefore);
         }
+    }
+
+    /** Lists a fix that repeats an old position on the track that scans have seen go on, and then returns true. */
+    private boolean isFrozen(Report fix) {
+        for (Track holder = tracks.holders.first(fix.identity); holder != null; holder = holder.nextWithIdentity) {
+            if (FrozenFixes.repeats(holder, fix) && edges.mayTake(holder, fix) && FrozenFixes.isBelied(holder, fix)) {
+                updater.list(holder, fix);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Applies the fix of a craft that rests among others with its identity, and then returns true. */
+    private boolean isAtAStation(Report fix) {
+        if (!Stations.mayBeAtRest(fix)) {
+            return false;
+        }
+        long intervalMs = stations.visit(fix);
+        Track track = intervalMs > 0 ? births.start(fix, contest.unopposed(0)) : stations.restingAt(fix);
+        if (track == null || !edges.mayTake(track, fix)) {
+            return false;
+        }
+        if (intervalMs == 0) {
+            updater.apply(track, fix, contest.unopposed(Score.IDENTITY_EVIDENCE));
+        } else if (tracks.holds(track)) {
+            track.transponder.isShared = true;
+            track.transponder.intervalS = intervalMs * 1e-3f;
+            track.hits = Tuning.CONVERGED_HITS;
+            track.score = (float) Score.TO_SHOW;
+            updater.overrule(track, fix, 0, 0, square(Tuning.AT_REST_MPS));
+        }
+        if (!track.isGhost()) {
+            Steadiness.noteFix(track, fix);
+        }
+        return true;
     }
 
     /** The track of a call or a cancellation whose position fits none. That may be old, so it moves no track. */
@@ -146,10 +195,23 @@ public final class FixAssociator {
         double least = Gate.NO_FIT;
         boolean fitsWell = false;
         for (Track holder = first; holder != null; holder = holder.nextWithIdentity) {
+            // Two wild fixes can seem to lead the true ones.
+            boolean isSettled = holder.hits >= HITS_TO_LEAD || !holder.mayHaveNamesake;
+            if (isSettled && !Identities.isEcho(holder, fix) && Relays.lags(holder, fix)) {
+                isRelayed = true;
+                isSurelyOld = holder.isFlying() && fix.hasVelocity() && holder.believesVelocities();
+                joinLaggards(holder, fix);
+                return holder;
+            }
+        }
+        for (Track holder = first; holder != null; holder = holder.nextWithIdentity) {
             if (Identities.isEcho(holder, fix) && holder.isLive() && edges.mayTake(holder, fix)) {
                 holder.transponder.receivers |= fix.sensor.bit();
                 fix.sensor.isPrompt |= fix.velocity.length() > Motion.ANCHORED_MPS;
                 return holder;
+            }
+            if (holder.transponder.isParted && isOffItsEcho(holder, fix)) {
+                continue;
             }
             if (!fix.statesError && holder == first && holder.nextWithIdentity == null) {
                 gate.compare(holder, fix);
@@ -196,6 +258,29 @@ public final class FixAssociator {
         return bestNearby(fix, best, best == null ? newTrackCost : least - SAME_IDENTITY_BONUS);
     }
 
+    /** The late fixes may have had a track of their own, before the route that they retrace was known. */
+    private void joinLaggards(Track leader, Report late) {
+        for (Track holder = tracks.holders.first(late.identity), next; holder != null; holder = next) {
+            next = holder.nextWithIdentity;
+            if (holder != leader
+                    && !holder.isGhost()
+                    && !leader.isGhost()
+                    && !holder.isSeenAt(late.timeMs)
+                    && Rivalry.mayCompete(holder, leader)
+                    && Identities.followsItsLastFix(holder, late)
+                    && !Identities.followsItsLastFix(leader, late)) {
+                changes.finish(holder, Status.MERGED, leader.id);
+                leader.transponder.isShared = false;
+            }
+        }
+    }
+
+    /** A transponder that has parted from its object is believed again only where scans see that. */
+    private boolean isOffItsEcho(Track track, Report fix) {
+        gate.compare(track, fix);
+        return track.isSeenAt(fix.timeMs) && !fix.signals() && gate.distanceSquared > REJOINED_SQUARED;
+    }
+
     private boolean liesOnItsHull(Track holder, Report fix) {
         gate.compare(holder, fix);
         return antennas.explain(holder, fix, gate.residual);
@@ -224,6 +309,7 @@ public final class FixAssociator {
             if (track == null
                     || !edges.mayTake(track, fix)
                     || Identities.excludes(track, fix)
+                    || (track.transponder.isParted && isOffItsEcho(track, fix))
                     || mayBeBystander(track, fix)) {
                 continue;
             }

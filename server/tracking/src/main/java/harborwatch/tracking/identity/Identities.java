@@ -6,7 +6,9 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.existence.Blindness;
+import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.identity.Transponder.Credit;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
@@ -66,6 +68,11 @@ public final class Identities {
 
     private static final double SAME_VELOCITY_MPS = 5;
 
+    /** Among so many ships at rest, one whose echo has faded would live on its neighbours' plots. */
+    private static final double CROWDED = 0.3;
+
+    private static final long NEIGHBOURS_MS = 20_000;
+
     private Identities() {}
 
     /** True if the track's own transponder is still reporting, as of a time. */
@@ -91,6 +98,25 @@ public final class Identities {
     /** As {@link #isFresh}, but allowing for a transponder that has just slowed its reports. */
     static boolean isBeingHeard(Track track, long timeMs) {
         return isFresh(track, timeMs) || (track.transponder.fix != null && holdsAt(track.transponder.fix, timeMs));
+    }
+
+    /** True if a ship lies at rest where its last fix put it, and its next is not overdue. Its echo may fade meanwhile. */
+    public static boolean restsOnTime(Track track, long timeMs) {
+        return restsAtItsFix(track)
+                && track.anchorage < CROWDED
+                && track.speedMps() < Motion.ANCHORED_MPS
+                && (!track.transponder.isOverdueAt(timeMs)
+                        || (track.kind == Kind.VESSEL
+                                && timeMs - track.transponder.heardMs < 1_000 * AT_REST_INTERVAL_S));
+    }
+
+    /** True if a transponder places its track far more sharply than a plot with some error can. */
+    public static boolean outweighs(Track track, float errorM, long timeMs) {
+        Course last = track.transponder.fix;
+        return last != null
+                && !track.transponder.isParted
+                && Report.isFarRougher(errorM, last.errM())
+                && (isFresh(track, timeMs) || (last.speedMps() < Tuning.AT_REST_MPS && holdsAt(last, timeMs)));
     }
 
     public static boolean hadAFixLast(Track track) {
@@ -210,7 +236,30 @@ public final class Identities {
     public static boolean areKnownApart(Track track, Track other) {
         return conflict(track, other)
                 ? !isDisplacedBy(track, other) && !isDisplacedBy(other, track)
-                : !mayCarryOn(track, other) || !mayCarryOn(other, track);
+                : !mayCarryOn(track, other)
+                        || !mayCarryOn(other, track)
+                        || haveParted(track, other)
+                        || liesBeside(track, other)
+                        || liesBeside(other, track);
+    }
+
+    /** True for an old neighbour of a ship at rest. Scans may cease to see both, since the ship's echo can fade. */
+    private static boolean liesBeside(Track boat, Track ship) {
+        return !boat.hasIdentity()
+                && boat.wasEverLive
+                && ship.sight.timeMs - Math.max(boat.birthMs, ship.birthMs) > NEIGHBOURS_MS
+                && restsOnTime(ship, boat.timeMs)
+                && !liesWhereFixLeads(boat, ship);
+    }
+
+    /** True for a ship's track and that of its own false positions. */
+    private static boolean haveParted(Track track, Track other) {
+        return track.identity == other.identity && (isDisbelieved(track) || isDisbelieved(other));
+    }
+
+    /** True if its fixes are no proof of an object. */
+    public static boolean isDisbelieved(Track track) {
+        return track.transponder.credit == Credit.ASTRAY || track.transponder.credit == Credit.VOID;
     }
 
     /**
@@ -306,6 +355,9 @@ public final class Identities {
         if (track.identity != namesake.identity) {
             return false;
         }
+        if (Stations.areTwo(track, namesake)) {
+            return true;
+        }
         boolean areSharp = hasSharpFixes(track) && hasSharpFixes(namesake);
         // Two sensors that merely disagree about one object would each feed a track too.
         return (areSharp && lastFixesContradict(track, namesake))
@@ -365,6 +417,8 @@ public final class Identities {
     static boolean hasLostTo(Track track, Track namesake) {
         long behindMs = namesake.transponder.heardMs - track.transponder.heardMs;
         return namesake.isLive()
+                && !track.transponder.isParted
+                && namesake.transponder.credit != Credit.ASTRAY
                 && track.timeMs > track.transponder.heardMs
                 && !restsAtItsFix(track)
                 && (haveSwapped(track, namesake)
@@ -456,22 +510,21 @@ public final class Identities {
             // The claim was its first fix, and the third may be minutes away.
             track.transponder.intervalS = (float) Math.min((fix.timeMs - track.claimTimeMs) * 1e-3, LONGEST_INTERVAL_S);
         }
+        Course first = Course.of(fix, track);
+        track.transponder.opening = track.claimedIdentity == fix.identity ? first.at(track.claimTimeMs) : first;
         track.claimedIdentity = Identity.NONE;
         track.transponder.firstMs = track.transponder.heardMs = fix.timeMs;
-        track.transponder.fix = Course.of(fix, track);
+        track.transponder.fix = first;
         track.transponder.receivers = 0;
     }
 
     /** Notes a fix of the track's own transponder. */
     public static void note(Track track, Report fix) {
-        if (fix.timeMs > track.transponder.heardMs) {
-            double intervalS = Math.min((fix.timeMs - track.transponder.heardMs) * 1e-3, LONGEST_INTERVAL_S);
-            track.transponder.intervalS = (float) Math.max(intervalS, 0.8 * track.transponder.intervalS);
-            track.transponder.heardMs = fix.timeMs;
-        }
-        track.transponder.receivers |= fix.sensor.bit();
-        if (fix.timeMs == track.transponder.heardMs) {
-            track.transponder.fix = Course.of(fix, track);
+        Transponder own = track.transponder;
+        own.receivers |= fix.sensor.bit();
+        if (fix.timeMs >= own.heardMs) {
+            own.stuckMs = FrozenFixes.repeats(track, fix) ? own.stuckMs : 0;
+            own.hear(Course.of(fix, track));
         }
     }
 

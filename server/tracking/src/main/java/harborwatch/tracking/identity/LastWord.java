@@ -86,7 +86,7 @@ final class LastWord {
                         > Math.max(shown.transponder.heardMs, before.last().timeMs())
                 || (!tookIt && shown.transponder.heardMs > dissent.first().timeMs());
         boolean isNew = taker.identity == fix.identity && !taker.isOnScreen() && !taker.wasEverLive;
-        if (!isFed && (tookIt || dissent.isWithinReach())) {
+        if (!isFed && !Identities.isDisbelieved(taker) && (tookIt || dissent.isWithinReach(stuckFor(shown)))) {
             if (isNew) {
                 changes.mergeInto(taker, shown, false);
             }
@@ -102,6 +102,12 @@ final class LastWord {
         if (dissent.proof() == Dissent.Proof.BY_POSITIONS && fix.hasVelocity()) {
             endStrays(fix);
         }
+    }
+
+    /** An object goes on while its position is frozen. */
+    private static double stuckFor(Track track) {
+        Transponder own = track.transponder;
+        return own.stuckMs == 0 ? 0 : (own.heardMs - own.stuckMs) * 1e-3;
     }
 
     private void overrule(Track track, Dissent dissent, Report fix) {

@@ -40,6 +40,9 @@ public final class Namesakes {
 
     /** True if a live track, which no radar sees, may be a second one of a namesake's object. */
     public static boolean doubt(Track track, Tracks tracks, long awakeMs) {
+        if (track.transponder.credit != Transponder.Credit.SOUND) {
+            return true;
+        }
         Track namesake = tracks.holders.namesake(track);
         if (namesake == null || !namesake.isLive() || !Identities.hadAFixLast(track)) {
             return false;

@@ -17,6 +17,13 @@ public final class Relays {
     private static final int REMEMBERED = 1 << 18;
 
     static final double LONGEST_DELAY_S = 1_800;
+    private static final double LEAST_LAG_S = 1.5;
+    private static final double OFF_SIGMAS = 3;
+    private static final double DELAY_SPREAD_S = 8;
+    /** No two craft with one identity follow each other sooner than this. */
+    private static final double CLOSEST_SHIPS_S = 25;
+
+    private static final double CLOSEST_FLIGHTS_S = 60;
     private static final double LONGEST_RELAY_GAP_S = 200;
     /** About 45 m of latitude. */
     private static final int BERTH_E7 = 4_000;
@@ -79,6 +86,46 @@ public final class Relays {
                                 && fix.hasVelocity()
                                 && ((isFromAStranger(holder, fix) && liesInTheWakeOf(holder, fix))
                                         || liesAtABerthOf(holder, fix))));
+    }
+
+    /**
+     * True for a fix that lies back along the route of a transponder that is still heard on time, if no second craft with
+     * its identity would follow so closely, or if a relay is known to be that late.
+     */
+    static boolean lags(Track holder, Report fix) {
+        Transponder own = holder.transponder;
+        Course last = own.fix;
+        if (last == null
+                || !own.isUnderWayAsSaid
+                || fix.signals()
+                || !holder.isOnScreen()
+                || !Identities.isUpToDate(holder, fix)
+                || !Identities.isFresh(holder, fix.timeMs)) {
+            return false;
+        }
+        double missM = last.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7);
+        if (missM < OFF_SIGMAS * fix.errorM + LEAST_LAG_S * last.speedMps()) {
+            return false;
+        }
+        double closestS = holder.isFlying() ? CLOSEST_FLIGHTS_S : CLOSEST_SHIPS_S;
+        double lagS = own.route.lagS(fix, holder.believesVelocities(), closestS);
+        boolean isBehindItsLastFix = lagS > (fix.timeMs - last.timeMs()) * 1e-3 + LEAST_LAG_S;
+        boolean holdsItsSpeed = fix.hasVelocity()
+                && holder.believesVelocities()
+                && (holder.isFlying()
+                        || Route.missM(last, Course.of(fix, holder))
+                                > last.speedMps() * lagS / 2 + OFF_SIGMAS * fix.errorM);
+        boolean isKnown = own.delayS > 0 && Math.abs(lagS - own.delayS) < DELAY_SPREAD_S;
+        boolean lags = lagS > LEAST_LAG_S
+                && (isBehindItsLastFix || holdsItsSpeed)
+                && (isKnown
+                        || lagS < closestS
+                        || (isFromAStranger(holder, fix)
+                                && !fix.sensor.isPrompt
+                                && !own.isShared
+                                && lagS < LONGEST_DELAY_S));
+        own.delayS = lags ? (float) lagS : own.delayS;
+        return lags;
     }
 
     /** True if a ship that is under way has lain at rest where a fix has it at rest. */

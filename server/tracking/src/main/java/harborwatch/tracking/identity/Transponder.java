@@ -1,14 +1,29 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.model.Identity;
+import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.state.Course;
 import org.jspecify.annotations.Nullable;
 
-/** What one transponder has said, kept apart from the track that it rides on. Times are event times. */
+/**
+ * What one transponder has said, kept apart from the track that it rides on. So it can be disbelieved while the track
+ * goes on, or move to another track. Times are event times.
+ */
 public final class Transponder {
-    /** The times of its first fix and of its newest. */
+    private static final double LONGEST_INTERVAL_S = 250;
+    static final double AT_REST_S = 180;
+    /** Archives keep one report a minute. */
+    private static final double SLOWEST_UNDER_WAY_S = 65;
+
+    private static final double INTERVAL_MEMORY = 0.8;
+    private static final double DUE_INTERVALS = 1.2;
+
+    /** The time of its first fix, and of the newest that was believed. */
     public long firstMs;
 
     public long heardMs;
+    /** When it last said anything new, even a false position. */
+    public long spokeMs;
     /** The longest recent time between its fixes, or zero if it has been heard once. */
     public float intervalS;
     /** Where its last fix put it. */
@@ -20,6 +35,26 @@ public final class Transponder {
     /** The sensors that have heard it, by {@code Sensor.bit}; none if it was read from a row. */
     public long receivers;
 
+    public Credit credit = Credit.SOUND;
+    /** Scans hold its object on this track, and its fixes say that it is elsewhere. */
+    public boolean isParted;
+    /** They left it by degrees, as would those of a boat with no echo that had lain alongside. */
+    boolean wasLedAway;
+    /** The nameless track that has carried on from its track's last plot, while that may still be on the same hull. */
+    long echoId;
+
+    /** The fix with which it began, or took the word again from a namesake. */
+    @Nullable
+    Course opening;
+    /** Another transponder is known to send its identity. */
+    public boolean isShared;
+    /** When a track that may have the same transponder was last in view, or zero if none has been here. */
+    long rivalledMs;
+    /** The identity that it may have had before, or may have now, on another track. */
+    long alias = Identity.NONE;
+    /** The time of the position that it keeps repeating under way, or zero. */
+    long stuckMs;
+
     /** Fingerprints of the last two positions, by which a second reception of one transmission is known. */
     public int lastPrint;
 
@@ -27,10 +62,76 @@ public final class Transponder {
     /** The last fix's time was in whole seconds. */
     public boolean wasTimeCut;
 
+    /** Its last fix lay where the one before led, so its velocity says which way is astern. */
+    boolean isUnderWayAsSaid;
+
+    Route route = new Route();
+    /** How late a relay passes its fixes on, or zero. */
+    float delayS;
     /** The last of its fixes that a relay has repeated, at the time of the repeat. */
     public @Nullable Course relayedFix;
 
     public int relayKey;
     /** Set while its fixes lie off its track. */
     public @Nullable Dissent dissent;
+
+    /** How far its word alone carries its track; see {@link Rivalry}. The worse come later. */
+    public enum Credit {
+        SOUND,
+        /** Another track may have this very transponder, so only one of them is published as live. */
+        CONTESTED,
+        /** It has jumped away from an object that scans hold, unless it is a second transponder. */
+        ASTRAY,
+        /** Its object is shown by another track. */
+        VOID
+    }
+
+    /** Notes a fix that was believed, and is its newest. */
+    void hear(Course newest) {
+        if (newest.timeMs() > heardMs) {
+            long lastMs = newest.timeMs() > spokeMs ? Math.max(heardMs, spokeMs) : heardMs;
+            double gapS = Math.min((newest.timeMs() - lastMs) * 1e-3, LONGEST_INTERVAL_S);
+            boolean hasSetOff = gapS < SLOWEST_UNDER_WAY_S / 2 && newest.speedMps() > Motion.ANCHORED_MPS;
+            double keptS = INTERVAL_MEMORY * (hasSetOff ? Math.min(intervalS, SLOWEST_UNDER_WAY_S) : intervalS);
+            intervalS = (float) Math.max(gapS, keptS);
+        }
+        if (fix != null && newest.timeMs() - fix.timeMs() > Identities.ECHO_MS / 4) {
+            isUnderWayAsSaid = Route.bearsOut(fix, newest);
+        }
+        heardMs = newest.timeMs();
+        spokeMs = Math.max(spokeMs, heardMs);
+        fix = newest;
+        isParted = wasLedAway = false;
+        route.add(newest);
+    }
+
+    /** False while it is in question, so that each change of it must be in the row at once. */
+    public boolean isRoutine() {
+        return credit == Credit.SOUND && !isParted && stuckMs == 0 && alias == Identity.NONE;
+    }
+
+    /** True if it should have been heard again by a time. */
+    boolean isOverdueAt(long timeMs) {
+        boolean mayRest = fix == null || fix.speedMps() < Motion.ANCHORED_MPS;
+        double dueS = intervalS > 0 ? intervalS : mayRest ? AT_REST_S : SLOWEST_UNDER_WAY_S;
+        return timeMs - heardMs > DUE_INTERVALS * 1_000 * dueS + Identities.ECHO_MS;
+    }
+
+    /** Goes on from what the same transponder has said on another track, more lately. */
+    public void carryOn(Transponder other) {
+        if (fix == null) {
+            firstMs = other.firstMs;
+            opening = other.opening;
+            alias = other.alias;
+        }
+        heardMs = other.heardMs;
+        spokeMs = Math.max(spokeMs, other.spokeMs);
+        intervalS = Math.max(intervalS, other.intervalS);
+        fix = other.fix;
+        receivers = other.receivers;
+        isShared |= other.isShared;
+        stuckMs = other.stuckMs;
+        route = other.route;
+        delayS = other.delayS;
+    }
 }

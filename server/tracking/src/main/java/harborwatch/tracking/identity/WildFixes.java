@@ -24,6 +24,9 @@ public final class WildFixes {
 
     /** True if what speaks for showing a track may be no more than wild fixes. */
     public boolean mayExplain(Track track) {
+        if (Identities.isDisbelieved(track)) {
+            return true;
+        }
         boolean hasNamesake = tracks.holders.namesake(track) != null;
         if (track.isLoneFix()) {
             return hasNamesake || shouldHaveBeenSeen(track);

@@ -39,7 +39,7 @@ public final class Report {
 
     private static final double FEW_PER_M2_MS = 2e-11;
 
-    private static final double REACH_SIGMAS = 4;
+    public static final double REACH_SIGMAS = 4;
     private static final double ASSUMED_REACH_M = 400;
 
     private static final double SPEED_ERROR_MPS = 0.4;
@@ -266,9 +266,10 @@ public final class Report {
 
     /** True for a coarse plot, if far sharper reports feed the track. */
     public boolean addsNothingTo(Track track) {
-        return isFarRougherThan(track.lastErrorM)
+        return isCoarse()
                 && !(track.isFlying() && errorM < COARSEST_ALOFT_M)
-                && (timeMs - track.timeMs < SHARP_FOR_MS || Identities.isFresh(track, timeMs));
+                && ((isFarRougherThan(track.lastErrorM) && timeMs - track.timeMs < SHARP_FOR_MS)
+                        || Identities.outweighs(track, errorM, timeMs));
     }
 
     public boolean isFarRougherThan(float otherErrorM) {

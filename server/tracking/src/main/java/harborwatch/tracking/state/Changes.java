@@ -14,6 +14,7 @@ import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.identity.Transponder;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -283,16 +284,14 @@ public final class Changes {
         }
         tracks.holders.unbind(holder);
         tracks.labels.set(holder, null);
-        holder.transponder.fix = null;
+        holder.transponder = new Transponder();
         holder.outline = Outline.NONE;
         if (holder.hasEcho()) {
             holder.moveAntenna(holder.echoEastM, holder.echoNorthM);
             tracks.index.follow(holder);
         }
-        holder.transponder.dissent = null;
         holder.wake = null;
         holder.vouchedUntilAwakeMs = 0;
-        holder.transponder.intervalS = 0;
         holder.condition = Condition.NONE;
         holder.distressMs = 0;
         holder.hasCompany = false;
@@ -309,13 +308,9 @@ public final class Changes {
         to.isOnlyCalled = from.isOnlyCalled && (to.isOnlyCalled || !to.hasIdentity());
         if (!to.hasIdentity()) {
             tracks.holders.bind(to, from.identity, from.identityText);
-            to.transponder.firstMs = from.transponder.firstMs;
         }
-        to.transponder.heardMs = from.transponder.heardMs;
-        to.transponder.intervalS = Math.max(to.transponder.intervalS, from.transponder.intervalS);
-        to.transponder.fix = from.transponder.fix;
+        to.transponder.carryOn(from.transponder);
         to.outline = from.outline;
-        to.transponder.receivers = from.transponder.receivers;
         to.wake = to.wake == null ? from.wake : to.wake;
         to.statedVelocity = from.statedVelocity;
         to.hits = Math.max(to.hits, from.hits);
@@ -412,6 +407,7 @@ public final class Changes {
             Pace.merge(merged, survivor, tracks.clock.awakeMs());
         }
         Hull.merge(merged, survivor, takesOver);
+        survivor.sight = survivor.sight.joined(merged.sight);
         survivor.isOnlyCalled &= merged.isOnlyCalled || !merged.hasIdentity();
         if (merged.hasIdentity()
                 && (!survivor.hasIdentity() || merged.transponder.heardMs > survivor.transponder.heardMs)) {
@@ -439,6 +435,11 @@ public final class Changes {
     }
 
     private static boolean isBetterInformed(Track track, Track other) {
+        Track named = track.hasIdentity() ? track : other;
+        Track plotted = named == track ? other : track;
+        if (!plotted.hasIdentity() && Identities.outweighs(named, plotted.lastErrorM, plotted.timeMs)) {
+            return named == track;
+        }
         if (Math.abs(track.timeMs - other.timeMs) > STALE_MS) {
             return track.timeMs > other.timeMs;
         }

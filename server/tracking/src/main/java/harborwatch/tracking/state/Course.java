@@ -1,6 +1,7 @@
 package harborwatch.tracking.state;
 
 import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
 
 /** Where a track was at one time, and how it was moving. */
@@ -30,6 +31,13 @@ public record Course(long timeMs, int latE7, int lonE7, float eastMps, float nor
                 fields.real(eastMps, 0),
                 fields.real(northMps, 0),
                 fields.real(errM, 0));
+    }
+
+    /** The same course, as of another time. */
+    public Course at(long atMs) {
+        double seconds = (atMs - timeMs) * 1e-3;
+        Position then = new Position().set(latE7, lonE7).move(eastMps * seconds, northMps * seconds);
+        return new Course(atMs, then.latE7, then.lonE7, eastMps, northMps, errM);
     }
 
     public double speedMps() {

@@ -3,6 +3,7 @@ package harborwatch.tracking.state;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
+import harborwatch.tracking.identity.TransponderNotes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,12 +23,16 @@ final class Pieces {
                 .with(9, new TrailPace.Memo())
                 .with(10, new Standing(tracks.clock))
                 .with(11, tracks.detections.memo(tracks.sensors))
-                .with(29, new HullMemo());
+                .with(29, new HullMemo())
+                .with(30, new Sight.Memo());
     }
 
     /** What seldom changes, and is written only then. */
     static Pieces ofNotes(Tracks tracks) {
-        return new Pieces().with(1, new AlarmNotes()).with(2, new RemovalNotes());
+        return new Pieces()
+                .with(1, new AlarmNotes())
+                .with(2, new RemovalNotes())
+                .with(30, new TransponderNotes());
     }
 
     private Pieces with(int tag, MemoPiece piece) {

@@ -5,6 +5,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
+import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UnknownFormatException;
@@ -13,6 +14,7 @@ import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.identity.Transponder;
 import harborwatch.tracking.sensor.Report;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
@@ -95,6 +97,9 @@ public final class RowCodec {
                 | (track.isLive() ? 4 : 0)
                 | (track.hasCompany ? 2 : 0)
                 | (track.wasEverLive ? 1 : 0);
+        if (track.hasIdentity() && !track.transponder.isRoutine()) {
+            track.memoIsDue();
+        }
         long stamp = HashCommon.murmurHash3(
                 HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs) + (period << 32 | standing));
         // A version that was published by another tracker meanwhile breaks the count. A row that is written again
@@ -163,6 +168,9 @@ public final class RowCodec {
         rows.setSentIdentity(row, track.label != null && removal == null ? track.identity : Identity.NONE);
         boolean keepsAlarm = AlarmNotes.areKept(track);
         rows.setAlarm(row, 0, keepsAlarm && track.isOnlyCalled);
+        Transponder own = track.transponder;
+        long heardMs = track.hasIdentity() ? Math.max(own.heardMs, own.spokeMs) : Sources.NEVER;
+        Sources.set(rows, row, heardMs, track.sight.timeMs, own.isParted);
     }
 
     private void writeCovariance(Track track) {
@@ -268,6 +276,8 @@ public final class RowCodec {
         }
         memoPieces.read(track, memo);
         notesPieces.read(track, new ByteReader(Objects.requireNonNullElse(rows.notes(row), NO_NOTES)));
+        // The memo and the notes can be seconds older than the row.
+        track.transponder.spokeMs = Math.max(track.transponder.spokeMs, Sources.heardMs(rows, row));
         tracks.index.follow(track);
         if (known == null) {
             tracks.name(track, rows.id(row));

@@ -117,6 +117,7 @@ public final class Track extends Vitals {
 
     final TrailPace trailPace = new TrailPace();
 
+    public Sight sight = new Sight();
     /** Blank while the track has no identity. */
     public Transponder transponder = new Transponder();
 
@@ -215,7 +216,17 @@ public final class Track extends Vitals {
 
     /** True for a track that is kept off the screen however well it is reported, since its object is shown or removed. */
     public boolean isWithheld() {
-        return isSuppressed() || part != null;
+        return isSuppressed() || part != null || transponder.credit == Transponder.Credit.VOID;
+    }
+
+    public boolean isSeenAt(long atMs) {
+        return sight.holdsAt(atMs);
+    }
+
+    /** For a track whose fixes no longer say where it is. Its plots may be far slower and rougher than those. */
+    public void leanOnScans() {
+        usualGapMs = Math.max(usualGapMs, sight.gapMs);
+        lastErrorM = Math.max(lastErrorM, sight.errorM);
     }
 
     public boolean isSuppressed() {

@@ -138,6 +138,11 @@ public final class TrackerGroup {
         }
 
         @Override
+        public IntStream others() {
+            return cells.owners().filter(other -> other != number);
+        }
+
+        @Override
         public boolean isReachable(int neighbour) {
             return true;
         }

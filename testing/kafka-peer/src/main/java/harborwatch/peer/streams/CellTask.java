@@ -9,6 +9,7 @@ import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracker;
 import harborwatch.tracking.Tracking;
+import java.util.stream.IntStream;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.KeyValueStore;
@@ -45,6 +46,11 @@ final class CellTask {
         @Override
         public int ownerAt(int latE7, int lonE7) {
             return cells.ownerAt(latE7, lonE7);
+        }
+
+        @Override
+        public IntStream others() {
+            return cells.owners().filter(other -> other != self);
         }
 
         @Override

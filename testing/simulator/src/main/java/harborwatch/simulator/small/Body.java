@@ -12,7 +12,7 @@ public final class Body {
 
     private final Build build;
     private final double lengthM;
-    private final long fromMs;
+    final long fromMs;
     private final long untilMs;
     private Voyage voyage;
 

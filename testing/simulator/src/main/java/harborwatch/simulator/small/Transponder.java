@@ -88,7 +88,7 @@ final class Transponder {
         boolean freezes = statesSpeed && (dice.suffers(Effect.FROZEN_VELOCITY) || dice.suffers(Effect.STUCK_VELOCITY));
         frozenFromMs = freezes ? freezesMs : Long.MAX_VALUE;
         Dice mishap = own.of("fault");
-        long fromMs = (long) (scene.durationMs() * mishap.nextDouble(0.25, 0.6));
+        long fromMs = body.fromMs + (long) ((scene.durationMs() - body.fromMs) * mishap.nextDouble(0.25, 0.6));
         long untilMs = fromMs + (long) (scene.durationMs() * mishap.nextDouble(0.2, 0.8));
         renamedFromMs = floats && !identity.isEmpty() && dice.suffers(Effect.NEW_IDENTITY) ? fromMs : Long.MAX_VALUE;
         FixFault.Sort sort = identity.isEmpty() ? null : faultOf(dice);
@@ -148,7 +148,7 @@ final class Transponder {
                 stated.vy() * velocityFactor + trueErrorM / 100 * noise.nextGaussian(),
                 antenna.headingRad());
         float altM = (float) Math.rint(body.altM + 5 * noise.nextGaussian());
-        Pose sent = fault == null || isWild ? at : fault.spoil(at, timeMs);
+        Pose sent = fault == null || isWild || !body.isPresent(timeMs) ? at : fault.spoil(at, timeMs);
         return new Message(timeMs, (long) (intervalMs * noise.nextDouble(0.9, 1.1)), sent, altM, isWild);
     }
 

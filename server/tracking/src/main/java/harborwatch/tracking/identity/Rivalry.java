@@ -1,0 +1,298 @@
+package harborwatch.tracking.identity;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Status;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.identity.Transponder.Credit;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one invariant: <b>two tracks that may have one transponder are both live only once each has been heard while the
+ * other went on.</b> They may if they have one identity, or if one began exactly where the other was due.
+ *
+ * <p>Until then one is the <i>forerunner</i>, which fell silent, and the other its <i>successor</i>. The forerunner is live
+ * while scans hold it, or until it is overdue. It all goes by the two records, so each shard judges its own track alike.
+ */
+public final class Rivalry {
+    private static final double SIGMAS = 4.5;
+    private static final double OFF_COURSE_SHARE = 0.15;
+    /** In radians a second. */
+    private static final double TURN_RATE = 0.1;
+
+    private static final double SAME_VELOCITY_MPS = 1.5;
+    /** A transponder that comes back within this many of its intervals has kept its rhythm. */
+    private static final double IN_RHYTHM = 1.5;
+    /** A renamed ship's two tracks lie no further apart than this. */
+    private static final double RENAMED_M = 150;
+
+    private static final long AWAITED_MS = 20_000;
+    private static final double POOR_FIX_M = 200;
+
+    private final Tracks tracks;
+    private final Changes changes;
+    private Credit credit = Credit.SOUND;
+
+    public Rivalry(Tracks tracks, Changes changes) {
+        this.tracks = tracks;
+        this.changes = changes;
+    }
+
+    /** Call it before a fix is applied to the track that has its identity. */
+    void noteTurn(Track track, Report fix) {
+        Transponder own = track.transponder;
+        if (!track.mayHaveNamesake
+                || track.identity != fix.identity
+                || fix.timeMs < own.heardMs + Identities.ECHO_MS / 4) {
+            return;
+        }
+        for (Track other = tracks.holders.first(fix.identity); other != null; other = other.nextWithIdentity) {
+            Transponder theirs = other.transponder;
+            if (other != track
+                    && theirs.intervalS > 0
+                    && theirs.heardMs > own.heardMs
+                    && theirs.heardMs <= fix.timeMs) {
+                if (own.intervalS == 0 || fix.timeMs - own.heardMs < IN_RHYTHM * 1_000 * own.intervalS) {
+                    own.isShared = true;
+                } else {
+                    own.opening = Course.of(fix, track);
+                }
+            }
+        }
+    }
+
+    /** Call it for a track that a fix has just started, with the slots of those around it. */
+    void noteBirth(Track track, Report fix, IntArrayList around) {
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null && Identities.excludes(other, fix) && wasDueAt(other, fix, track)) {
+                track.transponder.alias = other.identity;
+                other.transponder.alias = track.identity;
+                return;
+            }
+        }
+    }
+
+    private static boolean wasDueAt(Track track, Report fix, Track started) {
+        Transponder own = track.transponder;
+        Course last = own.fix;
+        // Boats in a marina lie this close, and are all new at first.
+        if (last == null
+                || (own.intervalS == 0 && last.speedMps() < Motion.ANCHORED_MPS)
+                || !track.isOnScreen()
+                || track.kind != fix.kind
+                || fix.timeMs <= own.heardMs
+                || !Identities.isBeingHeard(track, fix.timeMs)
+                || Math.abs(track.altM - fix.altM) > own.reachM) {
+            return false;
+        }
+        Course first = Course.of(fix, started);
+        return continues(last, first, fix) || (track.isSeenAt(fix.timeMs) && continues(Course.of(track), first, fix));
+    }
+
+    /** Over a longer gap a ship can turn by more, and the way between is that of the mean of the two velocities. */
+    private static boolean continues(Course last, Course first, Report fix) {
+        double seconds = Math.abs(fix.timeMs - last.timeMs()) * 1e-3;
+        double changeMps = fix.hasVelocity()
+                ? Math.hypot(first.eastMps() - last.eastMps(), first.northMps() - last.northMps())
+                : 0;
+        double missM = fix.hasVelocity()
+                ? Route.missM(last, first)
+                : last.distanceTo(fix.timeMs, first.latE7(), first.lonE7());
+        double offCourseMps = OFF_COURSE_SHARE * (last.speedMps() + changeMps);
+        return missM < SIGMAS * Math.max(first.errM(), last.errM()) + offCourseMps * seconds
+                && changeMps < SAME_VELOCITY_MPS + last.speedMps() * Math.min(1, TURN_RATE * (seconds + 1));
+    }
+
+    /** Call it after a fix. The taker's rivals are judged first, since it may only be waiting for them to give way. */
+    void reviewAround(Track taker) {
+        if (tracks.holds(taker) && hasRivals(taker)) {
+            long alias = taker.transponder.alias;
+            reviewHolders(taker.identity, taker);
+            reviewHolders(alias, taker);
+            review(taker);
+        }
+    }
+
+    private void reviewHolders(long identity, Track except) {
+        for (Track holder = firstWith(identity), next; holder != null; holder = next) {
+            next = holder.nextWithIdentity;
+            if (holder != except) {
+                review(holder);
+            }
+        }
+    }
+
+    private static boolean hasRivals(Track track) {
+        return track.hasIdentity()
+                && (track.mayHaveNamesake
+                        || track.transponder.alias != Identity.NONE
+                        || track.transponder.credit != Credit.SOUND);
+    }
+
+    /** Sets the credit of one of our tracks. That may end it. */
+    public void review(Track track) {
+        if (track.isGhost() || !hasRivals(track)) {
+            return;
+        }
+        Transponder own = track.transponder;
+        credit = Credit.SOUND;
+        for (Track other = firstWith(track.identity); other != null; other = other.nextWithIdentity) {
+            own.isShared |= other.transponder.isShared;
+            if (!own.isShared && mayCompete(track, other)) {
+                weighNamesake(track, other);
+            }
+        }
+        if (awaitsRival(track)) {
+            return;
+        }
+        Track renamed = renamedOf(track);
+        if (renamed == null) {
+            own.alias = Identity.NONE;
+        } else {
+            weighUnseen(track, renamed);
+            if (credit == Credit.VOID) {
+                changes.finish(track, Status.ENDED, 0);
+                return;
+            }
+        }
+        if (credit != own.credit) {
+            grant(track);
+        }
+    }
+
+    /** The track that it lost to may be another shard's, whose ghost can be away for a while, as after a takeover. */
+    private boolean awaitsRival(Track track) {
+        Transponder own = track.transponder;
+        long nowMs = tracks.clock.nowMs();
+        boolean isInView = tracks.holders.namesake(track) != null;
+        own.rivalledMs = isInView || own.rivalledMs == 0 ? nowMs : own.rivalledMs;
+        return !isInView && Identities.isDisbelieved(track) && isFree(track) && nowMs - own.rivalledMs < AWAITED_MS;
+    }
+
+    private void grant(Track track) {
+        track.transponder.credit = credit;
+        if (credit == Credit.VOID) {
+            track.status = Status.TENTATIVE;
+            track.isUnconfirmed = false;
+        } else if (credit != Credit.SOUND && track.isLive()) {
+            track.isUnconfirmed = true;
+        }
+        track.memoIsDue();
+        changes.touch(track);
+    }
+
+    private @Nullable Track renamedOf(Track track) {
+        for (Track other = firstWith(track.transponder.alias); other != null; other = other.nextWithIdentity) {
+            Track older = succeeds(track, other) ? other : track;
+            Track newer = older == track ? other : track;
+            if (succeeds(newer, older)
+                    && mayCompete(track, other)
+                    && (!older.isSeenAt(newer.timeMs) || Course.of(older).distanceTo(newer) < RENAMED_M)) {
+                return other;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Track firstWith(long identity) {
+        return identity == Identity.NONE ? null : tracks.holders.first(identity);
+    }
+
+    /** An alarm is never doubted for this, and a supervisor's word stands. */
+    static boolean mayCompete(Track track, Track other) {
+        return other != track && isFree(track) && isFree(other);
+    }
+
+    private static boolean isFree(Track track) {
+        return !track.isInDistress() && !track.isOnlyCalled && !track.isSuppressed() && track.label == null;
+    }
+
+    private void weighNamesake(Track track, Track other) {
+        boolean isSuccessor = succeeds(track, other);
+        Track forerunner = isSuccessor ? other : track;
+        Track successor = isSuccessor ? track : other;
+        if (!succeeds(successor, forerunner)) {
+            return;
+        }
+        Transponder first = forerunner.transponder;
+        long nowMs = successor.transponder.heardMs;
+        boolean isHeld = forerunner.isSeenAt(nowMs) || (first.isParted && forerunner.isOnScreen());
+        if (!isHeld) {
+            if (first.intervalS > 0 && !(isSuccessor && successor.isSeenAt(nowMs))) {
+                weighUnseen(track, other);
+            }
+        } else if (!successor.isSeenAt(nowMs) && hasJumped(forerunner, successor)) {
+            boolean isSure = first.isParted || (successor.transponder.intervalS > 0 && first.isOverdueAt(nowMs));
+            if (isSuccessor) {
+                lower(isSure && !first.wasLedAway ? Credit.VOID : Credit.ASTRAY);
+            } else if (isSure && nowMs > first.spokeMs) {
+                first.isParted = true;
+                track.leanOnScans();
+                first.spokeMs = nowMs;
+                changes.touch(track);
+            }
+        }
+    }
+
+    /** Where scans do not tell which of two tracks is on the object, the transponder's last word does. */
+    private void weighUnseen(Track track, Track other) {
+        if (succeeds(track, other)) {
+            lower(other.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
+            return;
+        }
+        Transponder theirs = other.transponder;
+        if (theirs.intervalS > 0 && !other.isWithheld() && track.transponder.isOverdueAt(theirs.heardMs)) {
+            boolean isGone =
+                    other.isOnScreen() && theirs.heardMs - track.transponder.heardMs > Identities.patienceMs(track);
+            lower(isGone ? Credit.VOID : Credit.CONTESTED);
+        }
+    }
+
+    private void lower(Credit to) {
+        credit = to.compareTo(credit) > 0 ? to : credit;
+    }
+
+    /** True if one track's fixes began when the other's had ceased. */
+    private static boolean succeeds(Track track, Track other) {
+        Course opening = track.transponder.opening;
+        Course earlier = other.transponder.opening;
+        return opening != null
+                && other.transponder.heardMs <= opening.timeMs()
+                && (earlier == null || earlier.timeMs() < opening.timeMs());
+    }
+
+    /**
+     * False if it may as well be the held track that has left its object. A ship can turn away in a shadow while plots carry
+     * its track off to a neighbour, but not if the track has kept its course, and not beyond the ship's reach.
+     */
+    private static boolean hasJumped(Track held, Track successor) {
+        Transponder from = held.transponder;
+        Transponder to = successor.transponder;
+        Course last = from.fix;
+        Course next = to.opening;
+        if (last == null || next == null) {
+            return false;
+        }
+        if (!from.isParted && Dissent.leadsTo(last, next)) {
+            return false;
+        }
+        if (from.isParted
+                || Identities.isDisbelieved(successor)
+                || held.isFlying()
+                || Identities.liesWhereItsFixLeads(held)) {
+            return true;
+        }
+        double speedMps = Math.max(last.speedMps(), next.speedMps());
+        double reachM = Motion.swerveM(speedMps, (next.timeMs() - last.timeMs()) * 1e-3)
+                + Identities.MISTIMING_S * speedMps
+                + Math.max(POOR_FIX_M, from.reachM + to.reachM);
+        return last.distanceTo(next.timeMs(), next.latE7(), next.lonE7()) > reachM
+                || (speedMps < Motion.FASTEST_VESSEL_MPS && Identities.contradict(last, next));
+    }
+}
