@@ -59,7 +59,12 @@ forms apart as it likes. What 0.10.0 must bear is only what comes before the lev
 - A peer's greeting never stops a node, and never raises its level. It only refuses the link.
 - A level counts on a node only once its state file has it. A shard's log carries it in each record, and a node tells a rewound controller again.
 
-`UpgradeTest` runs whole nodes, of which some claim one more level. No second release exists yet, so no format has been rolled.
+`UpgradeTest` runs whole nodes, of which some claim one more level.
+
+No second release exists yet, so one was made up: this build with one more level, an optional section in every ledger, a needed one at level 2, and more bytes at the end of its greeting,
+heartbeat and state file. Three processes on four cores were founded by 0.9.0, loaded, killed and started on 0.10.0. Under `check` with 600 objects for 170 s they were then rolled forward, back and
+forward again, twice by a kill, and finalized. No promise was broken, and the old release then refused a node's folder. The p99 was 247 ms over the run, and about 5 s for a stream that
+was tied to one restarting node. Stopping nodes do not yet shed their clients.
 
 ## Old data
 
