@@ -1,9 +1,9 @@
 # A shard that loses its majority just after a handoff can hold back other shards in a stream that is already open
 
-- State: open
+- State: fixed
 - Kind: stalls
 - Found by: a review of the documents
-- Test: `UpdateStreamTest.aShardThatIsLostWithItsLastHandoffsHoldsUpNoOther`, expected to fail
+- Test: `UpdateStreamTest.aShardThatIsLostWithItsLastHandoffsHoldsUpNoOther`, `LostShardStreamTest`
 
 It takes five or more nodes, and the loss of every replica that knew of one shard's last commits before the stream has read them. Nothing is lost or
 wrong meanwhile. Views, partial snapshots, search and corrections go on. So does [a new stream](c2-new-stream-refused-beside-dead-shard.md), or one that is

@@ -81,7 +81,11 @@ class UpdateStreamTest {
                 long version = updates.tracks().version(row);
                 Long before = versions.put(updates.tracks().id(row), version);
                 assertThat(before == null || before < version).isTrue();
-                int seq = (int) updates.lineage().seq(row);
+            }
+            assertThat(updates.lineage().size())
+                    .isGreaterThanOrEqualTo(updates.tracks().size());
+            for (int entry = 0; entry < updates.lineage().size(); entry++) {
+                int seq = (int) updates.lineage().seq(entry);
                 assertThat(applied.get(seq)).isFalse();
                 applied.set(seq);
             }
@@ -376,7 +380,6 @@ class UpdateStreamTest {
     }
 
     @Test
-    @KnownBug("c2-dead-shard-holds-back-streams")
     void aShardThatIsLostWithItsLastHandoffsHoldsUpNoOther() {
         client.open(cluster.node(1));
         cluster.run(400);

@@ -12,6 +12,7 @@ import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.stream.commit.Arrival;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
@@ -50,11 +51,14 @@ final class World {
         ShardCounters dependencies = ShardCounters.ZERO;
         boolean hasQuorum = true;
         boolean overlaps;
+        long epoch = 1;
         /** Its own cell map, where that differs from the founding one. */
         @Nullable
         CellMap ownership;
         /** Of the record in hand. */
         final List<Transfer> transfers = new ArrayList<>();
+
+        final List<Arrival> arrivals = new ArrayList<>();
     }
 
     final List<Shard> shards = new ArrayList<>();
@@ -93,12 +97,14 @@ final class World {
         var changes = new TrackRows();
         var released = new LongArrayList();
         shard.transfers.clear();
+        shard.arrivals.clear();
         List<Parcel> arrived = delivers ? shard.inbox : new ArrayList<>();
         arrived.forEach(parcel -> shard.dependencies = shard.dependencies.raise(parcel.causes()));
         if (!isStill) {
             wander(number, changes, released, logTime);
         }
         for (Parcel parcel : arrived) {
+            shard.arrivals.add(new Arrival(parcel.from(), parcel.track().id(0)));
             int row = changes.add(parcel.track(), 0);
             publish(number, changes, row, changes.status(row));
         }
@@ -225,9 +231,10 @@ final class World {
                 null,
                 Relays.NONE,
                 shard.overlaps,
-                Levels.FIRST);
+                Levels.FIRST,
+                shard.arrivals);
         return new Commit.Draft(
-                1,
+                shard.epoch,
                 sequence - 1,
                 sequence,
                 logTime,

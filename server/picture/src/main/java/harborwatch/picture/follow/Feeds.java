@@ -129,7 +129,7 @@ public final class Feeds {
     }
 
     /** For how long the tail has not grown. */
-    long silenceMs(int shard) {
+    public long silenceMs(int shard) {
         return loop.nowMs() - feed(shard).newsAtMs;
     }
 

@@ -18,16 +18,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges shards' logs into one order in which no commit comes before one that it depends on. A track's versions
- * therefore rise across handoffs. Nothing else is waited for, so a silent shard holds up no other.
+ * therefore rise across handoffs. Nothing else is waited for, and a shard that is lost has a {@link Bypass}, so it holds up no other.
  */
 final class Merge {
+    private record Doubtful(LogPosition before, Commit commit) {}
+
     private final Feeds feeds;
     private final boolean isWhole;
     private final Int2ObjectLinkedOpenHashMap<CommitReader> readers = new Int2ObjectLinkedOpenHashMap<>();
 
     private final SortedMap<Integer, Long> joinTimes;
-    /** For those shards, the places before the old records that may have been in flight. */
-    private final Map<Integer, Deque<LogPosition>> beforeDoubtful = new HashMap<>();
+    /** For those shards, the old records that may have been in flight. */
+    private final Map<Integer, Deque<Doubtful>> doubtful = new HashMap<>();
+
+    private final Bypass bypass;
+    private boolean isWaiting;
 
     private long logTime;
 
@@ -36,6 +41,7 @@ final class Merge {
         isWhole = after.isWhole();
         logTime = after.logTime();
         joinTimes = new TreeMap<>(after.joinTimes());
+        bypass = new Bypass(feeds, after);
         after.positions().forEach((shard, at) -> readers.put(shard.intValue(), new CommitReader(feeds, shard, at)));
     }
 
@@ -54,56 +60,90 @@ final class Merge {
 
     /** True if some of what comes next was sent to the other subscribers long ago. */
     boolean isBehind(boolean keptUp) {
-        return readers.values().stream().anyMatch(reader -> reader.isBehind(keptUp));
+        return readers.values().stream()
+                .anyMatch(reader -> bypass.foremost(reader).isBehind(keptUp));
     }
 
-    /** The oldest commit that may be published now, if any. */
+    /** Of the oldest commit that may be published now, if any. */
     @Nullable
-    Commit next() {
-        if (!joinTimes.isEmpty()) {
-            List.copyOf(joinTimes.keySet()).forEach(this::passOverOldCommits);
+    Batch next() {
+        Batch batch = joinTimes.isEmpty() ? null : join();
+        if (batch == null) {
+            Commit commit = take();
+            batch = commit != null ? bypass.rest(commit) : goAround();
         }
-        Commit commit = take();
-        if (commit != null) {
-            logTime = commit.logTime();
+        if (batch != null) {
+            logTime = bypass.isOpen()
+                    ? Math.max(logTime, batch.commit().logTime())
+                    : batch.commit().logTime();
         }
-        return commit;
+        return batch;
+    }
+
+    private @Nullable Batch goAround() {
+        if (!isWaiting && !bypass.isOpen()) {
+            return null;
+        }
+        return bypass.next(
+                readers.values().stream()
+                        .filter(reader -> !joinTimes.containsKey(reader.shard()))
+                        .toList(),
+                this::reached);
+    }
+
+    /** Takes in the shards that were silent. Others may have seen their doubtful records, so only the newest versions are given. */
+    private @Nullable Batch join() {
+        for (int shard : List.copyOf(joinTimes.keySet())) {
+            Deque<Doubtful> last = doubtful.computeIfAbsent(shard, _ -> new ArrayDeque<>());
+            if (passOverOldCommits(shard, last) && (last.isEmpty() || isDue(last.getLast().commit))) {
+                joinTimes.remove(shard);
+                doubtful.remove(shard);
+                if (!last.isEmpty()) {
+                    return Batch.newestOf(last.stream().map(Doubtful::commit).toList());
+                }
+            }
+        }
+        return null;
     }
 
     /** Covers all that {@link #next} has returned. */
     Cursor cursor() {
         var positions = new TreeMap<Integer, LogPosition>();
         readers.values().forEach(reader -> positions.put(reader.shard(), positionOf(reader)));
-        return new Cursor(isWhole, positions, logTime, new TreeMap<>(joinTimes));
+        var cursor = new Cursor(isWhole, positions, logTime);
+        cursor.joinTimes().putAll(joinTimes);
+        return bypass.addTo(cursor);
     }
 
     /**
      * Others may have seen a silent shard's commits from before the stream began. But a record is dated when it is cut, and the
      * last can have waited out the silence. So one is passed over only if a later old one shows that it was committed by then.
+     * Returns true once a new one has come.
      */
-    private void passOverOldCommits(int shard) {
+    private boolean passOverOldCommits(int shard, Deque<Doubtful> last) {
         CommitReader reader = readers.get(shard);
-        Deque<LogPosition> places = beforeDoubtful.computeIfAbsent(shard, _ -> new ArrayDeque<>());
         for (Commit commit; reader != null && (commit = reader.peek()) != null; reader.take(commit)) {
             if (!precedesStream(commit)) {
-                if (!places.isEmpty()) {
-                    readers.put(shard, new CommitReader(feeds, shard, places.getFirst()));
-                }
-                joinTimes.remove(shard);
-                beforeDoubtful.remove(shard);
-                return;
+                return true;
             }
             int inFlight = commit.ledger().overlaps() ? Commit.MOST_IN_FLIGHT : 1;
-            while (places.size() >= inFlight) {
-                places.removeFirst();
+            while (last.size() >= inFlight) {
+                last.removeFirst();
             }
-            places.add(reader.position());
+            last.add(new Doubtful(reader.position(), commit));
         }
+        return false;
     }
 
     private LogPosition positionOf(CommitReader reader) {
-        Deque<LogPosition> places = beforeDoubtful.get(reader.shard());
-        return places == null || places.isEmpty() ? reader.position() : places.getFirst();
+        Deque<Doubtful> last = doubtful.get(reader.shard());
+        return last == null || last.isEmpty() ? reader.position() : last.getFirst().before;
+    }
+
+    /** A shard that the stream does not follow is never waited for. */
+    private long reached(int shard) {
+        CommitReader reader = readers.get(shard);
+        return reader != null ? positionOf(reader).sequence() : isWhole ? 0 : Long.MAX_VALUE;
     }
 
     /** What follows an outage is new, even if the clocks have gone back. */
@@ -116,6 +156,7 @@ final class Merge {
 
     private @Nullable Commit take() {
         Commit oldest = null;
+        isWaiting = false;
         for (CommitReader reader : readers.values()) {
             Commit commit = joinTimes.containsKey(reader.shard()) ? null : reader.peek();
             if (commit != null && (oldest == null || commit.logTime() < oldest.logTime()) && isDue(commit)) {
@@ -131,15 +172,11 @@ final class Merge {
     private boolean isDue(Commit commit) {
         ShardCounters dependencies = commit.dependencies();
         for (int shard = 0; shard < dependencies.shardLimit(); shard++) {
-            CommitReader reader = readers.get(shard);
-            if (shard == commit.shard() || (reader == null && !isWhole)) {
-                continue;
-            }
-            if (dependencies.get(shard)
-                    > (reader == null ? 0 : positionOf(reader).sequence())) {
-                if (reader != null) {
-                    reader.await(dependencies.get(shard));
+            if (shard != commit.shard() && dependencies.get(shard) > reached(shard)) {
+                if (readers.containsKey(shard)) {
+                    readers.get(shard).await(dependencies.get(shard));
                 }
+                isWaiting = true;
                 return false;
             }
         }

@@ -158,6 +158,9 @@ final class Start {
         }
         narrowed.joinTimes().putAll(after.joinTimes());
         narrowed.joinTimes().keySet().retainAll(query.shards());
+        narrowed.ahead().putAll(after.ahead());
+        narrowed.ahead().keySet().retainAll(query.shards());
+        narrowed.held().putAll(narrowed.ahead().isEmpty() ? Map.of() : after.held());
         return narrowed;
     }
 }

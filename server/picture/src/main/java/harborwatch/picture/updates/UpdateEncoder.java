@@ -49,7 +49,11 @@ final class UpdateEncoder {
         }
     }
 
-    byte[] updates(Commit commit, UpdateQuery query) {
+    byte[] updates(Batch batch, UpdateQuery query) {
+        if (batch.instead() != null) {
+            return encode(batch.instead(), query);
+        }
+        Commit commit = batch.commit();
         var key =
                 new Key(commit.shard(), commit.position().sequence(), query.binary(), query.version(), query.lineage());
         byte[] bytes = recent.get(key);
@@ -76,6 +80,17 @@ final class UpdateEncoder {
             json.put(MISSING).put(JsonBytes.literal(shards));
         }
         return json.put('}').put('\n').take();
+    }
+
+    private byte[] encode(UpdateFrame.Updates updates, UpdateQuery query) {
+        if (query.binary()) {
+            Lineage lineage = query.lineage() ? updates.lineage() : new Lineage();
+            return new UpdateFrame.Updates(updates.shard(), updates.epoch(), updates.tracks(), lineage)
+                    .toBytes(query.version());
+        }
+        Lineage lineage = query.lineage() ? updates.lineage() : null;
+        UpdateJson.writeLines(json, updates.tracks(), lineage, updates.shard(), updates.epoch(), names);
+        return json.take();
     }
 
     private byte[] encode(Commit commit, UpdateQuery query) {

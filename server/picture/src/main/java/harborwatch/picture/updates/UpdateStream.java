@@ -159,11 +159,12 @@ final class UpdateStream {
 
     private void sendBatch(Merge merge, long room, long nowMs) {
         var pieces = new ArrayList<byte[]>();
-        for (Commit commit; room > 0 && (commit = merge.next()) != null; ) {
+        for (Batch batch; room > 0 && (batch = merge.next()) != null; ) {
+            Commit commit = batch.commit();
             readAtMs = nowMs;
             behindMs = feeds.tail(commit.shard()).logTime() - commit.logTime();
-            if (commit.rows().size() > 0) {
-                pieces.add(encoder.updates(commit, query));
+            if (!batch.isEmpty()) {
+                pieces.add(encoder.updates(batch, query));
                 room -= pieces.getLast().length;
             }
         }

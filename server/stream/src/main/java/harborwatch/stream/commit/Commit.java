@@ -270,6 +270,11 @@ public record Commit(
         return origin >= 5;
     }
 
+    /** Whether its ledger lists the tracks that it takes over. */
+    public boolean listsArrivals() {
+        return origin >= 6;
+    }
+
     public boolean hasTables() {
         return encodedTables.hasRemaining();
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param relays those that this record adds
  * @param overlaps it was cut before the record before it was committed
  * @param level the cluster's, at which it was written. It never falls within a log.
+ * @param arrivals none are listed in a record that 0.9.0 or an earlier release wrote
  */
 public record Ledger(
         long tracksBorn,
@@ -34,7 +35,8 @@ public record Ledger(
         @Nullable Doubt doubt,
         Relays relays,
         boolean overlaps,
-        int level) {
+        int level,
+        List<Arrival> arrivals) {
     /** The tracks born, and what is received and delivered. */
     private static final int COUNTS = 1;
 
@@ -46,6 +48,7 @@ public record Ledger(
     private static final int RELAYS = 7;
     private static final int OVERLAPS = 8;
     private static final int LEVEL = 9;
+    private static final int ARRIVALS = 10;
 
     public Ledger(
             long tracksBorn,
@@ -68,7 +71,8 @@ public record Ledger(
                 doubt,
                 relays,
                 false,
-                Levels.FIRST);
+                Levels.FIRST,
+                List.of());
     }
 
     public Ledger with(IdSet ids) {
@@ -83,7 +87,8 @@ public record Ledger(
                 doubt,
                 relays,
                 overlaps,
-                level);
+                level,
+                arrivals);
     }
 
     public void write(ByteWriter out) {
@@ -109,14 +114,19 @@ public record Ledger(
         if (level > Levels.FIRST) {
             out.putSection(LEVEL, body -> body.putVarint(level));
         }
+        out.putSection(ARRIVALS, body -> arrivals.forEach(arrival -> arrival.write(body)));
     }
 
     /** Takes the rest of the input. */
     public static Ledger read(ByteReader in) {
-        Sections sections = Sections.read("a record's ledger", in, LEVEL);
+        Sections sections = Sections.read("a record's ledger", in, ARRIVALS);
         var transfers = new ArrayList<Transfer>();
         for (ByteReader each = sections.reader(TRANSFERS); each.remaining() > 0; ) {
             transfers.add(Transfer.read(each));
+        }
+        var arrivals = new ArrayList<Arrival>();
+        for (ByteReader each = sections.reader(ARRIVALS); each.remaining() > 0; ) {
+            arrivals.add(Arrival.read(each));
         }
         ByteReader counts = sections.reader(COUNTS);
         return new Ledger(
@@ -130,6 +140,7 @@ public record Ledger(
                 sections.has(DOUBT) ? Doubt.read(sections.reader(DOUBT)) : null,
                 sections.has(RELAYS) ? Relays.read(sections.reader(RELAYS)) : Relays.NONE,
                 sections.has(OVERLAPS),
-                sections.has(LEVEL) ? sections.reader(LEVEL).getVarintAsInt() : Levels.FIRST);
+                sections.has(LEVEL) ? sections.reader(LEVEL).getVarintAsInt() : Levels.FIRST,
+                arrivals);
     }
 }

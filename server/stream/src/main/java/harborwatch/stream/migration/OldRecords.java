@@ -118,7 +118,8 @@ public final class OldRecords {
                 doubt,
                 relays,
                 (parts & OVERLAPS) != 0,
-                Levels.FIRST);
+                Levels.FIRST,
+                List.of());
     }
 
     private static byte[] cargo(byte[] old) {

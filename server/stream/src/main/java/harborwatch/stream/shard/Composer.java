@@ -16,6 +16,7 @@ import harborwatch.model.TrackedObservations;
 import harborwatch.model.UnknownFormatException;
 import harborwatch.model.alert.Fleet;
 import harborwatch.stream.cluster.ClusterTime;
+import harborwatch.stream.commit.Arrival;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
@@ -358,7 +359,8 @@ final class Composer {
                 record.doubt,
                 record.relays,
                 record.overlaps,
-                Math.max(state.level, context.directory().level().get()));
+                Math.max(state.level, context.directory().level().get()),
+                record.arrivals);
         return new Commit.Draft(
                         epoch,
                         record.previous,
@@ -388,6 +390,10 @@ final class Composer {
         repair.screenRows(delivery, cargo).forEach(tables::adopt);
         switch (cargo) {
             case Cargo.Tracks(Parcel parcel, var _, var _) -> {
+                for (int row = 0; row < parcel.tracks().size(); row++) {
+                    record.arrivals.add(
+                            new Arrival(delivery.fromShard(), parcel.tracks().id(row)));
+                }
                 taker.accept(parcel);
                 noteForwarded(record, delivery, parcel.forwarded());
             }

@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.Finding;
 import harborwatch.model.alert.Query;
+import harborwatch.stream.commit.Arrival;
 import harborwatch.stream.commit.Doubt;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Relays;
@@ -33,6 +34,7 @@ final class Pending {
     final long sequence;
     final IdSet savedIds = new IdSet();
     final List<Transfer> transfers = new ArrayList<>();
+    final List<Arrival> arrivals = new ArrayList<>();
     final List<Reply> replies = new ArrayList<>();
     final List<Ask> asks = new ArrayList<>();
     /** One for each query of those, in order, once the record has had its step. */

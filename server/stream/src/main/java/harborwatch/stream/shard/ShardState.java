@@ -168,7 +168,8 @@ final class ShardState {
                 doubt,
                 relays,
                 false,
-                level);
+                level,
+                List.of());
         return out -> {
             out.putBytes(head.view()).putSection(StateFormat.TRACKS, rows);
             ids.accept(saved -> out.putSection(StateFormat.LEDGER, ledger.with(saved)::write));
