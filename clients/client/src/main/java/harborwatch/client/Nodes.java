@@ -277,7 +277,7 @@ final class Nodes {
     void probe(URI node, Runnable ifReady) {
         if (probing.add(node)) {
             var _ = sendAsync(
-                            () -> HttpRequest.newBuilder(node.resolve("/readyz"))
+                            () -> HttpRequest.newBuilder(node.resolve("/readyz?sensors=true"))
                                     .build(),
                             PROBE_TIMEOUT)
                     .thenAccept(reply -> {

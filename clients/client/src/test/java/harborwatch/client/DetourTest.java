@@ -21,6 +21,16 @@ class DetourTest {
         assertThat(shareOfDetours(now -> now % 10_000 < 1_200 ? 900 : 40, 60)).isZero();
     }
 
+    @Test
+    void isTriedWithOneRequestAtATime() {
+        var detour = new Detour();
+        detour.onAnswer(false, 900, 0);
+        detour.onAnswer(false, 900, 1_600);
+
+        assertThat(detour.isTaken(1_600)).isTrue();
+        assertThat(detour.isTaken(1_610)).isFalse();
+    }
+
     private static double shareOfDetours(LongUnaryOperator directMsAt, long detourMs) {
         var detour = new Detour();
         int taken = 0;

@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
@@ -215,6 +216,15 @@ class AccessTest {
     void probesNeedNoToken() {
         assertThat(status("/healthz", "none")).isEqualTo(200);
         assertThat(status("/readyz", "none")).isEqualTo(503);
+    }
+
+    @Test
+    void aNodeWhoseReadersLagIsReadyOnlyForSensors() {
+        assertThat(status("/readyz?sensors=true", "none")).isEqualTo(503);
+        server.whyNotReady = Optional.empty();
+
+        assertThat(status("/readyz", "none")).isEqualTo(503);
+        assertThat(status("/readyz?sensors=true", "none")).isEqualTo(200);
     }
 
     @Test

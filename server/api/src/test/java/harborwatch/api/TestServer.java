@@ -37,6 +37,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The real server on a free port, with workers that the test plays. */
 final class TestServer implements AutoCloseable {
+    public volatile Optional<String> whyNotReady = Optional.of("no shard has a worker");
+
     static final String ADMIN = Tokens.mint();
     static final String OTHER_NODE = "http://127.0.0.1:9";
     static final Limits ROOMY = Limits.forNode(1L << 30, 4);
@@ -76,7 +78,7 @@ final class TestServer implements AutoCloseable {
                         metrics),
                 routes -> List.of(more).forEach(group -> group.addTo(routes)),
                 new TokenEndpoints(tokens, InstantSource.system()),
-                new MonitoringEndpoints(metrics, () -> Optional.of("no shard has a worker")),
+                new MonitoringEndpoints(metrics, () -> whyNotReady, () -> Optional.of("its readers are behind")),
                 routes -> routes.subscription(
                         "/v1/stream",
                         Access.READ,

@@ -130,8 +130,8 @@ final class HttpFront implements AutoCloseable {
                         () -> ClusterStatus.whyNotReady(cluster)
                                 .or(warmUp::whyNotReady)
                                 .or(contact::whyNotReady)
-                                .or(cluster::whyAWorkerIsOutOfReach)
-                                .or(data::whyReadersLag)));
+                                .or(cluster::whyAWorkerIsOutOfReach),
+                        data::whyReadersLag));
         ClusterMetrics.register(metrics, cluster);
         AlertMetrics.register(metrics, data.alerts(), clock);
     }

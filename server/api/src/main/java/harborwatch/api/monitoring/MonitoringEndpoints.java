@@ -3,6 +3,7 @@ package harborwatch.api.monitoring;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -25,9 +26,14 @@ public final class MonitoringEndpoints implements Endpoints {
     private final Permits scrapes = new Permits(SCRAPES_AT_ONCE);
     private final PrometheusRegistry metrics;
     private final Supplier<Optional<String>> whyNotReady;
+    private final Supplier<Optional<String>> whyReadersLag;
 
-    /** {@code whyNotReady} is empty while this node can save observations. */
-    public MonitoringEndpoints(PrometheusRegistry metrics, Supplier<Optional<String>> whyNotReady) {
+    /** {@code whyNotReady} is empty while this node can save observations, and {@code whyReadersLag} while it serves its readers in time. */
+    public MonitoringEndpoints(
+            PrometheusRegistry metrics,
+            Supplier<Optional<String>> whyNotReady,
+            Supplier<Optional<String>> whyReadersLag) {
+        this.whyReadersLag = whyReadersLag;
         this.metrics = metrics;
         this.whyNotReady = whyNotReady;
         ProcessMetrics.builder().register(metrics);
@@ -43,7 +49,9 @@ public final class MonitoringEndpoints implements Endpoints {
     }
 
     private void readiness(RoutingContext request) {
-        whyNotReady.get().ifPresent(reason -> {
+        // A sensor that left a node for its readers' sake would send its reports over the very links that are behind.
+        boolean isForSensors = Params.flag(request, "sensors");
+        whyNotReady.get().or(isForSensors ? Optional::empty : whyReadersLag).ifPresent(reason -> {
             throw new ApiException(503, reason);
         });
         Replies.json(request, Map.of("status", "ready"));

@@ -305,7 +305,12 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Whether this node can save observations
+      summary: Whether this node can save observations, and serves its readers in time
+      parameters:
+        - name: sensors
+          in: query
+          description: Ask only whether it can save observations.
+          schema: {type: boolean, default: false}
       responses:
         '200': {$ref: '#/components/responses/Status'}
         '503': {$ref: '#/components/responses/Error'}
