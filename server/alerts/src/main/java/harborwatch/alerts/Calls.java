@@ -9,6 +9,7 @@ import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,11 @@ final class Calls {
 
     /** Calls that have neither an identity nor a track are one craft's if they are this close, besides their errors. */
     private static final double NAMELESS_M = 1_852;
+
+    /** A craft that has left this many open goes on with its last, so that it cannot use up its sensor's room. */
+    static final int MOST_CANCELLED = 10;
+
+    private static final Comparator<Case> BY_LAST_CALL = Comparator.comparingLong(one -> one.saidMs);
 
     private static final String SLOW_CLOCK =
             "%s dates this call before a cancellation or a close. It is a new call if that clock is slow.";
@@ -62,6 +68,12 @@ final class Calls {
         if (end != null && end.isSurelyItsOwn && isSurelyBefore(call, end, related)) {
             return overtaken(call, related);
         }
+        List<Case> cancelled = related.stream()
+                .filter(one -> one.isOpen() && one.cancelledMs != 0)
+                .toList();
+        if (current == null && end == null && cancelled.size() >= MOST_CANCELLED && call.type() == Signal.Type.CALL) {
+            return join(reopen(Collections.max(cancelled, BY_LAST_CALL), nowMs), call, track, nowMs);
+        }
         Case raised = raiser.raise(call, track, source, nowMs);
         if (raised == null) {
             return new Ruling(Result.FULL, raiser.countInStorm(call, source, nowMs));
@@ -80,6 +92,13 @@ final class Calls {
         return Ruling.standing(raised);
     }
 
+    private static Case reopen(Case cancelled, long nowMs) {
+        cancelled.cancelledMs = 0;
+        cancelled.note(Alert.SYSTEM, "This craft calls and cancels again and again.", nowMs);
+        cancelled.soundAgain(nowMs);
+        return cancelled;
+    }
+
     /** Those on its track, and its caller's unless they may be another ship's with the same identity. */
     private List<Case> relatedTo(Signal call, long track) {
         var related = new ArrayList<>(cases.onTrack(track));
@@ -91,7 +110,7 @@ final class Calls {
                 }
             }
         } else if (track == 0) {
-            cases.all().stream().filter(one -> isSameNameless(one, call)).forEach(related::add);
+            related.addAll(cases.matching(one -> isSameNameless(one, call)));
         }
         return related;
     }
@@ -194,7 +213,7 @@ final class Calls {
     private Ruling overtaken(Signal call, List<Case> related) {
         Case last = related.stream()
                 .filter(one -> one.alert.into == 0)
-                .max(Comparator.comparingLong(one -> one.saidMs))
+                .max(BY_LAST_CALL)
                 .orElse(null);
         if (last != null
                 && last.isOpen()

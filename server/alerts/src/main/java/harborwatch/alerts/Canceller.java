@@ -77,7 +77,7 @@ final class Canceller {
         boolean isItsOwn = hasLeft
                 ? cancellation.place() == null || cancellation.track() == called.track
                 : cancellation.isFrom(caller);
-        if (!isItsOwn || !called.isOpen()) {
+        if (!isItsOwn || !called.isOpen() || (called.isGivenUp() && cancellation.place() != null)) {
             return;
         }
         called.putBefore(cancellation.saidMs(), nowMs);

@@ -89,6 +89,11 @@ final class Case {
         return isOpen() && (alert.isActive || alert.isLost);
     }
 
+    /** Its track ended after a long silence. A ship that has its identity now, and does not signal, is more likely a namesake. */
+    boolean isGivenUp() {
+        return alert.isLost && alert.isStale;
+    }
+
     /** Gives it a track, or a new one if it had lost its own. */
     void placeOn(long found) {
         track = found;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,10 @@ final class Cases {
         return byTrack.get(track).stream()
                 .filter(one -> isHere(one) && one.track == track)
                 .toList();
+    }
+
+    List<Case> matching(Predicate<Case> test) {
+        return byId.values().stream().filter(test).filter(this::isHere).toList();
     }
 
     /** Also forgets those that have left. */

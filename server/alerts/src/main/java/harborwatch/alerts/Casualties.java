@@ -57,7 +57,9 @@ final class Casualties {
             raiser.raiseFor(track, craft.emergency(), craft.timeMs(), nowMs);
         }
         List<Case> own = cases.onTrack(track);
-        own.stream().filter(Case::isOpen).forEach(one -> describe(one, craft));
+        own.stream()
+                .filter(one -> one.isActive() || (one.isOpen() && one.alert.track != track))
+                .forEach(one -> describe(one, craft));
         if (craft != null && (isAnswered || !own.isEmpty())) {
             Case shown =
                     own.stream().filter(one -> signals(one, craft)).findAny().orElse(null);

@@ -31,7 +31,7 @@ final class Search {
     }
 
     static boolean seeks(Case one) {
-        return one.stands() && one.track == 0 && one.calledAs != Identity.NONE;
+        return one.stands() && !one.isGivenUp() && one.track == 0 && one.calledAs != Identity.NONE;
     }
 
     /** Gives a case the track of its craft, if that is here. */

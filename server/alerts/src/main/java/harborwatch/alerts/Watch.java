@@ -194,8 +194,8 @@ public final class Watch {
 
     private void review(Fleet fleet, long nowMs) {
         reviewedMs = nowMs;
-        List<Case> all = cases.all();
-        for (Case one : all) {
+        List<Case> open = cases.matching(Case::isOpen);
+        for (Case one : open) {
             search.lookHere(one, fleet);
             if (one.stands() && Case.isAhead(Math.max(one.heardMs, one.heldUntilMs), nowMs)) {
                 one.heardMs = nowMs;
@@ -208,17 +208,17 @@ public final class Watch {
                 cases.touch(one);
             }
         }
-        search.ask(all, nowMs);
-        raiser.recount(all);
+        search.ask(open, nowMs);
+        raiser.recount(open);
         if (nowMs - trimmedMs >= TRIM_MS) {
             trimmedMs = nowMs;
             cancellations.trim();
-            trimClosed(all);
+            trimClosed();
         }
     }
 
-    private void trimClosed(List<Case> all) {
-        List<Case> crowdedOut = all.stream()
+    private void trimClosed() {
+        List<Case> crowdedOut = cases.all().stream()
                 .filter(one -> !one.isOpen())
                 .sorted(Comparator.comparingLong(Watch::closedMs).reversed())
                 .skip(MOST_CLOSED)

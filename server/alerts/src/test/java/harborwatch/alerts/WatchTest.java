@@ -372,6 +372,37 @@ final class WatchTest {
     }
 
     @Test
+    void theAlertOfAShipThatHasSunkIsNeitherTakenNorCancelledByANamesake() {
+        Ship namesake = coast.ship(1, SHIP, 50_000);
+        Ship sunk = coast.ship(0, SHIP, 0);
+        sunk.reports("ais", DISTRESS);
+        coast.pass(30 * MINUTE_MS);
+
+        sunk.ends();
+        coast.pass(MINUTE_MS);
+        namesake.cancels("ais");
+        coast.pass(1_000);
+
+        assertThat(coast.only()).matches(alert -> alert.isLost() && alert.track() == sunk.id);
+    }
+
+    @Test
+    void aCraftThatCallsAndCancelsByTurnsHasFewAlertsAndEachCallSounds() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        for (int turn = 0; turn < 30; turn++) {
+            ship.reports("ais", DISTRESS);
+            coast.pass(1_000);
+            assertThat(coast.active()).singleElement().matches(alert -> alert.acknowledged() == null);
+            act(0, Action.ACKNOWLEDGE, coast.active().getFirst());
+            ship.cancels("ais");
+            coast.pass(1_000);
+            assertThat(ship.emergency).isEqualTo(NONE);
+        }
+
+        assertThat(coast.alerts).hasSize(Calls.MOST_CANCELLED);
+    }
+
+    @Test
     void aLeapOfTheClockIsNoSilence() {
         Ship ship = coast.ship(0, SHIP, 0);
         ship.reports("ais", DISTRESS);
