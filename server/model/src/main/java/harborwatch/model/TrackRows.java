@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *      7      the track that it was merged into
  *      8      of a suppressed track, the id that was removed
  *      9      of a track with a corrected identity, the one that its transponder sends
- *     10      an alarm's episode (16 bits), marks (8), zero (8)
+ *     10      marks (8 bits), zero (8)
  * </pre>
  *
  * <p>A row may also have a <i>memo</i> and <i>notes</i>, of any length, which only the tracker reads. The memo goes with many
@@ -43,8 +43,6 @@ public final class TrackRows {
     public static final int FLAG_SUPPRESSED = 64;
     /** The shard that the track came from has shown it at this time already, so the row is no new point of its trail. */
     public static final int FLAG_HANDED_OVER = 128;
-    /** The count of a track's alarms starts again from 1 after this. */
-    public static final int MOST_EPISODE = 511;
 
     static final int ID = 0;
     static final int HEAD = 1;
@@ -64,7 +62,6 @@ public final class TrackRows {
     private static final int ONLY_CALLED = 1 << 9;
     private static final int ONCE_LIVE = 1 << 10;
     private static final int COLUMNS_AS_BEFORE = 1 << 11;
-    private static final int EPISODE_SHIFT = 16;
 
     private long[] words;
     private Memos memos = new Memos();
@@ -249,10 +246,8 @@ public final class TrackRows {
         words[row * WORDS + SENT_IDENTITY] = key;
     }
 
-    public void setAlarm(int row, int episode, boolean isOnlyCalled) {
-        words[row * WORDS + MARKS] = (words[row * WORDS + MARKS] & RELIC)
-                | (long) episode << EPISODE_SHIFT
-                | (isOnlyCalled ? ONLY_CALLED : 0);
+    public void setOnlyCalled(int row, boolean isOnlyCalled) {
+        words[row * WORDS + MARKS] = (words[row * WORDS + MARKS] & RELIC) | (isOnlyCalled ? ONLY_CALLED : 0);
     }
 
     /** For a change that was converted from 0.9.0 or earlier, where the last four words came only with a memo. */
@@ -378,11 +373,6 @@ public final class TrackRows {
     /** True if the track has its identity from calls alone, so that it may be a wrong place of a ship that has another. */
     public boolean isOnlyCalled(int row) {
         return (words[row * WORDS + MARKS] & ONLY_CALLED) != 0;
-    }
-
-    /** It changes when an alarm has ended and another begun. */
-    public int episode(int row) {
-        return (char) (words[row * WORDS + MARKS] >>> EPISODE_SHIFT);
     }
 
     /** True if the track still takes the reports of an object that a supervisor has removed. */

@@ -29,7 +29,7 @@ class PackedRowsTest {
             if (random.nextInt(4) == 0) {
                 rows.setRemoval(row, random.nextLong(), random.nextBoolean());
                 rows.setSentIdentity(row, random.nextLong());
-                rows.setAlarm(row, random.nextInt(512), random.nextBoolean());
+                rows.setOnlyCalled(row, random.nextBoolean());
             }
             rows.setMemo(row, new ByteWriter().putBytes(ByteBuffer.wrap(anyBytes())));
             if (random.nextBoolean()) {

@@ -8,7 +8,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -410,7 +409,6 @@ class AlarmLifeTest {
     }
 
     @Test
-    @KnownBug("relay-raises-second-alarm-after-takeover")
     void norDoesOneAfterATakeover() {
         assertOneAlarmUnderARoundingRelay(8, 120, 170, 0);
     }

@@ -85,7 +85,7 @@ final class OldRows {
         } else if (layoutOf(memo) == CORRECTED) {
             boolean isCorrected = (rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
             rows.setSentIdentity(row, isCorrected ? memo[0] : Identity.NONE);
-            rows.setAlarm(row, field(memo, 0) >> EPISODE_SHIFT, (field(memo, 0) & ONLY_CALLED) != 0);
+            rows.setOnlyCalled(row, (field(memo, 0) & ONLY_CALLED) != 0);
         }
     }
 

@@ -1,6 +1,7 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.model.Status;
+import harborwatch.model.Succession;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Budget;
 import harborwatch.tracking.Tuning;
@@ -152,7 +153,7 @@ public final class Lifecycle {
 
     /** Shows the tracks that this step's reports have proven, unless they double one that is shown. The rest wait. */
     public void showProven(Budget budget) {
-        changes.takeAlarmed(this::showAlarm);
+        changes.takeCasualties(this::showAlarm);
         while (!ready.isEmpty() && budget.spend(Budget.REVIEW)) {
             Track track = ready.remove();
             track.isReady = false;
@@ -314,7 +315,12 @@ public final class Lifecycle {
                 && Identities.isFresh(track, clock.nowMs())) {
             duplicates.doubtCarriers(track);
         }
-        if (isWildSignal(track)) {
+        Track namesake = track.isLoneFix() ? tracks.holders.namesake(track) : null;
+        if (namesake != null && isWildSignal(track, namesake)) {
+            if (!namesake.isGhost()) {
+                changes.touch(namesake);
+                changes.successions.add(new Succession(track.id, namesake.id));
+            }
             changes.finish(track, Status.ENDED, 0);
         } else if (!duplicates.yieldsToNamesake(track)) {
             duplicates.gatherFirstPlots(track);
@@ -336,10 +342,8 @@ public final class Lifecycle {
     }
 
     /** True for one stray fix of a casualty that has long gone on signalling elsewhere. */
-    private boolean isWildSignal(Track track) {
-        Track namesake = track.isLoneFix() ? tracks.holders.namesake(track) : null;
-        return namesake != null
-                && namesake.isInDistress()
+    private static boolean isWildSignal(Track track, Track namesake) {
+        return namesake.isInDistress()
                 && namesake.hits >= Tuning.CONVERGED_HITS
                 && namesake.birthMs < track.birthMs
                 && namesake.distressMs > track.distressMs + WILD_SIGNAL_MS;

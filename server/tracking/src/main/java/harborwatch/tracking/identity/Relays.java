@@ -207,7 +207,9 @@ public final class Relays {
     }
 
     private static boolean retraces(Track casualty, Report call) {
-        return casualty.isInDistress() && casualty.wake != null && casualty.wake.holds(call);
+        return casualty.isInDistress()
+                && casualty.wake != null
+                && casualty.wake.holds(call, casualty.transponder.heardMs);
     }
 
     /**

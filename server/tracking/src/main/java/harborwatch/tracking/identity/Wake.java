@@ -1,24 +1,59 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.MemoPiece;
 import harborwatch.tracking.state.Track;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A casualty's own fixes, for as long as a relay may repeat them. A relay that rounds is known by these alone. */
+/**
+ * Where a casualty's own fixes have put it, as straight legs, for as long as a relay may repeat them. A relay that rounds is known
+ * by these alone.
+ */
 public final class Wake {
-    private static final long EVERY_MS = 5_000;
+    private static final int MOST_LEGS = 40;
+    private static final double OFF_LEG_M = 50;
     private static final double ROUNDED_MPS = 1;
     private static final double SPEED_SHARE = 0.4;
     /** A fix that was missed lies no further on than its ship goes in this time. */
-    private static final double MISSED_S = 5;
+    private static final long MISSED_MS = 5_000;
 
-    private final Deque<Course> fixes = new ArrayDeque<>();
+    /** Oldest first. Each holds until the next begins. */
+    private final List<Course> legs = new ArrayList<>();
+
     private final long sinceMs;
 
     private Wake(long sinceMs) {
         this.sinceMs = sinceMs;
+    }
+
+    /** It changes only when the casualty turns. */
+    public static final class Notes implements MemoPiece {
+        @Override
+        public void write(Track track, ByteWriter out) {
+            if (track.wake != null) {
+                out.putVarint(track.wake.sinceMs);
+                for (Course leg : track.wake.legs) {
+                    out.putSignedVarint(leg.timeMs() - track.wake.sinceMs);
+                    out.putInt(leg.latE7()).putInt(leg.lonE7());
+                    out.putFloat(leg.eastMps()).putFloat(leg.northMps());
+                }
+            }
+        }
+
+        @Override
+        public void read(Track track, ByteReader in) {
+            Wake wake = in.remaining() == 0 ? null : new Wake(in.getVarint());
+            while (wake != null && in.remaining() > 0) {
+                long timeMs = wake.sinceMs + in.getSignedVarint();
+                wake.legs.add(new Course(timeMs, in.getInt(), in.getInt(), in.getFloat(), in.getFloat(), 0));
+            }
+            track.wake = wake;
+        }
     }
 
     /** Call it for each fix that moves a track. */
@@ -28,32 +63,55 @@ public final class Wake {
         } else if (fix.hasVelocity()) {
             Wake wake = track.wake == null ? new Wake(fix.timeMs) : track.wake;
             track.wake = wake;
-            wake.add(Course.of(fix, track));
+            wake.add(fix, track);
         }
     }
 
-    private void add(Course fix) {
-        if (fixes.isEmpty() || fix.timeMs() - fixes.getLast().timeMs() >= EVERY_MS) {
-            fixes.addLast(fix);
-            while (fix.timeMs() - fixes.getFirst().timeMs() > 1_000 * Relays.LONGEST_DELAY_S) {
-                fixes.removeFirst();
+    private void add(Report fix, Track track) {
+        Course last = legs.isEmpty() ? null : legs.getLast();
+        if (last != null && (fix.timeMs < last.timeMs() + MISSED_MS || continues(last, fix))) {
+            return;
+        }
+        legs.add(Course.of(fix, track));
+        while (legs.size() > MOST_LEGS
+                || (legs.size() > 1 && fix.timeMs - legs.get(1).timeMs() > 1_000 * Relays.LONGEST_DELAY_S)) {
+            legs.removeFirst();
+        }
+    }
+
+    private static boolean continues(Course leg, Report fix) {
+        return movesAlike(leg, fix) && leg.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7) < OFF_LEG_M;
+    }
+
+    /** True if the casualty, which was last heard at that time, has been at a fix's place, on its course and at its speed. */
+    boolean holds(Report fix, long heardMs) {
+        for (int i = 0; i < legs.size() && fix.hasVelocity(); i++) {
+            Course leg = legs.get(i);
+            long untilMs =
+                    Math.max(leg.timeMs(), i + 1 < legs.size() ? legs.get(i + 1).timeMs() : heardMs);
+            long passedMs = Math.clamp(nearestMs(leg, fix), leg.timeMs() - MISSED_MS, untilMs + MISSED_MS);
+            if (movesAlike(leg, fix)
+                    && leg.distanceTo(passedMs, fix.position.latE7, fix.position.lonE7)
+                            < Relays.ROUNDED_M + OFF_LEG_M) {
+                return true;
             }
         }
-    }
-
-    /** True if the casualty has been at a fix's place, on its course and at its speed. */
-    boolean holds(Report fix) {
-        return fix.hasVelocity() && fixes.stream().anyMatch(own -> isLike(own, fix));
+        return false;
     }
 
     boolean beganBefore(Track track) {
         return sinceMs < track.birthMs;
     }
 
-    private static boolean isLike(Course own, Report fix) {
-        return Math.hypot(fix.velocity.east - own.eastMps(), fix.velocity.north - own.northMps())
-                        < ROUNDED_MPS + SPEED_SHARE * own.speedMps()
-                && own.distanceTo(own.timeMs(), fix.position.latE7, fix.position.lonE7)
-                        < Relays.ROUNDED_M + MISSED_S * own.speedMps();
+    private static long nearestMs(Course leg, Report fix) {
+        Offset way = new Offset().between(leg.latE7(), leg.lonE7(), fix.position.latE7, fix.position.lonE7);
+        double speedMps = Math.max(leg.speedMps(), 0.01);
+        double alongM = (way.east * leg.eastMps() + way.north * leg.northMps()) / speedMps;
+        return leg.timeMs() + (long) (1_000 * alongM / speedMps);
+    }
+
+    private static boolean movesAlike(Course leg, Report fix) {
+        return Math.hypot(fix.velocity.east - leg.eastMps(), fix.velocity.north - leg.northMps())
+                < ROUNDED_MPS + SPEED_SHARE * leg.speedMps();
     }
 }

@@ -67,9 +67,7 @@ public final class Report {
     /** With what a beacon signals by transmitting at all. */
     private char condition;
 
-    /** When its distress call or its cancellation was made, by its sender's clock, and whether it states that. */
-    public long saidMs;
-
+    /** Whether it says when its distress call or its cancellation was made. */
     public boolean statesSignalAge;
     /** In s2. */
     public double timeVariance;
@@ -153,7 +151,6 @@ public final class Report {
         identity = batch.identity[row];
         identityText = batch.identityText[row];
         condition = hasIdentity() ? Condition.withBeacon(batch.condition[row], identity) : batch.condition[row];
-        saidMs = batch.signalTime(row);
         statesSignalAge = batch.hasSignalAge(row);
         fingerprint = fingerprint(batch.latE7[row], batch.lonE7[row]);
         position.set(batch.latE7[row], batch.lonE7[row]);

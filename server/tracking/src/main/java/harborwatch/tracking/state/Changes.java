@@ -169,7 +169,7 @@ public final class Changes {
     }
 
     /** Gives each of our tracks that may have become a casualty, or ceased to be one, since the last call. */
-    public void takeAlarmed(Consumer<Track> visitor) {
+    public void takeCasualties(Consumer<Track> visitor) {
         for (Track track : casualties) {
             if (tracks.holds(track) && !track.isGhost()) {
                 visitor.accept(track);

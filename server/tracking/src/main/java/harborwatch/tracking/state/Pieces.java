@@ -4,6 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
 import harborwatch.tracking.identity.TransponderNotes;
+import harborwatch.tracking.identity.Wake;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +33,8 @@ final class Pieces {
         return new Pieces()
                 .with(1, new AlarmNotes())
                 .with(2, new RemovalNotes())
-                .with(30, new TransponderNotes());
+                .with(30, new TransponderNotes())
+                .with(50, new Wake.Notes());
     }
 
     private Pieces with(int tag, MemoPiece piece) {

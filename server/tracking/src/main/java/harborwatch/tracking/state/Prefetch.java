@@ -128,7 +128,7 @@ public final class Prefetch {
             int end = Math.min(order.length, place + ROWS_AT_ONCE);
             for (int at = place; at < end; at++) {
                 checksum += (int) (rows.id(order[at])
-                        + rows.episode(order[at])
+                        + (rows.isOnlyCalled(order[at]) ? 1 : 0)
                         + rows.memo(order[at]).remaining());
             }
             for (int at = place; at < end; at++) {

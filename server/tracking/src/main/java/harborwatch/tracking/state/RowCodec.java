@@ -167,7 +167,7 @@ public final class RowCodec {
         rows.setMergedInto(row, removal == null ? 0 : removal.survivorId);
         rows.setSentIdentity(row, track.label != null && removal == null ? track.identity : Identity.NONE);
         boolean keepsAlarm = AlarmNotes.areKept(track);
-        rows.setAlarm(row, 0, keepsAlarm && track.isOnlyCalled);
+        rows.setOnlyCalled(row, keepsAlarm && track.isOnlyCalled);
         Transponder own = track.transponder;
         long heardMs = track.hasIdentity() ? Math.max(own.heardMs, own.spokeMs) : Sources.NEVER;
         Sources.set(rows, row, heardMs, track.sight.timeMs, own.isParted);

@@ -26,7 +26,6 @@ public final class Track extends Vitals {
     private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
 
     private static final int PROVING_HITS = 4;
-    private static final long CALLED_LATELY_MS = 1_800_000;
 
     static final int LONGEST_RUN = 4;
     static final float USUAL_MISFIT = 2;
@@ -126,22 +125,11 @@ public final class Track extends Vitals {
     public boolean mayHaveNamesake;
 
     long conditionTimeMs;
-    /** The time of its last report that signalled distress, or that cancelled it; see {@link Distress}. */
+    /** When distress was last signalled for it; see {@link Distress}. */
     public long distressMs;
-
-    /** When the newest of its calls and cancellations was made, which is never after {@link #distressMs}. */
-    long saidMs;
 
     /** It has its identity from calls alone, whose positions may be wrong, and no transponder is known to be there. */
     public boolean isOnlyCalled;
-
-    /** When the kind of emergency that it shows was last signalled, and the kind that it showed before. */
-    long emergencyMs;
-
-    /** Counts its alarms, so that a reader who has missed the end of one knows the next for new. */
-    char episode;
-
-    Emergency formerEmergency = Emergency.NONE;
 
     /** Whether scans have seen a second object close to this casualty, its track, and when; see {@code Company}. */
     public boolean hasCompany;
@@ -276,11 +264,6 @@ public final class Track extends Vitals {
 
     public boolean isInDistress() {
         return Condition.emergency(condition) != Emergency.NONE;
-    }
-
-    /** True if it has an alarm, or had one so lately that a cancellation may be a repeat. */
-    public boolean hasCalledLately(long atMs) {
-        return isInDistress() || atMs - emergencyMs < CALLED_LATELY_MS;
     }
 
     public boolean isSameAlarmAs(Track other) {
