@@ -32,3 +32,6 @@ History had no record of outages under a minute. A shard now notes each gap of o
 | **As a shard reads its chunks, for playback or for a backup** | Chosen. Stored minutes do not change, and a backup needs no shard numbers. |
 
 Stalls travel with the gaps, so checkpoints, manifests and restores carry them with one more list. The newest 500 are kept. A restored cluster does not know whose they were, so it tells of each in any area.
+
+**Measured** on three nodes under 1,500 simulated objects, with two killed and the picture frozen for 43 s. Playback has 1,487 tracks at every moment of the outage, and at most 1,496 in the minute after it,
+sampled every 5 s. In the New York sample, the export at zoom 16 now has the ferry OPPORTUNITY with both ends of its way.

@@ -2,8 +2,9 @@ import { effect } from '@preact/signals';
 import { render } from 'preact';
 import { PALETTES } from './map/palette';
 import { bindAddress } from './state/address';
-import { watchEmergencies } from './state/alarms';
+import { watchAlerts } from './state/alerts';
 import { startEngine } from './state/engine';
+import { startSound } from './state/sound';
 import { change, paletteName, selectedId } from './state/store';
 import { App } from './ui/app';
 import { onKey } from './ui/keys';
@@ -11,11 +12,13 @@ import { title } from './ui/warning';
 import './styles/frame.css';
 import './styles/chart.css';
 import './styles/panels.css';
+import './styles/alerts.css';
 import './styles/phone.css';
 
 bindAddress();
 startEngine();
-watchEmergencies();
+watchAlerts();
+startSound();
 effect(() => {
   const root = document.documentElement;
   root.dataset.palette = paletteName.value;

@@ -60,23 +60,51 @@ export interface TrackUpdate {
   beam_m?: number;
 }
 
-export interface Emergency {
-  /** None for a call from a craft whose position nobody knows. */
-  track?: string;
-  emergency: string;
-  /** Of its last position, or else of its call. */
+export interface Mark {
+  /** The name of the token. */
+  by: string;
   time: number;
-  /** Changes, to anything but 0, when an alarm has ended and another begun. */
-  episode?: number;
-  identity?: string;
-  name?: string;
 }
 
-export interface Emergencies {
-  emergencies: Emergency[];
-  unplaced: Emergency[];
-  /** Those whose emergencies are left out. */
-  missing_shards: number[];
+export interface Alert {
+  alert: string;
+  version: number;
+  on: string;
+  priority: 'emergency' | 'alarm' | 'warning' | 'caution';
+  /** Distress has none if a text only mentions it. */
+  emergency?: string;
+  track?: string;
+  identity?: string;
+  name?: string;
+  sensor?: string;
+  raised: number;
+  lat?: number;
+  lon?: number;
+  active: boolean;
+  /** It has not signalled for a long time. */
+  stale?: boolean;
+  /** Its track has ended. */
+  lost?: boolean;
+  doubt?: string;
+  /** The caller's words. */
+  text?: string;
+  /** In a storm, how many calls it stands for. */
+  count?: number;
+  acknowledged?: Mark;
+  notes: (Mark & { text: string })[];
+  closed: boolean;
+}
+
+/** It ends each batch of the alerts' stream. */
+export interface AlertCursor {
+  cursor: string;
+  missing_shards?: number[];
+}
+
+export interface AlertList extends AlertCursor {
+  alerts: Alert[];
+  /** Of the missing shards. They may be old. */
+  last_known?: Alert[];
 }
 
 export type TrailPoint = [

@@ -12,10 +12,18 @@ export async function ask<T>(path: string, posted?: object): Promise<T> {
   return (await response.json()) as T;
 }
 
+/** The one that gives the picture comes first. */
+export const nodesInOrder = () => [
+  ...new Set([status.peek().node, ...(cluster.peek().reply?.nodes.map(({ url }) => url) ?? [])]),
+];
+
 /** For what may be done twice. It goes on to the other nodes if one fails. */
-export async function askAny(path: string, posted?: object): Promise<void> {
-  const nodes = [status.peek().node, ...(cluster.peek().reply?.nodes.map(({ url }) => url) ?? [])];
-  await requestAny(nodes, (node) => request(node + path, token.peek(), AbortSignal.timeout(TIMEOUT_MS), posted));
+export async function askAny<T>(path: string, posted?: object, timeoutMs = TIMEOUT_MS): Promise<T> {
+  const asker = token.peek();
+  const response = await requestAny(nodesInOrder(), (node) =>
+    request(node + path, asker, AbortSignal.timeout(timeoutMs), posted),
+  );
+  return (await response.json()) as T;
 }
 
 export interface Notice {

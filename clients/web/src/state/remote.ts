@@ -1,7 +1,7 @@
 /** What the page asks the cluster for, beside the picture itself. */
 import { computed, signal } from '@preact/signals';
 import { poll } from '../server/polling';
-import type { Cell, Cluster, Emergencies, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
+import type { Cell, Cluster, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
 import { page, scene, selectedId } from './store';
 
 export const searchText = signal('');
@@ -11,7 +11,6 @@ export const correctionCount = signal(0);
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
 export const caller = poll<{ id: string; role: string }>(() => '/v1/whoami');
 export const cluster = poll<Cluster>(() => '/v1/cluster', 2000);
-export const emergencies = poll<Emergencies>(() => '/v1/emergencies', 2000);
 export const cells = poll<{ cells: Cell[] }>(() => page.value === 'health' && '/v1/cells', 3000);
 export const sensors = poll<Sensors>(() => page.value === 'health' && '/v1/sensors', 2000);
 export const record = poll<TrackRecord>(

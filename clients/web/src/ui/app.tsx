@@ -4,7 +4,7 @@ import { mountMap } from '../map/mount';
 import { loaded } from '../state/playback';
 import { token } from '../state/session';
 import { following, page, ruler, selectedId, settings } from '../state/store';
-import { Alarms } from './alarms';
+import { Alerts } from './alerts';
 import { Contained } from './contained';
 import { CorrectionBar } from './corrections';
 import { Details } from './details';
@@ -27,7 +27,7 @@ export function App() {
       <Contained name="The top bar">
         <TopBar />
       </Contained>
-      <Contained name="The distress bar">{token.value !== '' && <Alarms />}</Contained>
+      <Contained name="The list of alerts">{token.value !== '' && <Alerts />}</Contained>
       <Contained name="The list of corrections">
         <CorrectionBar />
       </Contained>

@@ -107,7 +107,7 @@ function Contents(summary: Summary) {
             (playheadMs.value = (frozen.find(({ from }) => from > playheadMs.peek()) ?? frozen[0])?.from ?? 0)
           }
         >
-          The picture was frozen {frozen.length === 1 ? 'once' : `${frozen.length} times`}: go there
+          Frozen {frozen.length === 1 ? 'once' : `${frozen.length} times`}: go there
         </button>
       )}
       {rest && (

@@ -1,18 +1,23 @@
 import { computed } from '@preact/signals';
-import { clockText, durationText } from '../geo/units';
-import { alarms, isOver, unheard } from '../state/alarms';
+import { clockText, countOf, durationText } from '../geo/units';
+import { alerts, unacknowledged, unheard } from '../state/alerts';
 import { frozenNow } from '../state/playback';
 import { token } from '../state/session';
+import { soundIsBlocked } from '../state/sound';
 import { page, status } from '../state/store';
+import { isDistress } from './alert-words';
 import { trustOf } from './trust';
 
 /** The tab's title, for an officer who is looking elsewhere. */
 export const title = computed(() => {
   const { level, warning } = trustOf(status.value);
-  const raised = alarms.value.filter(({ acknowledged }) => !acknowledged).length;
-  const going = alarms.value.filter((alarm) => !isOver(alarm)).length;
+  const raised = unacknowledged.value.filter(isDistress).length;
+  const lesser = unacknowledged.value.length - raised;
+  const going = alerts.value.filter((alert) => isDistress(alert) && alert.active).length;
   const marks = [
     raised > 0 ? `🆘 ${raised} DISTRESS` : going > 0 && `${going} in distress`,
+    lesser > 0 && `⚠ ${countOf(lesser, 'alert').toUpperCase()}`,
+    raised + lesser > 0 && soundIsBlocked.value && 'NO SOUND',
     unheard.value && '⚠ ALARMS MAY BE MISSING',
     warning && page.value !== 'playback' && `⚠ ${level.toUpperCase()}`,
   ];

@@ -211,6 +211,7 @@ test('distress off the screen is raised until it is acknowledged, and a test tra
   await cluster.save('/v1/observations', lines.map((line) => JSON.stringify(line)).join('\n'));
   await soon(textOf('.alarms [role=alert]')).toMatch(/man overboard\s+972000001/i);
   await page.getByRole('button', { name: 'Acknowledge' }).click();
+  await soon(textOf('.alarms')).toContain('acknowledged by');
   await page.reload();
   await soon(textOf('.alarms')).toContain('972000001');
   expect(await page.locator('.alarms [role=alert]').count()).toBe(0);
@@ -374,21 +375,15 @@ test('playback draws and exports distress', async () => {
   expect(await exported('Export CSV')).toContain('"mmsi:970000003",,,"sart"');
 });
 
-test('alarms are counted and named in the title, a double click takes one, and an outage changes none', async () => {
+test('alarms are counted and named in the title, and a double click takes one', async () => {
   await report(...[4, 5, 6, 7].map((each) => ({ identity: `mmsi:97000000${each}`, lat: 44, lon: 6 + each })));
-  await soon(textOf('.alarm-count[data-raised]')).toBe('6 emergencies, 6 not acknowledged');
-  await soon(() => page.title()).toContain('6 DISTRESS');
+  await soon(textOf('.alarm-count')).toBe('6 alerts, 5 not acknowledged');
+  await soon(() => page.title()).toContain('5 DISTRESS');
+  const posted: string[] = [];
+  page.on('request', (request) => request.url().includes('/v1/alerts/') && posted.push(request.url()));
   await page.getByRole('button', { name: 'Acknowledge' }).first().dblclick({ delay: 50 });
-  expect(await textOf('.alarm-count[data-raised]')()).toBe('6 emergencies, 5 not acknowledged');
-
-  await page.route('**/v1/emergencies', (route) =>
-    route.fulfill({ json: { emergencies: [], unplaced: [], missing_shards: [0] } }),
-  );
-  await soon(textOf('.alarms')).toContain('no news');
-  expect(await textOf('.alarms')()).not.toContain('no longer');
-  await page.unrouteAll();
-  await soon(textOf('.alarms')).not.toContain('no news');
-  expect(await textOf('.alarm-count[data-raised]')()).toBe('6 emergencies, 5 not acknowledged');
+  await soon(textOf('.alarm-count')).toBe('6 alerts, 4 not acknowledged');
+  expect(new Set(posted).size).toBe(1);
 });
 
 test('Merge is disarmed by Esc and a sign-out, and asks first', async () => {

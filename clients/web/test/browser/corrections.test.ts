@@ -157,7 +157,7 @@ test('a merge into a quiet beacon is refused, and one into a quiet ship can be u
   await merge(page, await desk.trackOf(nearBeacon.identity), await desk.trackOf(QUIET_BEACON.identity), nearBeacon);
   await soon(textOf(page, '.corrected')).toContain('distress');
   expect(await textOf(page, '.corrected')()).not.toContain('Undo');
-  expect(await textOf(page, '.alarms')()).toMatch(/970000702\s+Show/);
+  expect(await textOf(page, '.alarms')()).toMatch(/970000702[^]*Show/);
 
   const id = await desk.trackOf(nearShip.identity);
   await merge(page, id, await desk.trackOf(QUIET_SHIP.identity), nearShip);

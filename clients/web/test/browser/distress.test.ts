@@ -1,21 +1,18 @@
 /** An alarm reaches the officer, or the page says that it may not. */
-import type { Page } from 'playwright-core';
+import { setTimeout as delay } from 'node:timers/promises';
 import { expect, test } from 'vitest';
-import type { Emergencies } from '../../src/server/shapes';
-import { click, Desk, levelOf, signIn, soon, textOf } from '../rig/desk';
+import type { AlertList } from '../../src/server/shapes';
+import { acknowledge, raisedOf, rowOf, wordsOf } from '../rig/alerts';
+import { click, Desk, isInSight, levelOf, signIn, soon, textOf } from '../rig/desk';
 import { Tunnel } from '../rig/tunnel';
 
 const desk = new Desk(1);
 const VIEW = 'at=39,23,12';
+/** The list ignores a click that comes just after another. */
+const DEAF_MS = 800;
 
-const rowOf = (page: Page, mmsi: number) => page.locator('.alarms li', { hasText: String(mmsi) });
-const roleOf = (page: Page, mmsi: number) => () => rowOf(page, mmsi).getAttribute('role');
-const acknowledge = (page: Page, mmsi: number) =>
-  soon(async () => {
-    // The bar ignores a click that comes just after another.
-    await rowOf(page, mmsi).getByRole('button', { name: 'Acknowledge' }).click();
-    return roleOf(page, mmsi)();
-  }).toBeNull();
+const alertsOf = async ({ identity }: { identity: string }) =>
+  (await desk.cluster.read<AlertList>('/v1/alerts')).alerts.filter((alert) => alert.identity === identity);
 
 /** It calls once before the first test, and then reports calmly. */
 const CALLER = { identity: 'mmsi:240000500', lat: 30, lon: 30 };
@@ -47,41 +44,39 @@ test('one call is still there for an officer who comes later, and its end is tol
   // Releases up to 0.6.0 forgot it after 15 s.
   await soon(Date.now).toBeGreaterThan(calledAtMs + 20_000);
   const page = await desk.open(VIEW);
-  await soon(roleOf(page, 240000500)).toBe('alert');
+  await soon(raisedOf(page, 240000500)).toEqual([true]);
   await acknowledge(page, 240000500);
   await desk.report({ ...CALLER, nav_status: 'distress_cancelled' });
-  await soon(() => rowOf(page, 240000500).innerText()).toContain('no longer signalling');
+  await soon(wordsOf(page, 240000500)).toContain('cancelled');
   await desk.report({ ...CALLER, emergency: 'distress' });
-  await soon(roleOf(page, 240000500)).toBe('alert');
+  await soon(raisedOf(page, 240000500)).toEqual([true, false]);
 });
 
 test('a new call is raised though the page missed the end of the last, and one that went on stays acknowledged', async () => {
   const again = { identity: 'mmsi:240000550', lat: 35, lon: 30 };
   const steady = { identity: 'mmsi:240000551', lat: 35, lon: 31 };
-  const isListed = async () =>
-    (await desk.cluster.read<Emergencies>('/v1/emergencies')).emergencies.some(
-      ({ identity }) => identity === again.identity,
-    );
   await desk.keepReporting(again, steady);
   await desk.report({ ...again, emergency: 'distress' }, { ...steady, emergency: 'distress' });
-  const page = await desk.open(VIEW);
+  const tunnel = new Tunnel();
+  const page = await desk.open(VIEW, await desk.profile(await tunnel.start()));
   await acknowledge(page, 240000550);
+  await delay(DEAF_MS);
   await acknowledge(page, 240000551);
 
-  await page.route('**/v1/emergencies', (route) => route.abort());
-  await soon(() => rowOf(page, 240000550).innerText()).toContain('no news');
+  tunnel.allow(() => false);
+  await soon(textOf(page, '.unheard')).toContain('may be out of date');
+  expect(await wordsOf(page, 240000550)()).not.toContain('cancelled');
   await desk.report({ ...again, nav_status: 'distress_cancelled' });
-  await soon(isListed).toBe(false);
+  await soon(() => alertsOf(again)).toMatchObject([{ active: false }]);
   await desk.report({ ...again, emergency: 'distress' });
-  await soon(isListed).toBe(true);
-  await page.unroute('**/v1/emergencies');
+  await soon(() => alertsOf(again)).toHaveLength(2);
+  tunnel.allow(() => true);
 
-  await soon(roleOf(page, 240000550)).toBe('alert');
-  await soon(() => page.evaluate(() => sessionStorage.getItem('harbor-watch-alarms'))).not.toContain('beforeGap');
-  expect(await roleOf(page, 240000551)()).toBeNull();
+  await soon(raisedOf(page, 240000550)).toEqual([true, false]);
+  expect(await raisedOf(page, 240000551)()).toEqual([false]);
 });
 
-test('a call that follows a cancellation between two polls is raised', async () => {
+test('a call that follows a cancellation at once is raised', async () => {
   const ship = { identity: 'mmsi:240000560', lat: 36, lon: 30 };
   await desk.report({ ...ship, emergency: 'distress' });
   const page = await desk.open(VIEW);
@@ -91,27 +86,24 @@ test('a call that follows a cancellation between two polls is raised', async () 
     { ...ship, time: time - 1, nav_status: 'distress_cancelled' },
     { ...ship, time, emergency: 'distress' },
   );
-  await expect.poll(roleOf(page, 240000560), { timeout: 6000 }).toBe('alert');
+  await expect.poll(raisedOf(page, 240000560), { timeout: 6000 }).toContain(true);
 });
 
-test('a call without a position is an alarm, which goes to its ship once that is heard', async () => {
+test('a call without a position is an alert, which goes to its ship once that is heard', async () => {
   const ship = { identity: 'mmsi:240000507', lat: 32, lon: 30 };
   const call = (emergency: string) =>
     desk.cluster.post('/v1/calls', JSON.stringify({ calls: [{ sensor: 'dsc', identity: ship.identity, emergency }] }));
   const page = await desk.open(VIEW);
-  const text = async () => (await rowOf(page, 240000507).allInnerTexts()).join('|');
   await soon(() => call('distress')).toBe(true);
-  await soon(text).toContain('position unknown');
+  await soon(wordsOf(page, 240000507)).toContain('position unknown');
 
   await desk.keepReporting(ship);
-  await desk.trackOf(ship.identity);
-  await soon(() => call('distress')).toBe(true);
-  await soon(text).toMatch(/^(?![^]*(unknown|no longer|\|))[^]*Show/);
+  await soon(wordsOf(page, 240000507)).toMatch(/^(?![^]*(unknown|cancelled|\|))[^]*Show/);
   await soon(() => call('cancelled')).toBe(true);
-  await soon(text).toContain('no longer signalling');
+  await soon(wordsOf(page, 240000507)).toContain('cancelled');
 });
 
-test('a new alarm comes into sight, and a new officer or a beacon that starts again raises an old one', async () => {
+test('a new alert comes into sight, and a new officer sees who acknowledged an old one', async () => {
   const beacons = Array.from({ length: 12 }, (_, each) => ({
     identity: `mmsi:${970000510 + each}`,
     lat: 33,
@@ -122,22 +114,12 @@ test('a new alarm comes into sight, and a new officer or a beacon that starts ag
   await acknowledge(page, 970000510);
   await page.locator('.alarms').evaluate((bar) => bar.scrollTo(0, 0));
   await desk.report({ identity: 'mmsi:974000530', lat: 34, lon: 5 });
-  await rowOf(page, 974000530).waitFor();
-  const [bar, row] = [await page.locator('.alarms').boundingBox(), await rowOf(page, 974000530).boundingBox()];
-  expect(row?.y).toBeGreaterThanOrEqual(bar?.y ?? NaN);
-  expect(row?.y).toBeLessThan((bar?.y ?? NaN) + (bar?.height ?? NaN) - 20);
+  await soon(isInSight(rowOf(page, 974000530))).toBe(true);
 
   await click(page, 'Sign out');
-  await signIn(page, desk.cluster.token);
-  await soon(roleOf(page, 970000510)).toBe('alert');
-
-  await acknowledge(page, 970000510);
-  await page.route('**/v1/emergencies', async (route) => {
-    const json = await desk.cluster.read<Emergencies>('/v1/emergencies');
-    for (const each of json.emergencies) each.time += 12 * 60_000;
-    await route.fulfill({ json });
-  });
-  await soon(roleOf(page, 970000510)).toBe('alert');
+  await signIn(page, await desk.cluster.issue('relief', 'officer'));
+  await soon(wordsOf(page, 970000510)).toMatch(/acknowledged by founding admin at \d\d:\d\d:\d\d UTC/);
+  expect(await raisedOf(page, 970000511)()).toEqual([true]);
 });
 
 test('a DSC alert that a feed hears reaches the bar', async () => {

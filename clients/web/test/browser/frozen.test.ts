@@ -28,7 +28,7 @@ test('an outage is told in plain words, fits on the health page, and is marked i
   const path = `/v1/history?bbox=22,38,24,40&from=${killedMs}&to=${Date.now()}`;
   await soon(async () => (await desk.cluster.read<History>(path)).frozen?.[0]?.to).toBeGreaterThan(killedMs + 6000);
   await click(page, 'playback');
-  await page.getByRole('button', { name: 'The picture was frozen' }).waitFor();
+  await page.getByRole('button', { name: 'Frozen' }).waitFor();
   await page.getByRole('slider').evaluate((slider: HTMLInputElement, momentMs) => {
     slider.valueAsNumber = momentMs;
     slider.dispatchEvent(new Event('input'));

@@ -46,11 +46,11 @@ test('with a shard missing, the bar says so and still raises the alarms of the o
     .filter(
       (pair) => controller.replicas.filter((node) => pair.includes(node)).length < controller.replicas.length / 2,
     );
-  const [lost] = shards.flatMap(({ id, replicas }) =>
-    pairs.filter((pair) => pair.every((node) => replicas.includes(node))).map((pair) => ({ id, pair })),
+  const [lost = []] = shards.flatMap(({ replicas }) =>
+    pairs.filter((pair) => pair.every((node) => replicas.includes(node))),
   );
-  for (const node of lost?.pair ?? []) desk.cluster.signal(node, 'SIGKILL');
-  await soon(textOf(page, '.unheard')).toMatch(new RegExp(`may be missed.*shard.* ${lost?.id}\\b`));
+  for (const node of lost) desk.cluster.signal(node, 'SIGKILL');
+  await soon(textOf(page, '.unheard')).toMatch(/may be missed.*part of the cluster/);
 
   // Some of these lie in the water of shards that still work.
   const beacons = Array.from({ length: 12 }, (_, each) => ({

@@ -8,7 +8,7 @@ import { beforeAll, expect, test } from 'vitest';
 import { worldPx } from '../../src/geo/mercator';
 import { dateText } from '../../src/geo/units';
 import { OUTLINES } from '../../src/picture/symbols';
-import type { Emergencies, History, RecordedTrack } from '../../src/server/shapes';
+import type { AlertList, History, RecordedTrack } from '../../src/server/shapes';
 import { click, Desk, exported, soon, textOf, visit } from '../rig/desk';
 
 const desk = new Desk(1);
@@ -22,7 +22,7 @@ const planeLon = (sinceMs: number) => ((359.996 + (PLANE.speed_mps * sinceMs) / 
 const times = { takeOff: 0, start: 0, calm: 0, distress: 0, over: 0, end: 0 };
 
 beforeAll(async () => {
-  const isCalling = async () => (await desk.cluster.read<Emergencies>('/v1/emergencies')).emergencies.length > 0;
+  const isCalling = async () => (await desk.cluster.read<AlertList>('/v1/alerts')).alerts.length > 0;
   const noteTime = async (name: keyof typeof times) => {
     await delay(1200);
     times[name] = Date.now();

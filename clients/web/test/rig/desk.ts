@@ -71,9 +71,9 @@ export class Desk {
   }
 
   /** Signs in, and waits for the first picture. */
-  async open(fragment: string, profile?: BrowserContext): Promise<Page> {
+  async open(fragment: string, profile?: BrowserContext, node = 1, token = this.cluster.token): Promise<Page> {
     const page = await (profile ?? (await this.profile())).newPage();
-    await page.goto(`${this.cluster.url(1)}/#token=${this.cluster.token}&${fragment}`);
+    await page.goto(`${this.cluster.url(node)}/#token=${token}&${fragment}`);
     await page.locator('.link time').waitFor({ timeout: 60_000 });
     return page;
   }

@@ -1,0 +1,40 @@
+import type { Alert, AlertList } from '../server/shapes';
+
+export const PRIORITIES: Alert['priority'][] = ['emergency', 'alarm', 'warning', 'caution'];
+
+const byUrgency = (one: Alert, other: Alert) =>
+  Number(one.acknowledged !== undefined) - Number(other.acknowledged !== undefined) ||
+  PRIORITIES.indexOf(one.priority) - PRIORITIES.indexOf(other.priority) ||
+  one.raised - other.raised ||
+  one.alert.localeCompare(other.alert);
+
+/** The newest version of each alert, in whatever order they came. */
+export class List {
+  /** It rises with each change, from a number that no earlier list has had. */
+  revision = Date.now();
+  /** With the closed ones, so that an older version cannot open one again. */
+  private readonly byId = new Map<string, Alert>();
+
+  take(alerts: Alert[]): void {
+    for (const alert of alerts) {
+      if (alert.version <= (this.byId.get(alert.alert)?.version ?? -1)) continue;
+      this.byId.set(alert.alert, alert);
+      this.revision++;
+    }
+  }
+
+  /** Only a whole list shows that an alert which it lacks has been closed. */
+  takeList({ alerts, last_known = [], missing_shards = [] }: AlertList): void {
+    if (missing_shards.length === 0) {
+      const listed = new Set(alerts.map(({ alert }) => alert));
+      for (const id of this.byId.keys()) if (!listed.has(id)) this.byId.delete(id);
+    }
+    this.revision++;
+    this.take(alerts.concat(last_known));
+  }
+
+  /** Those that wait for an acknowledgement come first. Then the most urgent, and then the oldest. */
+  open(): Alert[] {
+    return [...this.byId.values()].filter(({ closed }) => !closed).sort(byUrgency);
+  }
+}

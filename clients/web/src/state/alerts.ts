@@ -1,0 +1,91 @@
+/** The cluster's list of alerts, which is the same on every screen, and what this officer does to it. */
+import { batch, computed, signal } from '@preact/signals';
+import { wrap } from 'comlink';
+import type { Feeds } from '../alerts/worker';
+import { explain, isRefused, Refusal } from '../server/request';
+import type { Alert } from '../server/shapes';
+import { askAny, nodesInOrder } from './ask';
+import { onChangeOfOfficer, token } from './session';
+
+/** Longer than a takeover, or a move to another node. */
+const OVERDUE_MS = 6000;
+const RETRY_MS = 500;
+/** For each node. A takeover takes less. */
+const ACTION_TIMEOUT_MS = 5000;
+const ACTION_PATIENCE_MS = 15_000;
+
+const feeds = wrap<Feeds>(new SharedWorker(new URL('../alerts/worker.ts', import.meta.url), { type: 'module' }).port);
+
+/** The open ones, in the order in which they need an officer. */
+export const alerts = signal<Alert[]>([]);
+export const unacknowledged = computed(() => alerts.value.filter(({ acknowledged }) => !acknowledged));
+/** What the officer is told while an empty list does not mean that all is well. */
+export const unheard = signal('');
+/** By alert, what has become of an action that is not known to be saved. */
+export const unsaved = signal<Record<string, { text: string; isSending?: boolean } | undefined>>({});
+
+onChangeOfOfficer(() => batch(() => ([alerts.value, unheard.value, unsaved.value] = [[], '', {}])));
+
+function warningOf(problem: string): string {
+  return problem
+    ? `A new alert would be missed, and this list may be out of date. ${problem}`
+    : 'A new alert may be missed, and this list may be out of date. A part of the cluster does not answer.';
+}
+
+/** Follows the list for as long as one officer is signed in. */
+async function follow(officer: string, signedOut: AbortSignal): Promise<void> {
+  for (let revision = NaN; ;) {
+    const overdue = setTimeout(() => signedOut.aborted || (unheard.value = warningOf('Reload the page.')), OVERDUE_MS);
+    const news = await feeds.next(officer, nodesInOrder(), revision);
+    clearTimeout(overdue);
+    if (signedOut.aborted) return;
+    revision = news.revision;
+    batch(() => {
+      if (news.alerts) alerts.value = news.alerts;
+      unheard.value = news.unvouchedMs > OVERDUE_MS ? warningOf(news.problem) : '';
+    });
+  }
+}
+
+export function watchAlerts(): void {
+  let session = new AbortController();
+  token.subscribe((officer) => {
+    session.abort();
+    session = new AbortController();
+    if (officer !== '') void follow(officer, session.signal);
+  });
+}
+
+function failureOf(error: unknown): string {
+  if (error instanceof Refusal && error.status === 409) return 'Not saved: the alert has changed. Read it again.';
+  return `${isRefused(error) ? 'Not saved.' : 'It may not be saved, so try again.'} ${explain(error)}`;
+}
+
+/** It is for the version that the officer saw, and is safe to send again. Returns whether it was saved. */
+export async function act(
+  { alert, version }: Alert,
+  action: 'acknowledge' | 'close' | 'note',
+  note = '',
+): Promise<boolean> {
+  const officer = token.peek();
+  const tell = (state?: { text: string; isSending?: boolean }) => {
+    if (token.peek() === officer) unsaved.value = { ...unsaved.peek(), [alert]: state };
+  };
+  tell({ text: 'Saving…', isSending: true });
+  const untilMs = performance.now() + ACTION_PATIENCE_MS;
+  while (token.peek() === officer) {
+    try {
+      const posted = { action, version, note: note.trim() || undefined };
+      await feeds.take(officer, await askAny<Alert>(`/v1/alerts/${alert}`, posted, ACTION_TIMEOUT_MS));
+      tell();
+      return true;
+    } catch (error) {
+      if (isRefused(error) || performance.now() > untilMs) {
+        tell({ text: failureOf(error) });
+        break;
+      }
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+  }
+  return false;
+}

@@ -1,0 +1,81 @@
+import { useSignal } from '@preact/signals';
+import { dateText } from '../geo/units';
+import type { Alert } from '../server/shapes';
+import { act, alerts, unsaved } from '../state/alerts';
+import { isDistress, kindText, statesOf, subjectText } from './alert-words';
+import { Modal } from './modal';
+
+const LONGEST_NOTE = 1000;
+
+/** Who did what about one alert. It stays open if someone else closes that, so that nothing which was typed is lost. */
+export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }) {
+  const note = useSignal('');
+  const current = alerts.value.find(({ alert }) => alert === seen.alert);
+  const alert = current ?? seen;
+  const { acknowledged, active } = alert;
+  const entries = [
+    { by: alert.sensor ?? '', time: alert.raised, text: alert.text ?? 'Raised.' },
+    ...(acknowledged ? [{ ...acknowledged, text: 'Acknowledged.' }] : []),
+    ...alert.notes,
+  ].sort((one, other) => one.time - other.time);
+  const failure = unsaved.value[alert.alert];
+  const save = async (action: 'note' | 'close') => {
+    if (await act(alert, action, note.value)) onClose();
+  };
+  const mayClose = current && acknowledged && (alert.on === 'distress' || !active);
+  return (
+    <Modal title={`${kindText(alert).toUpperCase()}: ${subjectText(alert)}`} onClose={onClose}>
+      <div class="question">
+        {statesOf(alert).map((state) => (
+          <mark>{state}</mark>
+        ))}
+        <ol class="log">
+          {entries.map(({ by, time, text }) => (
+            <li>
+              <small class="quiet">
+                {dateText(time)} <bdi>{by}</bdi>
+              </small>
+              <bdi>{text}</bdi>
+            </li>
+          ))}
+        </ol>
+        <label>
+          Your note, which every officer will see
+          <textarea
+            rows={3}
+            maxLength={LONGEST_NOTE}
+            value={note.value}
+            onInput={(event) => (note.value = event.currentTarget.value)}
+          />
+        </label>
+        {!current && <strong role="status">This alert has been closed.</strong>}
+        {mayClose && active && isDistress(alert) && (
+          <p class="problem">
+            This call has not been cancelled. Closing takes it off every screen, until its next signal raises a new
+            alert.
+          </p>
+        )}
+        {failure && (
+          <p class={failure.isSending ? '' : 'problem'} role="status">
+            {failure.text}
+          </p>
+        )}
+        <p>
+          <button onClick={onClose}>Cancel</button>{' '}
+          <button
+            class="primary"
+            disabled={note.value.trim() === '' || failure?.isSending}
+            onClick={() => void save('note')}
+          >
+            Add the note
+          </button>{' '}
+          {mayClose && (
+            <button class="danger" disabled={failure?.isSending} onClick={() => void save('close')}>
+              Close the alert
+            </button>
+          )}
+        </p>
+      </div>
+    </Modal>
+  );
+}

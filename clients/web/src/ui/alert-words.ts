@@ -1,0 +1,27 @@
+import { countOf } from '../geo/units';
+import { titleOf } from '../picture/track';
+import type { Alert } from '../server/shapes';
+
+export const isDistress = ({ emergency }: Alert) => emergency !== undefined;
+
+export function kindText({ on, emergency }: Alert): string {
+  return (emergency ?? (on === 'distress' ? 'mentions distress' : on)).replaceAll('_', ' ');
+}
+
+/** Whom it is about, as far as is known. */
+export function subjectText({ track, identity = '', name = '', sensor, count }: Alert): string {
+  if (count !== undefined) return `${countOf(count, 'more call')}${sensor ? ` from ${sensor}` : ''}`;
+  if (track === undefined && identity === '' && name === '') return sensor ? `heard by ${sensor}` : 'unknown caller';
+  const title = titleOf({ id: track ?? '', identity, name });
+  return name && identity ? `${title} (${titleOf({ id: '', identity, name: '' })})` : title;
+}
+
+/** What an officer must know before acting on it. */
+export function statesOf({ on, active, lost, stale, doubt }: Alert): string[] {
+  const ended = on === 'distress' ? 'cancelled' : 'no longer active';
+  return [
+    lost ? 'track lost' : !active && ended,
+    active && stale && 'no longer heard',
+    doubt && `in doubt: ${doubt}`,
+  ].filter((state) => typeof state === 'string');
+}

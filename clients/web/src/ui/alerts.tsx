@@ -1,0 +1,125 @@
+import { signal } from '@preact/signals';
+import { useLayoutEffect, useRef } from 'preact/hooks';
+import { clockText, countOf, countText, dateText, durationText, positionText } from '../geo/units';
+import type { Alert } from '../server/shapes';
+import { act, alerts, unacknowledged, unheard, unsaved } from '../state/alerts';
+import { onChangeOfOfficer } from '../state/session';
+import { silence, SILENCE_MS, soundIsBlocked, sounding } from '../state/sound';
+import { change, following, goTo, select } from '../state/store';
+import { AlertLog } from './alert-log';
+import { kindText, statesOf, subjectText } from './alert-words';
+import { SteadyList } from './steady-list';
+
+/** In a storm the others come up as these are acknowledged. */
+const MOST_ROWS = 200;
+const DAY_MS = 86_400_000;
+
+/** The alert whose log is open, as it was then. */
+const opened = signal<Alert>();
+onChangeOfOfficer(() => (opened.value = undefined));
+
+const whenText = (timeMs: number) => (Date.now() - timeMs < DAY_MS / 2 ? clockText(timeMs) : dateText(timeMs));
+
+function show({ track = '', lat, lon }: Alert): void {
+  change({ page: 'live' });
+  select(track);
+  following.value = track !== '';
+  if (track === '' && lat !== undefined && lon !== undefined) goTo({ lat, lon });
+}
+
+function Row({ alert }: { alert: Alert }) {
+  const { acknowledged, priority, track, lat, lon, notes } = alert;
+  const row = useRef<HTMLLIElement>(null);
+  const isFirstInLine = !acknowledged && priority === unacknowledged.peek()[0]?.priority;
+  useLayoutEffect(() => {
+    if (isFirstInLine) row.current?.scrollIntoView({ block: 'nearest' });
+  }, [isFirstInLine]);
+  const failure = unsaved.value[alert.alert];
+  const note = notes.at(-1);
+  const place = lat !== undefined && lon !== undefined && positionText([lon, lat]);
+  return (
+    <li ref={row} role={acknowledged ? undefined : 'alert'} data-priority={priority} data-active={alert.active}>
+      <p>
+        <strong>{kindText(alert)}</strong> <bdi>{subjectText(alert)}</bdi>{' '}
+        {statesOf(alert).map((state) => (
+          <mark>{state}</mark>
+        ))}{' '}
+        {track === undefined && !place && <mark>position unknown</mark>}{' '}
+        {alert.text && (
+          <q>
+            <bdi>{alert.text}</bdi>
+          </q>
+        )}{' '}
+        <small>
+          {priority}, raised {whenText(alert.raised)}
+          {place && ` at ${place}`}
+        </small>{' '}
+        {acknowledged && (
+          <small>
+            acknowledged by <bdi>{acknowledged.by}</bdi> at {whenText(acknowledged.time)}
+          </small>
+        )}{' '}
+        {note && (
+          <small class="note">
+            <bdi>{note.by}</bdi>: <bdi>{note.text}</bdi>
+          </small>
+        )}{' '}
+        {failure && <mark role="status">{failure.text}</mark>}
+      </p>
+      {(track !== undefined || place) && <button onClick={() => show(alert)}>Show</button>}
+      <button onClick={() => (opened.value = alert)}>{acknowledged ? 'Note or close…' : 'Note…'}</button>
+      {!acknowledged && (
+        <button data-settles disabled={failure?.isSending} onClick={() => void act(alert, 'acknowledge')}>
+          Acknowledge
+        </button>
+      )}
+    </li>
+  );
+}
+
+function Count() {
+  const [open, waiting] = [alerts.value.length, unacknowledged.value];
+  if (open === 0) return null;
+  return (
+    <header
+      class="alarm-head"
+      data-priority={(waiting[0] ?? alerts.value[0])?.priority}
+      data-raised={waiting.length > 0}
+    >
+      <p class="alarm-count">
+        {countOf(open, 'alert')}, {waiting.length > 0 ? `${countText(waiting.length)} not` : 'all'} acknowledged
+        {open > MOST_ROWS && `. The first ${MOST_ROWS} are listed.`}
+      </p>
+      {waiting.length > 0 && (
+        <button disabled={!sounding.value} onClick={silence}>
+          Silence for {durationText(SILENCE_MS)}
+        </button>
+      )}
+    </header>
+  );
+}
+
+/** Alerts anywhere in the picture, whatever is on the screen. */
+export function Alerts() {
+  return (
+    <>
+      {unheard.value && (
+        <p class="unheard" role="alert">
+          {unheard}
+        </p>
+      )}
+      {soundIsBlocked.value && (
+        <p class="muted" role="status">
+          The browser blocks the sound of alerts. Click anywhere to allow it.
+        </p>
+      )}
+      <Count />
+      <SteadyList class="alarms" label="Alerts">
+        {alerts.value.slice(0, MOST_ROWS).map((alert) => (
+          <Row key={alert.alert} alert={alert} />
+        ))}
+      </SteadyList>
+      {opened.value && <AlertLog seen={opened.value} onClose={() => (opened.value = undefined)} />}
+    </>
+  );
+}

@@ -1,0 +1,112 @@
+/** Officers on different nodes have one list. */
+import type { Page } from 'playwright-core';
+import { expect, test } from 'vitest';
+import { acknowledge, listenTo, raisedOf, rowOf, sounds, wordsOf } from '../rig/alerts';
+import { click, Desk, soon, textOf } from '../rig/desk';
+
+const desk = new Desk(3);
+const VIEW = 'at=39,23,12';
+const MARKUP = '<img src=x onerror=alert(1)>';
+
+async function officer(name: string, node: number): Promise<Page> {
+  const page = await desk.open(
+    VIEW,
+    await listenTo(await desk.profile()),
+    node,
+    await desk.cluster.issue(name, 'officer'),
+  );
+  await page.keyboard.press('m');
+  return page;
+}
+
+async function close(page: Page, mmsi: number, note = ''): Promise<void> {
+  await soon(async () => {
+    // The list ignores a click that comes just after another.
+    await rowOf(page, mmsi).getByRole('button', { name: 'Note or close' }).click();
+    return page.locator('dialog').count();
+  }).toBe(1);
+  await page.getByLabel('Your note').fill(note);
+  await click(page, 'Close the alert');
+  await soon(wordsOf(page, mmsi)).toBe('');
+}
+
+test('a page says while its sound is blocked, and a silence gives way to a new alert', async () => {
+  const profile = await listenTo(await desk.profile());
+  // As a browser does until the first click or key. Scripts that a test runs count as such.
+  await profile.addInitScript(() => {
+    window.AudioContext = class extends AudioContext {
+      constructor() {
+        super();
+        void this.suspend();
+      }
+    };
+  });
+  await desk.report({ identity: 'mmsi:970000401', lat: 40, lon: 20 });
+  const page = await desk.open(VIEW, profile);
+  await soon(() => page.title()).toMatch(/1 DISTRESS.*NO SOUND/);
+  expect(await textOf(page, '.muted')()).toContain('blocks the sound');
+  await page.mouse.click(600, 400);
+  await soon(sounds(page)).toBe(true);
+  await soon(textOf(page, '.muted')).toBe('');
+
+  await click(page, 'Silence for 30 s');
+  await soon(sounds(page)).toBe(false);
+  await desk.report({ identity: 'mmsi:970000402', lat: 41, lon: 20 });
+  await expect.poll(sounds(page), { timeout: 15_000 }).toBe(true);
+  for (const mmsi of [970000401, 970000402]) {
+    await acknowledge(page, mmsi);
+    await close(page, mmsi);
+  }
+  expect(await sounds(page)()).toBe(false);
+});
+
+test('a text that only mentions distress is a lesser alert, whose words and notes stay text', async () => {
+  const page = await officer('west-desk', 1);
+  const text = `ANY NEWS OF THE MAYDAY? ${MARKUP}`;
+  await desk.cluster.save(
+    '/v1/calls',
+    JSON.stringify({ calls: [{ sensor: 'vhf', identity: 'mmsi:240000403', emergency: 'mentioned', text }] }),
+  );
+  await soon(wordsOf(page, 240000403)).toContain(text);
+  await soon(sounds(page)).toBe(true);
+  expect(await page.title()).toMatch(/^⚠ 1 ALERT/);
+  await desk.report({ identity: 'mmsi:970000404', lat: 42, lon: 20 });
+  await soon(() => page.locator('.alarms li strong').allInnerTexts()).toEqual(['SART', 'MENTIONS DISTRESS']);
+
+  await rowOf(page, 240000403).getByRole('button', { name: 'Note' }).click();
+  await page.getByLabel('Your note').fill(MARKUP);
+  await click(page, 'Add the note');
+  await soon(wordsOf(page, 240000403)).toContain(`west-desk: ${MARKUP}`);
+  expect(await page.locator('.alarms img').count()).toBe(0);
+  for (const mmsi of [970000404, 240000403]) {
+    await acknowledge(page, mmsi);
+    await close(page, mmsi);
+  }
+});
+
+test('two browsers on different nodes share an acknowledgement while the node of one is killed', async () => {
+  const [north, south] = [await officer('north-desk', 3), await officer('south-desk', 2)];
+  await soon(textOf(north, '.link .node')).toBe('node 3');
+  await soon(textOf(south, '.link .node')).toBe('node 2');
+  await desk.report({ identity: 'mmsi:972000405', lat: 43, lon: 20 });
+  for (const page of [north, south]) await soon(sounds(page)).toBe(true);
+
+  desk.cluster.signal(3, 'SIGKILL');
+  await acknowledge(north, 972000405);
+  for (const page of [north, south]) {
+    await soon(wordsOf(page, 972000405)).toContain('acknowledged by north-desk');
+    await soon(sounds(page)).toBe(false);
+  }
+
+  await desk.report({ identity: 'mmsi:972000406', lat: 44, lon: 20 });
+  for (const page of [north, south]) await soon(raisedOf(page, 972000406)).toEqual([true]);
+  await close(south, 972000405, 'Recovered.');
+  await soon(wordsOf(north, 972000405)).toBe('');
+  for (const page of [north, south]) await soon(textOf(page, '.unheard')).toBe('');
+
+  desk.cluster.signal(2, 'SIGKILL');
+  await soon(textOf(south, '.unheard')).toContain('may be out of date');
+  await rowOf(south, 972000406).getByRole('button', { name: 'Acknowledge' }).click();
+  await soon(wordsOf(south, 972000406)).toContain('may not be saved');
+  expect(await sounds(south)()).toBe(true);
+}, 240_000);
