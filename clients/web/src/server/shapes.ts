@@ -53,6 +53,13 @@ export interface TrackUpdate {
   identity_conflict?: boolean;
   unconfirmed?: boolean;
   emergency?: string;
+  /** When its transponder last reported, and when a plot last saw it. */
+  heard?: number;
+  seen?: number;
+  /** Scans hold it here, while its transponder says that it is elsewhere. */
+  parted?: boolean;
+  /** A track or an identity that it probably continues. */
+  formerly?: string;
   heading_deg?: number;
   nav_status?: string;
   ship_type?: number;

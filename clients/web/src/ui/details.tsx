@@ -26,7 +26,8 @@ const PAST_MEANINGS: Partial<Record<State, string>> = {
 const known = (value: number, text: (value: number) => string) => (Number.isNaN(value) ? 'unknown' : text(value));
 
 function factsOf(track: Track, nowMs: number, stored?: TrackRecord): [string, string | false | undefined][] {
-  const { callsign, emergency, nav_status, heading_deg, ship_type, length_m, beam_m } = stored ?? {};
+  const { callsign, emergency, nav_status, heading_deg, ship_type, length_m, beam_m, heard, seen } = stored ?? {};
+  const ago = (timeMs?: number) => timeMs !== undefined && `${durationText(nowMs - timeMs)} ago`;
   return [
     ['Emergency', emergency?.replaceAll('_', ' ') ?? (track.inDistress && 'in distress')],
     ['Identity', track.identity || 'no transponder'],
@@ -41,6 +42,8 @@ function factsOf(track: Track, nowMs: number, stored?: TrackRecord): [string, st
     ['Heading', heading_deg !== undefined && bearingText(heading_deg)],
     ['Altitude', (isAirborne(track) || !Number.isNaN(track.altM)) && known(track.altM, altitudeText)],
     ['Age', durationText(nowMs - track.timeMs)],
+    ['Last heard', ago(heard)],
+    ['Last seen', ago(seen)],
     ['Error, 1σ', known(track.errM, (metres) => `${countText(Math.ceil(metres))} m`)],
     ['Track', track.id],
     ['Version', track.version > 0 && String(track.version)],
@@ -102,6 +105,10 @@ export function Details() {
         {text}
       </p>
       {live && gone && stored && <Successors of={stored} />}
+      {stored?.parted && !gone && (
+        <p class="problem">Its transponder says that it is elsewhere. This is where it is seen.</p>
+      )}
+      {stored?.formerly && <Formerly was={stored.formerly} />}
       {track?.identityConflict && <p class="problem">Another track claims this identity.</p>}
       {track && (
         <>
@@ -119,6 +126,17 @@ export function Details() {
       )}
       {stored && stored.sensors.length > 0 && <Contributors record={stored} nowMs={nowMs} />}
     </section>
+  );
+}
+
+/** An identity has a colon, and a track's id has none. */
+function Formerly({ was }: { was: string }) {
+  const isTrack = !was.includes(':');
+  return (
+    <p class="formerly">
+      Probably <bdi>{isTrack ? `track #${was.slice(-7)}` : was}</bdi> before, but that is not certain.{' '}
+      {isTrack && <button onClick={() => select(was)}>Show that</button>}
+    </p>
   );
 }
 

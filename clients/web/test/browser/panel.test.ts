@@ -1,0 +1,34 @@
+/** A track's panel says what is known of it, and how. */
+import { expect, test } from 'vitest';
+import { click, Desk, soon, textOf } from '../rig/desk';
+
+const desk = new Desk(1);
+
+test('a ship that radar holds says when its transponder was last heard, and when it was last seen', async () => {
+  const place = { lat: 39, lon: 23, err_m: 8 };
+  const fallSilent = await desk.keepReporting({ ...place, identity: 'mmsi:240000971' });
+  const page = await desk.open(`at=39,23,12&track=${await desk.trackOf('mmsi:240000971')}`);
+  const secondsOf = (fact: string) => async () => parseInt(await textOf(page, `[data-fact="${fact}"]`)());
+  await soon(secondsOf('Last heard')).toBeLessThan(7);
+  expect(await secondsOf('Last seen')()).toBeNaN();
+
+  await desk.keepReporting({ ...place, sensor: 'radar', speed_mps: undefined });
+  fallSilent();
+  await soon(async () => (await secondsOf('Last heard')()) - (await secondsOf('Last seen')())).toBeGreaterThan(4);
+});
+
+test('a track warns that its transponder has parted from it, and leads to the one that it probably continues', async () => {
+  await desk.keepReporting(
+    { lat: 40, lon: 23, identity: 'mmsi:240000972' },
+    { lat: 41, lon: 23, identity: 'mmsi:240000973' },
+  );
+  const [id, formerly] = [await desk.trackOf('mmsi:240000972'), await desk.trackOf('mmsi:240000973')];
+  const profile = await desk.profile();
+  await profile.route(`**/v1/tracks/${id}`, async (route) => {
+    await route.fulfill({ json: { ...(await desk.cluster.read<object>(`/v1/tracks/${id}`)), parted: true, formerly } });
+  });
+  const page = await desk.open(`at=40,23,12&track=${id}`, profile);
+  await soon(textOf(page, '.details .problem')).toContain('says that it is elsewhere');
+  await click(page, 'Show that');
+  await soon(textOf(page, '[data-fact=Track]')).toBe(formerly);
+});
