@@ -16,6 +16,7 @@ import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Updater;
+import harborwatch.tracking.identity.Anchors;
 import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Patch;
@@ -57,6 +58,7 @@ public final class Tracker implements Tracking {
     private final Edges edges;
     private final Lifecycle lifecycle;
     private final Rivalry rivalry;
+    private final Anchors anchors;
     private final LateReports lateReports;
     private final Budget budget;
     private final Room room;
@@ -87,6 +89,7 @@ public final class Tracker implements Tracking {
         budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, queue, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, vigilance, doubleOdds, clock);
+        anchors = new Anchors(tracks, changes);
         rivalry = new Rivalry(tracks, changes);
         lateReports = new LateReports(tracks, changes, clock);
         var calibration = new Calibration(tracks, clock);
@@ -274,6 +277,7 @@ public final class Tracker implements Tracking {
             return;
         }
         lateReports.review(track);
+        anchors.review(track);
         rivalry.review(track);
         if (tracks.holds(track)) {
             lifecycle.review(track);

@@ -13,6 +13,7 @@ import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
@@ -240,6 +241,7 @@ public final class Ghosts {
                 tracks.radarCover.noteTransponder(ghost, tracks.detections.hasAny(ghost));
             }
             answerNamesake(ghost);
+            Rivalry.noteGhost(ghost, tracks);
         }
     }
 

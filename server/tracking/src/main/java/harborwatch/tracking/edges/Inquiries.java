@@ -2,7 +2,7 @@ package harborwatch.tracking.edges;
 
 import com.google.common.primitives.Ints;
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.identity.Transponder.Credit;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -32,7 +32,7 @@ final class Inquiries {
     void consider(Track track) {
         boolean isNew = track.hits <= ASKING_HITS && tracks.clock.awakeMs() - track.heardAwakeMs <= Tuning.REVIEW_MS;
         if (track.hasIdentity()
-                && (isNew || Identities.isDisbelieved(track))
+                && (isNew || track.transponder.credit != Credit.SOUND)
                 && tracks.holders.namesake(track) == null) {
             waiting.add(track.identity);
         }

@@ -77,7 +77,7 @@ public final class Steadiness {
             track.vouchedUntilAwakeMs = 0;
             return false;
         }
-        return !track.isWithheld() && !hasGone(track, tracks);
+        return !track.isWithheld() && (!hasGone(track, tracks) || Identities.restsOnTime(track, tracks.clock.nowMs()));
     }
 
     /** One sensor can lose an object behind another, but two do not lose it at once. */

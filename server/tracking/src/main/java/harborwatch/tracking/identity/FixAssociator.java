@@ -104,10 +104,10 @@ public final class FixAssociator {
             // Its owner did not hear the first reception, and would take this one for news.
             births.startAndEnd(fix);
         }
-        rivalry.reviewAround(track);
         if (!fix.cancels() && !track.isGhost() && !isSurelyOld) {
             lastWord.review(fix, track, fixBefore);
         }
+        rivalry.reviewAround(track);
     }
 
     /** Lists a fix that repeats an old position on the track that scans have seen go on, and then returns true. */
@@ -258,6 +258,14 @@ public final class FixAssociator {
         return bestNearby(fix, best, best == null ? newTrackCost : least - SAME_IDENTITY_BONUS);
     }
 
+    /** Rough plots that have proven nothing would only put a sharp fix in doubt. */
+    private static boolean isRoughStray(Track track, Report fix) {
+        return !track.wasEverLive
+                && !track.hasIdentity()
+                && !track.isFlying()
+                && Report.isFarRougher(track.lastErrorM, fix.errorM);
+    }
+
     /** The late fixes may have had a track of their own, before the route that they retrace was known. */
     private void joinLaggards(Track leader, Report late) {
         for (Track holder = tracks.holders.first(late.identity), next; holder != null; holder = next) {
@@ -310,6 +318,7 @@ public final class FixAssociator {
                     || !edges.mayTake(track, fix)
                     || Identities.excludes(track, fix)
                     || (track.transponder.isParted && isOffItsEcho(track, fix))
+                    || isRoughStray(track, fix)
                     || mayBeBystander(track, fix)) {
                 continue;
             }

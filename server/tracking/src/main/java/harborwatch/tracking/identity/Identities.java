@@ -68,9 +68,6 @@ public final class Identities {
 
     private static final double SAME_VELOCITY_MPS = 5;
 
-    /** Among so many ships at rest, one whose echo has faded would live on its neighbours' plots. */
-    private static final double CROWDED = 0.3;
-
     private static final long NEIGHBOURS_MS = 20_000;
 
     private Identities() {}
@@ -103,8 +100,8 @@ public final class Identities {
     /** True if a ship lies at rest where its last fix put it, and its next is not overdue. Its echo may fade meanwhile. */
     public static boolean restsOnTime(Track track, long timeMs) {
         return restsAtItsFix(track)
-                && track.anchorage < CROWDED
-                && track.speedMps() < Motion.ANCHORED_MPS
+                && !track.transponder.isHemmedIn
+                && track.speedMps() < Motion.ANCHORED_MPS + 2 * track.errMps
                 && (!track.transponder.isOverdueAt(timeMs)
                         || (track.kind == Kind.VESSEL
                                 && timeMs - track.transponder.heardMs < 1_000 * AT_REST_INTERVAL_S));

@@ -124,7 +124,13 @@ public final class Relays {
                                 && !fix.sensor.isPrompt
                                 && !own.isShared
                                 && lagS < LONGEST_DELAY_S));
-        own.delayS = lags ? (float) lagS : own.delayS;
+        if (lags) {
+            own.delayS = (float) lagS;
+        }
+        if (lags && isFromAStranger(holder, fix)) {
+            own.relayedFix = Course.of(fix, holder);
+            own.relayKey = fix.sensor.key;
+        }
         return lags;
     }
 

@@ -31,6 +31,7 @@ public final class Rivalry {
     /** A renamed ship's two tracks lie no further apart than this. */
     private static final double RENAMED_M = 150;
 
+    private static final long BRIEFLY_AWAITED_MS = 3_000;
     private static final long AWAITED_MS = 20_000;
     private static final double POOR_FIX_M = 200;
 
@@ -75,6 +76,16 @@ public final class Rivalry {
                 other.transponder.alias = track.identity;
                 return;
             }
+        }
+    }
+
+    /** Call it for each ghost. It may have begun where a track of ours was due. */
+    public static void noteGhost(Track ghost, Tracks tracks) {
+        long alias = ghost.transponder.alias;
+        Track forerunner = alias == Identity.NONE ? null : tracks.holders.first(alias);
+        if (forerunner != null && !forerunner.isGhost() && succeeds(ghost, forerunner)) {
+            forerunner.transponder.alias = ghost.identity;
+            tracks.timers.wake(forerunner);
         }
     }
 
@@ -170,9 +181,12 @@ public final class Rivalry {
     private boolean awaitsRival(Track track) {
         Transponder own = track.transponder;
         long nowMs = tracks.clock.nowMs();
-        boolean isInView = tracks.holders.namesake(track) != null;
+        boolean isInView = tracks.holders.namesake(track) != null || firstWith(own.alias) != null;
         own.rivalledMs = isInView || own.rivalledMs == 0 ? nowMs : own.rivalledMs;
-        return !isInView && Identities.isDisbelieved(track) && isFree(track) && nowMs - own.rivalledMs < AWAITED_MS;
+        return !isInView
+                && own.credit != Credit.SOUND
+                && isFree(track)
+                && nowMs - own.rivalledMs < (own.credit == Credit.CONTESTED ? BRIEFLY_AWAITED_MS : AWAITED_MS);
     }
 
     private void grant(Track track) {

@@ -8,6 +8,7 @@ import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,16 +103,18 @@ final class Stations {
     /** Notes a fix. If it shows a station that has no track, returns the time between that one's fixes, and else zero. */
     long visit(Report fix) {
         Track foreseer = foreseerOf(fix);
-        Round round = rounds.getAndMoveToLast(fix.identity);
+        // A relay passes each place on again, so each sensor's fixes are a round of their own.
+        long key = HashCommon.mix(fix.identity) + fix.sensor.key;
+        Round round = rounds.getAndMoveToLast(key);
         if (round == null) {
             if (foreseer != null || tracks.holders.first(fix.identity) == null) {
                 return 0;
             }
-            round = open(fix.identity);
+            round = open(key);
         }
         round.foreseen = foreseer == null ? 0 : round.foreseen + 1;
         if (round.foreseen > FIXES_UNDER_WAY && foreseer != null && !foreseer.transponder.isShared) {
-            rounds.remove(fix.identity);
+            rounds.remove(key);
             return 0;
         }
         Place place = note(round, fix);
@@ -125,12 +128,12 @@ final class Stations {
         return isProven ? place.gapMs : 0;
     }
 
-    private Round open(long identity) {
+    private Round open(long key) {
         if (rounds.size() == MOST_IDENTITIES) {
             rounds.removeFirst();
         }
         var round = new Round();
-        rounds.put(identity, round);
+        rounds.put(key, round);
         return round;
     }
 

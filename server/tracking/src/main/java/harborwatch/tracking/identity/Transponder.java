@@ -48,6 +48,8 @@ public final class Transponder {
     Course opening;
     /** Another transponder is known to send its identity. */
     public boolean isShared;
+    /** Its ship lies so near another that, with its own echo faded, it would live on that one's plots. */
+    boolean isHemmedIn;
     /** When a track that may have the same transponder was last in view, or zero if none has been here. */
     long rivalledMs;
     /** The identity that it may have had before, or may have now, on another track. */

@@ -108,11 +108,15 @@ class BrokenWorldsTest {
                 Symptom.TWICE, 11_813, "craft-3 late-relay lost-fixes receiver-0 relay rounding turns wrong-velocity");
     }
 
+    @Test
+    void norDoesOneWhoseFirstReceptionsWereLost() {
+        assertFreeOf(Symptom.TWICE, 522_659, "craft-1 late-relay lost-fixes radar-1 receiver-0 relay");
+    }
+
     @KnownBug("b13-late-relay-shows-ship-again")
     @ParameterizedTest
     @CsvSource({
         "520242,craft-13 late-relay no-velocity receiver-0 relay rounding turns",
-        "522659,craft-1 late-relay lost-fixes radar-1 receiver-0 relay",
         "522966,craft-0 late-relay receiver-0 relay zero-identity"
     })
     void norDoesOneWhoseMessagesCannotBeKnownAgain(long seed, String names) {

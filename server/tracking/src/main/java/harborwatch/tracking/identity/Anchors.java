@@ -1,0 +1,76 @@
+package harborwatch.tracking.identity;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.filtering.Filters;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Keeps one invariant: <b>radar does not make a ship at rest worse than its transponder alone has it.</b> When its echo
+ * fades, the track goes back to its last fix, and does not coast on with whatever speed the last plots gave it.
+ */
+public final class Anchors {
+    private static final int MISSES_TO_FADE = 2;
+    private static final double CLEAR_M = 160;
+    private static final double SURELY_STILL = 0.98;
+    private static final double SWING_MPS = 0.05;
+
+    private final Tracks tracks;
+    private final Changes changes;
+    private final Position place = new Position();
+    private final Gaussian belief = new Gaussian();
+    private final Measurement error = new Measurement();
+
+    public Anchors(Tracks tracks, Changes changes) {
+        this.tracks = tracks;
+        this.changes = changes;
+    }
+
+    /** Call it before each review of one of our tracks. */
+    public void review(Track track) {
+        Course fix = track.missesInARow < MISSES_TO_FADE ? null : track.transponder.fix;
+        if (fix == null || !track.isLive() || fix.speedMps() > Tuning.AT_REST_MPS) {
+            return;
+        }
+        track.transponder.isHemmedIn = hasNeighbour(track);
+        if (!Identities.restsOnTime(track, tracks.clock.nowMs())) {
+            return;
+        }
+        track.score = (float) Math.max(track.score, Score.TO_SHOW);
+        if (track.timeMs > fix.timeMs() && (track.latE7 != fix.latE7() || track.lonE7 != fix.lonE7())) {
+            track.latE7 = fix.latE7();
+            track.lonE7 = fix.lonE7();
+            belief.start(error.spread(square(fix.errM()), 0, square(fix.errM())), 0, 0, square(SWING_MPS));
+            tracks.filters.start(track, belief, Filters.USUAL_AGILITY, SURELY_STILL);
+            tracks.tallies.clear(track);
+            tracks.index.follow(track);
+            changes.touch(track);
+        }
+    }
+
+    private boolean hasNeighbour(Track ship) {
+        error.spread(square(CLEAR_M), 0, square(CLEAR_M));
+        IntArrayList slots = tracks.index.near(place.set(ship.latE7, ship.lonE7), tracks.clock.nowMs(), error, 1);
+        Course berth = Course.of(ship);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null
+                    && other != ship
+                    && other.wasEverLive
+                    && other.isOnScreen()
+                    && berth.distanceTo(other) < CLEAR_M) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,368 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import harborwatch.model.Sources;
+import harborwatch.model.TrackRows;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A transponder that lies, sticks, lags or changes its name neither doubles its craft nor hides another. */
+@ParameterizedClass
+@EnumSource(TransponderTest.Strain.class)
+class TransponderTest {
+    private static final String NAME = "mmsi:240000001";
+    private static final String NEW_NAME = "mmsi:240000002";
+
+    private final SplittableRandom random = new SplittableRandom(3);
+    private final Strain strain;
+    private final Desk desk;
+    private int doubledS;
+
+    /** What should make no difference. */
+    enum Strain {
+        NONE,
+        /** Ships sail east across an edge after 450 m, and a third shard begins 11 km to the north. */
+        SHARDS,
+        /** The same, and all trackers are replaced every 23 s. */
+        TAKEOVERS
+    }
+
+    TransponderTest(Strain strain) {
+        this.strain = strain;
+        desk = strain == Strain.NONE
+                ? new Desk()
+                : new Desk(
+                        391_000_000,
+                        232_000_000,
+                        3,
+                        (latE7, lonE7) -> latE7 > 392_000_000 ? 2 : lonE7 > 232_052_000 ? 1 : 0);
+    }
+
+    @ParameterizedTest(name = "{0} m at {1} m/s, every {2} s")
+    @CsvSource({"400,6,10", "3000,4,30", "20000,9,6", "900000,12,2", "1500,0,180"})
+    void aShipThatRadarHoldsKeepsItsIdAndNameWhileItsFixesJumpAway(double jumpM, float speedMps, int periodS) {
+        int jumpsS = 4 * periodS + 40;
+        int returnsS = jumpsS + 6 * periodS + 60;
+        IntConsumer sensors = second -> {
+            scan(second, speedMps * second, 0);
+            if (second % periodS == 0) {
+                ship(NAME, speedMps * second, second >= jumpsS && second < returnsS ? jumpM : 0, speedMps, 90);
+            }
+        };
+        play(0, jumpsS, 1, sensors);
+        long id = rows().id(onlyLive());
+
+        play(jumpsS, returnsS, 1, sensors);
+        assertThat(desk.unconfirmedRows()).isEmpty();
+        assertShown(id, NAME, speedMps * returnsS);
+        assertSources(periodS, true);
+
+        int endS = returnsS + 3 * periodS;
+        play(returnsS, endS, 1, sensors);
+        assertShown(id, NAME, speedMps * endS);
+        assertSources(periodS, false);
+        desk.assertAllApplied();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000,10", "20000,30", "800,2"})
+    void withNoRadarAShipIsLiveOnceWhereItLastSaidItWas(double jumpM, int periodS) {
+        int spellS = 8 * periodS + 20;
+        IntConsumer sensors = second -> {
+            if (second % periodS == 0) {
+                ship(NAME, 6 * second, second / spellS == 1 ? jumpM : 0, 6, 90);
+            }
+        };
+
+        play(0, 2 * spellS, 1, sensors);
+        assertThat(desk.missM(onlyLive(), 12 * spellS, jumpM)).isLessThan(6 * periodS + 40);
+        assertThat(desk.unconfirmedRows()).isEmpty();
+
+        play(2 * spellS, 3 * spellS, 1, sensors);
+        assertThat(desk.missM(onlyLive(), 18 * spellS, 0)).isLessThan(6 * periodS + 40);
+    }
+
+    @Test
+    void aSecondShipWithTheIdentityOfOneThatRadarHoldsIsShownOnceBothAreHeard() {
+        play(0, 150, 2, second -> {
+            scan(second, 5 * second, 0);
+            if (second % 10 == 0) {
+                ship(NAME, 5 * second, 0, 5, 90);
+            } else if (second > 60 && second % 10 == 4) {
+                ship(NAME, 7 * second, 30_000, 7, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @ParameterizedTest(name = "at {0} m/s, every {1} s, stating {2} m/s")
+    @CsvSource({"3,10,3", "8,6,8", "14,2,14", "5,30,5", "6,10,0"})
+    void aShipWhosePositionFreezesIsShownAtItsEcho(float speedMps, int periodS, float statedMps) {
+        IntConsumer sensors = second -> {
+            scan(second, speedMps * second, 0);
+            if (second % periodS == 0 && second >= 60 && second < 300) {
+                report(NAME, Kind.VESSEL, speedMps * 60, 0, second == 60 ? speedMps : statedMps, 90);
+            } else if (second % periodS == 0) {
+                ship(NAME, speedMps * second, 0, speedMps, 90);
+            }
+        };
+        play(0, 290, 1, sensors);
+        long id = rows().id(onlyLive());
+        assertShown(id, NAME, speedMps * 290);
+        assertSources(periodS, true);
+
+        play(290, 400, 1, sensors);
+        assertShown(id, NAME, speedMps * 400);
+        assertSources(periodS, false);
+        assertThat(desk.everLive).containsExactly(id);
+    }
+
+    @Test
+    void aShipThatGoesDarkSaysWhenItWasLastHeard() {
+        play(0, 200, 1, second -> {
+            scan(second, 5 * second, 0);
+            if (second % 10 == 0 && second <= 50) {
+                ship(NAME, 5 * second, 0, 5, 90);
+            }
+        });
+
+        assertThat(Sources.heardMs(rows(), onlyLive())).isCloseTo(Desk.START_MS + 50_000, within(1_000L));
+        assertSources(150, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,10,300", "11,6,120", "3,30,600"})
+    void aShipWhosePositionThawsKeepsItsTrack(float speedMps, int periodS, int frozenS) {
+        int endS = 60 + frozenS + 5 * periodS;
+        play(0, endS, 1, second -> {
+            if (second % periodS == 0) {
+                report(
+                        NAME,
+                        Kind.VESSEL,
+                        speedMps * (second > 60 && second < 60 + frozenS ? 60 : second),
+                        0,
+                        speedMps,
+                        90);
+            }
+        });
+
+        // On another shard its fixes begin another track.
+        assertThat(desk.everLive.size()).isLessThanOrEqualTo(strain == Strain.NONE ? 1 : 2);
+        assertThat(desk.missM(onlyLive(), speedMps * (endS - periodS), 0)).isLessThan(40);
+    }
+
+    @ParameterizedTest(name = "at {0} m/s, every {1} s, under radar: {2}")
+    @CsvSource({"5,10,false", "5,10,true", "3,30,false", "12,6,true", "0,180,false", "0,180,true"})
+    void aShipThatChangesItsMmsiIsLiveOnceAndGetsTheNewOne(float speedMps, int periodS, boolean underRadar) {
+        int endS = 10 * periodS + 10;
+        play(0, endS, 1, second -> {
+            if (underRadar) {
+                scan(second, speedMps * second, 0);
+            }
+            if (second % periodS == 0) {
+                ship(second > 4 * periodS ? NEW_NAME : NAME, speedMps * second, 0, speedMps, 90);
+            }
+        });
+
+        assertThat(rows().identity(onlyLive())).isEqualTo(Identity.keyOf(NEW_NAME));
+        assertThat(desk.unconfirmedRows()).isEmpty();
+    }
+
+    @Test
+    void aTugThatIsFirstHeardAlongsideItsTowIsASecondShip() {
+        play(0, 120, 2, second -> {
+            if (second % 10 == 0 && second != 60) {
+                ship(NAME, 4 * second, 0, 4, 90);
+            } else if (second % 10 == 5 && second > 50) {
+                ship(NEW_NAME, 4 * second, 15, 4, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(2);
+        assertThat(desk.everLive).hasSize(2);
+    }
+
+    @ParameterizedTest(name = "{0} s late at {1} m/s, turning at {2} radians a second")
+    @CsvSource({"2,230,0", "5,120,0.03", "12,200,0.01", "40,70,0.02"})
+    void aReceiverThatLagsBehindTheSameHubDrawsNoSecondAircraft(double lagS, float speedMps, double turn) {
+        play(0, 200, 1, second -> {
+            flight(second, speedMps, turn);
+            if (second > 50 && second % 3 != 0) {
+                flight(second - lagS - 0.4, speedMps, turn);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.unconfirmedRows()).isEmpty();
+        assertThat(desk.missM(onlyLive(), eastOnArc(199, speedMps, turn), northOnArc(199, speedMps, turn)))
+                .isLessThan(50);
+    }
+
+    @ParameterizedTest(name = "{0} of {1}, {2} m apart, each every {3} s")
+    @CsvSource({"3,DRONE,120,6", "2,DRONE,300,4", "7,DRONE,200,14", "3,VESSEL,1200,180", "5,VESSEL,400,180"})
+    void craftAtRestThatShareAnIdentityAndStateNoVelocityEachHaveATrack(
+            int count, Kind kind, double gapM, int periodS) {
+        IntConsumer sensors = second -> {
+            if (second % (periodS / count) == 0) {
+                int craft = second / (periodS / count) % count;
+                report(NAME, kind, gapM * craft + noise(4), gapM * (craft % 3) / 4 + noise(4), Float.NaN, Float.NaN);
+            }
+        };
+        desk.play(0, 5 * periodS, sensors);
+        play(5 * periodS, 8 * periodS + 30, count, sensors);
+
+        assertThat(desk.liveRows()).hasSize(count);
+        for (int craft = 0; craft < count; craft++) {
+            int number = craft;
+            assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, gapM * number, gapM * (number % 3) / 4) < 25);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 64, 90, 120})
+    void aDroneThatCirclesIsNotTakenForMany(int lapS) {
+        play(0, 600, 1, second -> {
+            if (second % 8 == 0) {
+                double angle = 2 * Math.PI * second / lapS;
+                report("uas:1", Kind.DRONE, 150 * Math.sin(angle), 150 * Math.cos(angle), Float.NaN, Float.NaN);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20,70,1", "45,100,2"})
+    void aShipAtAnchorWhoseFixesAreOnTimeStaysLiveWhileItsEchoFades(int thereS, int goneS, int radars) {
+        desk.play(0, 700, second -> {
+            for (int radar = 0; radar < radars && second % 2 == 0; radar++) {
+                plot("radar-" + radar, 3_000, 500, 12);
+                if (second % (thereS + goneS) < thereS) {
+                    plot("radar-" + radar, 0, 0, 12);
+                }
+            }
+            if (second % 180 == 10) {
+                ship(NAME, 0, 0, 0, 0);
+            }
+            assertThat(second < 15 || desk.liveRows().size() == 2)
+                    .as("at %d s", second)
+                    .isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(floats = {70, 150, 300})
+    void aMooredShipIsNotDrawnOffByRoughEchoesOfTheShore(float errorM) {
+        desk.play(0, 700, second -> {
+            for (int quay = -2; quay <= 3 && second % 3 == 0; quay++) {
+                if (random.nextDouble() < (quay == 0 ? 0.1 : 0.3)) {
+                    desk.report("radar", 1.2 * errorM * quay + noise(30), 40 + noise(30));
+                    desk.stateError(errorM);
+                }
+            }
+            if (second % 180 == 30) {
+                ship(NAME, 0, 0, 0, 0);
+            }
+            assertThat(second <= 40
+                            || desk.liveRows().stream().anyMatch(row -> isNamed(row) && desk.missM(row, 0, 0) < 25))
+                    .as("at %d s", second)
+                    .isTrue();
+        });
+    }
+
+    /** Holds the picture to the promise of ten seconds. */
+    private void play(int fromS, int toS, int craft, IntConsumer sensors) {
+        desk.play(fromS, toS, second -> {
+            if (strain == Strain.TAKEOVERS && second % 23 == 22) {
+                desk.failOver(0);
+            }
+            sensors.accept(second);
+            doubledS = desk.liveRows().size() > craft ? doubledS + 1 : 0;
+            assertThat(doubledS).as("seconds live twice, at %d s", second).isLessThanOrEqualTo(10);
+        });
+    }
+
+    private void assertShown(long id, String identity, double eastM) {
+        int row = onlyLive();
+        assertThat(rows().id(row)).isEqualTo(id);
+        assertThat(rows().identity(row)).isEqualTo(Identity.keyOf(identity));
+        assertThat(desk.missM(row, eastM, 0)).isLessThan(60);
+    }
+
+    private void assertSources(int periodS, boolean haveParted) {
+        int row = onlyLive();
+        assertThat(Sources.haveParted(rows(), row)).isEqualTo(haveParted);
+        assertThat(desk.nowMs - Sources.heardMs(rows(), row)).isLessThan(1_000L * periodS + 7_000);
+        assertThat(desk.nowMs - Sources.seenMs(rows(), row)).isLessThan(4_000);
+    }
+
+    private int onlyLive() {
+        List<Integer> live = desk.liveRows();
+        assertThat(live).hasSize(1);
+        return live.getFirst();
+    }
+
+    private boolean isNamed(int row) {
+        return rows().identity(row) != Identity.NONE;
+    }
+
+    private TrackRows rows() {
+        return desk.picture.rows();
+    }
+
+    private void scan(int second, double eastM, double northM) {
+        if (second % 2 == 0) {
+            plot("radar", eastM, northM, 12);
+        }
+    }
+
+    private void plot(String radar, double eastM, double northM, float errorM) {
+        desk.report(radar, eastM + noise(errorM), northM + noise(errorM));
+        desk.stateError(errorM);
+    }
+
+    private void ship(String identity, double eastM, double northM, float speedMps, float courseDeg) {
+        report(identity, Kind.VESSEL, eastM + noise(3), northM + noise(3), speedMps, courseDeg);
+    }
+
+    private void flight(double second, float speedMps, double turn) {
+        float courseDeg = (float) (90 + Math.toDegrees(turn * second)) % 360;
+        double eastM = eastOnArc(second, speedMps, turn) + noise(5);
+        report("icao:4600aa", Kind.AIRCRAFT, eastM, northOnArc(second, speedMps, turn) + noise(5), speedMps, courseDeg);
+    }
+
+    private static double eastOnArc(double second, double speedMps, double turn) {
+        return turn == 0 ? speedMps * second : speedMps / turn * Math.sin(turn * second);
+    }
+
+    private static double northOnArc(double second, double speedMps, double turn) {
+        return turn == 0 ? 0 : speedMps / turn * (Math.cos(turn * second) - 1);
+    }
+
+    private void report(String identity, Kind kind, double eastM, double northM, float speedMps, float courseDeg) {
+        Observations batch = desk.report("receiver", eastM, northM);
+        int row = batch.size() - 1;
+        batch.setIdentity(row, identity);
+        batch.speedMps[row] = speedMps;
+        batch.courseDeg[row] = courseDeg;
+        batch.errM[row] = 10;
+        batch.kind[row] = kind.code();
+    }
+
+    private double noise(double sigmaM) {
+        return sigmaM * random.nextGaussian();
+    }
+}
