@@ -80,14 +80,19 @@ public final class ScoreCommand implements Callable<Integer> {
     private static String line(String scene, Result result) {
         return String.format(
                 Locale.ROOT,
-                "%-20s %6.1f %12.1f %6.1f %9d %10d %19.2f %4.2f",
+                "%-20s %6s %12s %6s %9d %10d %19s %4s",
                 scene,
-                100.0 * result.live() / result.seconds(),
-                100.0 * result.onScreen() / result.seconds(),
-                Math.sqrt(result.squaredErrorM2() / result.live()),
+                figure("%.1f", 100.0 * result.live() / result.seconds()),
+                figure("%.1f", 100.0 * result.onScreen() / result.seconds()),
+                figure("%.1f", Math.sqrt(result.squaredErrorM2() / result.live())),
                 result.twice(),
                 result.longDoubles(),
-                (double) result.otherLive() / result.seconds(),
-                (double) result.otherOnScreen() / result.seconds());
+                figure("%.2f", (double) result.otherLive() / result.seconds()),
+                figure("%.2f", (double) result.otherOnScreen() / result.seconds()));
+    }
+
+    /** A scene in which no boat is reported, or none is live, has nothing to divide by. */
+    private static String figure(String format, double value) {
+        return Double.isFinite(value) ? String.format(Locale.ROOT, format, value) : "-";
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import harborwatch.model.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction.Action;
@@ -376,6 +377,31 @@ class LastingCorrectionsTest {
         desk.play(50, 80, traffic);
 
         assertThat(desk.liveRows()).hasSize(1);
+    }
+
+    @ParameterizedTest(name = "{0}, new worker: {1}")
+    @CsvSource({"END,false,mmsi:240000456", "END,true,uas:given", "MERGE,false,uas:given", "MERGE,true,mmsi:240000456"})
+    void anUndoGivesATrackBackTheIdentityThatItWasGiven(Action action, boolean failsOver, String given) {
+        IntConsumer traffic = second -> {
+            plot(second, 0, 0);
+            plot(second, 0, 300);
+        };
+        desk.play(0, 30, traffic);
+        long id = idNear(0, 0);
+        long other = idNear(0, 300);
+        desk.correct(Action.IDENTIFY, id, 0, given);
+        desk.play(30, 34, traffic);
+        desk.correct(action, id, action == Action.MERGE ? other : 0, null);
+        desk.play(34, 40, traffic);
+        goDown(0, failsOver);
+
+        undo(id);
+        desk.play(40, 44, traffic);
+
+        TrackRows rows = desk.picture.rows();
+        int row = desk.picture.rowOf(idNear(0, 0));
+        assertThat(Identity.text(rows.identity(row), rows.identityText(row))).isEqualTo(given);
+        assertThat(rows.identity(desk.picture.rowOf(other))).isEqualTo(Identity.NONE);
     }
 
     private long endAnEcho(double speedMps) {

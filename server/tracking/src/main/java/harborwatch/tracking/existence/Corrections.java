@@ -63,7 +63,7 @@ public final class Corrections {
         }
         if (hasRunOut(track)) {
             var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
-            track.removal = null;
+ lift(track);
             changes.touch(track);
         } else if (removal.survivorId != 0 && isLost(track)) {
             seekHeir(track, removal);
@@ -166,6 +166,7 @@ public final class Corrections {
         Removal next = survivor.removal;
         if (next != null && next.survivorId != 0) {
             track.removal = new Removal(removal.removedId, next.survivorId, next.survivorShard, false);
+ track.removal.label = removal.label;
             changes.touch(track);
         } else if (next != null || survivor.isInDistress()) {
             restore(track, survivor);
@@ -174,8 +175,8 @@ public final class Corrections {
                 sendAway(track, survivor.ghostOf);
             }
         } else {
-            track.removal = null;
-            carryOn(track, survivor, removal.removedId, track.birthMs);
+            lift(track);
+ carryOn(track, survivor, removal.removedId, track.birthMs);
         }
     }
 
@@ -286,7 +287,8 @@ public final class Corrections {
 
     private Removal suppress(Track track, Status last, long survivor) {
         var removal = new Removal(track.id, survivor, edges.self(), false);
-        changes.retire(track, last, survivor);
+        removal.label = track.label;
+ changes.retire(track, last, survivor);
         tracks.heirs.note(removal.removedId, track.id, Track.NONE);
         track.removal = removal;
         track.birthMs = clock.nowMs();
@@ -310,11 +312,17 @@ public final class Corrections {
         }
     }
 
+    private void lift(Track track) {
+        if (track.removal != null && track.removal.label != null) {
+            tracks.labels.set(track, track.removal.label);
+        }
+        track.removal = null;
+    }
+
     private void takeBackName(Track track, @Nullable Track survivor) {
-        if (survivor != null
-                && !survivor.isGhost()
-                && track.hasIdentity()
-                && track.ownLabel().equals(survivor.label)) {
+        Track.Label given = track.removal == null ? null : track.removal.label;
+        Track.Label lent = given == null && track.hasIdentity() ? track.ownLabel() : given;
+        if (survivor != null && !survivor.isGhost() && lent != null && lent.equals(survivor.label)) {
             tracks.labels.set(survivor, null);
             changes.touch(survivor);
         }
@@ -329,7 +337,7 @@ public final class Corrections {
             // The tracker must not merge at once what a supervisor has just called two.
             track.distinctUntilMs = survivor.distinctUntilMs = clock.nowMs() + Tracing.DISTINCT_MS;
         }
-        track.removal = null;
+        lift(track);
         track.status = Status.LIVE;
         track.wasEverLive = true;
         track.score = (float) Math.max(track.score, Score.TO_SHOW);

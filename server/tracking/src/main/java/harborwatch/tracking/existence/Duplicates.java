@@ -52,6 +52,7 @@ final class Duplicates {
     private final Ends ends;
     private final Turns turns;
     private final Pair pair;
+ private final Pasts pasts;
     private final Measurement reach = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
@@ -68,6 +69,7 @@ final class Duplicates {
         ends = new Ends(tracks, sensors, changes);
         turns = new Turns(tracks, sensors, changes, parts);
         pair = new Pair(tracks);
+ pasts = new Pasts(tracks);
     }
 
     /** Call it when a hidden track has had a report. True while it is a part of a shown object. */
@@ -426,8 +428,8 @@ final class Duplicates {
         return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, reach, 1);
     }
 
-    private static boolean isLiveRival(Track track, Track other) {
-        return other != track && (other.isLive() || other.bars(track)) && !Pair.areKnownApart(track, other);
+    private boolean isLiveRival(Track track, Track other) {
+ return other != track && (other.isLive() || other.bars(track)) && !Pair.areKnownApart(track, other) && !pasts.areTwo(track, other);
     }
 
     /** True if a merge would put a ship's name on what may be a boat. The ship is doubted instead, until it is heard. */

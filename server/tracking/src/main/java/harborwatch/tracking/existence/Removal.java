@@ -1,5 +1,7 @@
 package harborwatch.tracking.existence;
 
+import org.jspecify.annotations.Nullable;
+import harborwatch.tracking.state.Track;
 /** Why a track is suppressed; see {@link Corrections}. */
 public final class Removal {
     public static final int GAP_WRAP_M = 16_384;
@@ -11,6 +13,8 @@ public final class Removal {
 
     /** The track that it was merged into, or that one's heir. Zero unless it was merged. */
     public long survivorId;
+    /** The identity that a supervisor had given the track, which it gets back with an undo. */
+    public Track.@Nullable Label label;
     /** The shard that last had the survivor. */
     public int survivorShard;
 

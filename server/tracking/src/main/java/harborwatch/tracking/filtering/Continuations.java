@@ -1,5 +1,6 @@
 package harborwatch.tracking.filtering;
 
+import harborwatch.tracking.existence.Pasts;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.existence.Dormancy;
@@ -23,6 +24,7 @@ final class Continuations {
     private static final double SEARCH_S = 4;
 
     private final Tracks tracks;
+ private final Pasts pasts;
     private final Measurement gap = new Measurement();
     private final Gaussian belief = new Gaussian();
     private final Position position = new Position();
@@ -32,6 +34,7 @@ final class Continuations {
 
     Continuations(Tracks tracks) {
         this.tracks = tracks;
+ pasts = new Pasts(tracks);
     }
 
     @Nullable
@@ -46,7 +49,7 @@ final class Continuations {
                     tracks.index.near(position.set(end.latE7, end.lonE7), end.timeMs, gap.spread(reach, 0, reach), 1);
             for (int i = 0; i < slots.size(); i++) {
                 Track other = tracks.at(slots.getInt(i));
-                if (other != null && mayBeOneObject(piece, other)) {
+                if (other != null && mayBeOneObject(piece, other) && !pasts.areTwo(piece, other)) {
                     double cost = costOfPassing(other, first) + costOfPassing(other, last);
                     if (cost < least) {
                         least = cost;

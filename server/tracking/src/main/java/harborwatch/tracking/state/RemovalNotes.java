@@ -1,18 +1,22 @@
 package harborwatch.tracking.state;
 
+import com.google.common.base.Strings;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.tracking.existence.Removal;
 
-/** What the row's columns do not say of a {@link Removal}: the survivor's shard, and then any first gap to the survivor. */
+/** What the row's columns do not say of a {@link Removal}: the survivor's shard, and then any first gap to it and any label. */
 final class RemovalNotes implements MemoPiece {
     @Override
     public void write(Track track, ByteWriter out) {
         Removal removal = track.removal;
         if (removal != null) {
             out.putVarint(removal.survivorShard);
-            if (!Double.isNaN(removal.eastM)) {
+            if (!Double.isNaN(removal.eastM) || removal.label != null) {
                 out.putFloat((float) removal.eastM).putFloat((float) removal.northM);
+            }
+            if (removal.label != null) {
+                out.putLong(removal.label.identity()).putString(Strings.nullToEmpty(removal.label.text()));
             }
         }
     }
@@ -25,6 +29,9 @@ final class RemovalNotes implements MemoPiece {
             if (in.remaining() > 0) {
                 removal.eastM = in.getFloat();
                 removal.northM = in.getFloat();
+            }
+            if (in.remaining() > 0) {
+                removal.label = new Track.Label(in.getLong(), Strings.emptyToNull(in.getString()));
             }
         }
     }

@@ -1,5 +1,7 @@
 package harborwatch.checker.offline;
 
+import java.util.LongSummaryStatistics;
+import java.util.Arrays;
 import harborwatch.checker.score.Matching;
 import harborwatch.model.Degrees;
 import harborwatch.model.FormatException;
@@ -94,6 +96,11 @@ public final class RecordedScene {
                 .skip(1)
                 .filter(line -> !line.isBlank())
                 .forEach(line -> addTruth(line, truthFile));
+        LongSummaryStatistics times = Arrays.stream(reports.time, 0, reports.size()).summaryStatistics();
+        if (truth.subMap(times.getMin(), true, times.getMax(), true).isEmpty()) {
+            throw new FormatException("%s has no time from %d to %d, the span of the observations. Times are in milliseconds"
+                    .formatted(truthFile, times.getMin(), times.getMax()));
+        }
     }
 
     public Result score() {
@@ -124,7 +131,11 @@ public final class RecordedScene {
         try {
             Point at = plane.point(
                     Degrees.toE7(Double.parseDouble(fields[2])), Degrees.toE7(Double.parseDouble(fields[3])));
-            truth.computeIfAbsent(Long.parseLong(fields[1]), _ -> new ArrayList<>())
+            long timeMs = Long.parseLong(fields[1]);
+            if (timeMs % 1000 != 0) {
+                throw new FormatException(file + ": each time must be a whole second, in milliseconds, but found " + line);
+            }
+            truth.computeIfAbsent(timeMs, _ -> new ArrayList<>())
                     .add(new Boat(fields[0], at));
         } catch (NumberFormatException | IndexOutOfBoundsException _) {
             throw new FormatException(file + ": expected boat,time,lat,lon but found " + line);

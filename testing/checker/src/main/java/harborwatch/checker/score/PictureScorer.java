@@ -34,7 +34,8 @@ public final class PictureScorer {
     /** Tracks further than this from the strait belong to another coast. */
     private static final double MARGIN_M = 50_000;
 
-    private static final long SOUND_FIX = 1L << 34;
+    private static final long WILD_FIX = 1L << 35;
+ private static final long SOUND_FIX = 1L << 34;
     private static final long LABELLED = 1L << 33;
     private static final long TIMELY = 1L << 32;
 
@@ -93,7 +94,8 @@ public final class PictureScorer {
             long timely = packet.sendMs() - rows.time[row] < TIMELY_MS ? TIMELY : 0;
             float errorM = packet.errorsM()[row];
             long fix = rows.identity[row] != Identity.NONE && !Float.isNaN(errorM) ? SOUND_FIX : 0;
-            long label = LABELLED | timely | fix | Integer.toUnsignedLong(object);
+            long wild = rows.identity[row] != Identity.NONE && fix == 0 ? WILD_FIX : 0;
+ long label = LABELLED | timely | fix | wild | Integer.toUnsignedLong(object);
             labels.put(rows.sensor[row], rows.seq[row], label, packet.sendMs());
             if (fix != 0) {
                 classes.noteFixOf(object);
@@ -120,7 +122,7 @@ public final class PictureScorer {
             long label = labels.get(lineage.sensor(entry), lineage.seq(entry));
             SeenTrack track = updated[lineage.trackRow(entry)];
             if ((label & TIMELY) != 0) {
-                track.addReportOf((int) label);
+                track.addReportOf((int) label, (label & WILD_FIX) != 0);
                 if ((label & SOUND_FIX) != 0) {
                     names.applied(track, (int) label);
                 }

@@ -119,6 +119,10 @@ final class Sample {
                 .collect(Collectors.joining("; "));
     }
 
+    boolean hasWildTrack(int object) {
+        return shown.stream().anyMatch(one -> one.track().isWild() && one.track().owner().object() == object);
+    }
+
     /** A track whose owner has left is stale: it is spurious, but nobody's double. */
     private int blame(Shown one) {
         SeenTrack.Owner owner = one.track().owner();

@@ -36,6 +36,7 @@ final class SeenTrack {
 
     private final int[] sources = new int[REMEMBERED_REPORTS];
     private int reports;
+ private int wildFixes;
     private long timeMs;
     private int latE7;
     private int lonE7;
@@ -58,8 +59,13 @@ final class SeenTrack {
         identity = rows.identity(row);
     }
 
-    void addReportOf(int source) {
+    void addReportOf(int source, boolean isWildFix) {
+ wildFixes += isWildFix ? 1 : 0;
         sources[reports++ % REMEMBERED_REPORTS] = source;
+    }
+
+    boolean isWild() {
+        return reports > 0 && wildFixes == reports;
     }
 
     /** Where a map would draw it, by dead reckoning. */

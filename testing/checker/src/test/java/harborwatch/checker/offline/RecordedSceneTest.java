@@ -1,5 +1,7 @@
 package harborwatch.checker.offline;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,17 @@ class RecordedSceneTest {
         assertThatThrownBy(() -> score(List.of("60.0"), List.of("north")))
                 .isInstanceOf(FormatException.class)
                 .hasMessageContaining("north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {START_MS / 1000, START_MS + 500, START_MS + 3_600_000})
+    void saysSoIfTheTruthsTimesCannotBeCompared(long timeMs) throws IOException {
+        Path lines = Files.writeString(folder.resolve("a.jsonl"), fix(0, START_MS, "60.0"));
+        Path truth = Files.writeString(folder.resolve("a.csv"), "boat,time,lat,lon\na," + timeMs + ",60.0,5");
+
+        assertThatThrownBy(() -> new RecordedScene(lines, truth))
+                .isInstanceOf(FormatException.class)
+                .hasMessageContainingAll("time", "milliseconds");
     }
 
     /** Ships that lie still at some latitudes for a minute, each with its own identity. */

@@ -1,0 +1,59 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.Leap;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+
+/**
+ * Keeps one invariant: <b>a merge leaves a trail that one ship can have sailed.</b> A track that has long gone unseen is so
+ * vague that it fits any neighbour now. But it was once sharp, and the neighbour has a past too.
+ */
+public final class Pasts {
+    private static final long SHORTEST_GAP_MS = 5_000;
+    /** For two echoes of one hull. */
+    private static final double MARGIN_M = 120;
+
+    private static final double ERRORS = 3;
+    private static final double PACE_MARGIN = 1.3;
+    private static final double GAINED_MPS = 3;
+
+    private final Tracks tracks;
+    private final Gaussian then = new Gaussian();
+    private final Offset gap = new Offset();
+
+    public Pasts(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    /** True if one ship was lost where the other was not, or further from it than it can have come since. */
+    public boolean areTwo(Track one, Track other) {
+        Track lost = one.timeMs < other.timeMs ? one : other;
+        Track later = lost == one ? other : one;
+        if (later.timeMs - lost.timeMs < SHORTEST_GAP_MS
+                || lost.isFlight()
+                || later.isFlight()
+                || (lost.hasIdentity() && lost.identity == later.identity)) {
+            return false;
+        }
+        Course last = Leap.lastSureCourse(lost);
+        double marginM = MARGIN_M + lost.echoM() + later.echoM() + ERRORS * (last.errM() + later.errM);
+        double fastestMps = PACE_MARGIN * Math.max(last.speedMps(), Math.min(later.speedMps(), 2 * last.speedMps())) + GAINED_MPS;
+        gap.between(later.latE7, later.lonE7, last.latE7(), last.lonE7());
+        if (gap.length() > marginM + fastestMps * (later.timeMs - last.timeMs()) * 1e-3) {
+            return true;
+        }
+        if (later.birthMs > last.timeMs()) {
+            return false;
+        }
+        boolean isOnItsTrail = tracks.trails.locate(later, last.timeMs(), 0, then);
+        if (!isOnItsTrail) {
+            var _ = tracks.locate(later, last.timeMs(), then);
+        }
+        double runM = isOnItsTrail ? 0 : later.speedMps() * (later.timeMs - last.timeMs()) * 1e-3;
+        return Math.hypot(gap.east - then.x, gap.north - then.y) > marginM + Tuning.OFF_COURSE_SHARE * runM;
+    }
+}
