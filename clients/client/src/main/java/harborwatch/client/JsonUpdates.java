@@ -85,6 +85,7 @@ final class JsonUpdates {
                 case "identity_corrected" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_IDENTITY_CORRECTED : 0;
                 case "coasting" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_COASTING : 0;
                 case "identity_conflict" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0;
+                case "formerly" -> line.formerly = in.getString();
                 case "heard" -> line.heardMs = in.getLongValue();
                 case "seen" -> line.seenMs = in.getLongValue();
                 case "parted" -> line.isParted = in.getBooleanValue();
@@ -125,6 +126,10 @@ final class JsonUpdates {
         long heardMs = Sources.NEVER;
         long seenMs = Sources.NEVER;
         boolean isParted;
+
+        @Nullable
+        String formerly;
+
         long epoch;
         int shard;
         int flags;
@@ -144,6 +149,10 @@ final class JsonUpdates {
             rows.setPosition(row, time, latE7, lonE7, errM, altM);
             rows.setCondition(row, condition);
             Sources.set(rows, row, heardMs, seenMs, isParted);
+            if (formerly != null) {
+                boolean isIdentity = formerly.contains(":");
+                rows.setFormerly(row, isIdentity ? Identity.keyOf(formerly) : TrackRows.parseId(formerly), isIdentity);
+            }
             double course = Math.toRadians(courseDeg);
             rows.setVelocity(row, (float) (speedMps * Math.sin(course)), (float) (speedMps * Math.cos(course)));
             if (identity != null) {

@@ -71,7 +71,7 @@ final class RowDetails {
             int at = row * TrackRows.WORDS;
             boolean hasSurvivor = rows.mergedInto(row) != 0 && (withSurvivors || rows.status(row) != Status.MERGED);
             long marks = words[at + TrackRows.MARKS] & ~Sources.BITS;
-            if (hasSurvivor || (rows.suppressedFor(row) | rows.sentIdentity(row) | marks) != 0) {
+            if (hasSurvivor || (words[at + TrackRows.REMOVED] | rows.sentIdentity(row) | marks) != 0) {
                 out.putVarint(row);
                 for (int word = TrackRows.SURVIVOR; word < TrackRows.WORDS; word++) {
                     out.putVarint(words[at + word]);

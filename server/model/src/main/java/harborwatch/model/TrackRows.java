@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *      5      position error, altitude
  *      6      identity key
  *      7      the track that it was merged into
- *      8      of a suppressed track, the id that was removed
+ *      8      of a suppressed track, the id that was removed; of any other, what it probably continues
  *      9      of a track with a corrected identity, the one that its transponder sends
  *     10      marks (8 bits), zero (8)
  * </pre>
@@ -62,6 +62,7 @@ public final class TrackRows {
     private static final int ONLY_CALLED = 1 << 9;
     private static final int ONCE_LIVE = 1 << 10;
     private static final int COLUMNS_AS_BEFORE = 1 << 11;
+    private static final int FORMERLY_NAMED = 1 << 13;
 
     private long[] words;
     private Memos memos = new Memos();
@@ -357,7 +358,28 @@ public final class TrackRows {
 
     /** The id of the track whose reports a suppressed one has taken over, and else zero. */
     public long suppressedFor(int row) {
-        return words[row * WORDS + REMOVED];
+        return (flags(row) & FLAG_SUPPRESSED) == 0 ? 0 : words[row * WORDS + REMOVED];
+    }
+
+    /** The packed identity or the track's id that this one probably continues, or zero. */
+    public long formerKey(int row) {
+        return (flags(row) & FLAG_SUPPRESSED) == 0 ? words[row * WORDS + REMOVED] : 0;
+    }
+
+    public boolean isFormerKeyAnIdentity(int row) {
+        return (words[row * WORDS + MARKS] & FORMERLY_NAMED) != 0;
+    }
+
+    /** The same, as clients see it. */
+    public @Nullable String formerly(int row) {
+        long key = formerKey(row);
+        return key == 0 ? null : isFormerKeyAnIdentity(row) ? Identity.text(key, null) : idText(key);
+    }
+
+    /** For a track that is not suppressed. Call it after the other marks are set. */
+    public void setFormerly(int row, long key, boolean isIdentity) {
+        words[row * WORDS + REMOVED] = key;
+        words[row * WORDS + MARKS] |= isIdentity ? FORMERLY_NAMED : 0;
     }
 
     /** What its transponder sends while a supervisor has set another identity, and else {@link Identity#NONE}. */

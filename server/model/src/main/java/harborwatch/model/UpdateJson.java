@@ -27,6 +27,7 @@ public final class UpdateJson {
     /** The commonest identity is spelled without making a string of it. */
     private static final Words MMSI = Words.of(",\"identity\":\"mmsi:");
 
+    private static final Words FORMERLY = key("formerly");
     private static final Words NAME = key("name");
     private static final Words CALLSIGN = key("callsign");
     private static final Words SHIP_TYPE = key("ship_type");
@@ -83,6 +84,7 @@ public final class UpdateJson {
         } else {
             writeIfPresent(out, IDENTITY, Identity.text(rows.identity(row), rows.identityText(row)));
         }
+        writeIfPresent(out, FORMERLY, rows.formerly(row));
         writeCondition(out, rows.condition(row));
         if (name != null) {
             writeIfPresent(out, NAME, name.name());

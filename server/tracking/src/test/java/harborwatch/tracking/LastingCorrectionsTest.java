@@ -1,10 +1,10 @@
 package harborwatch.tracking;
 
-import harborwatch.model.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction.Action;
 import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
 import harborwatch.testing.KnownBug;
 import java.util.List;

@@ -73,6 +73,32 @@ class OutageTest {
                 .noneMatch(row -> before.contains(desk.picture.rows().id(row)));
     }
 
+    @ParameterizedTest(name = "moved {0} s after it, new worker: {1}")
+    @CsvSource({"0,false", "4,false", "4,true", "9,true"})
+    void aTrackThatWasLostInItStaysLostInAnotherShard(int afterS, boolean failsOver) {
+        var owner = new AtomicInteger();
+        var desk = new Desk(391_000_000, 232_000_000, 2, (_, _) -> owner.get());
+        IntConsumer traffic = second -> desk.report("radar", 0, 8 * Math.min(second, 2 * DOWN_S - second));
+        desk.play(0, DOWN_S, traffic);
+        desk.failOver(40_000);
+        desk.play(80, 80 + afterS, traffic);
+        owner.set(1);
+        desk.revision++;
+
+        desk.play(80 + afterS, 130, traffic.andThen(second -> {
+            if (failsOver && second == 92) {
+                desk.failOver(0);
+            }
+            if (second > 81) {
+                assertThat(desk.liveRows())
+                        .as("second %d", second)
+                        .allMatch(row -> desk.picture.rows().time(row) > desk.nowMs - 10_000);
+            }
+        }));
+
+        assertThat(desk.liveRows()).hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({"true,60", "true,90", "false,60", "false,90"})
     void aShipAtRestDoesNotBecomeTheNeighbourThatHasDriftedNear(boolean isNamed, double gapM) {

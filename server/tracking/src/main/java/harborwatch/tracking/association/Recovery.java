@@ -4,6 +4,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.existence.Blindness;
 import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Dormancy;
 import harborwatch.tracking.filtering.Motion;
@@ -109,6 +110,7 @@ final class Recovery {
                 && !track.isGhost()
                 && !track.isBeacon()
                 && !Dormancy.holds(track)
+                && !Blindness.isOnlyAName(track, plot.timeMs)
                 && !Casualties.excludes(track, plot)
                 && (!track.isInDistress() || plot.signals())
                 && !Identities.hadAFixLast(track)

@@ -1,6 +1,7 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Track;
 
@@ -39,6 +40,17 @@ public final class Blindness {
                 && !report.hasIdentity()
                 && !track.isFlying()
                 && !track.isCoarse();
+    }
+
+    /** True for a ship that scans have long missed, and whose transponder is silent too. It takes only its own fixes. */
+    public static boolean isOnlyAName(Track track, long timeMs) {
+        return Score.isHopeless(track)
+                && track.wasEverLive
+                && track.hasIdentity()
+                && track.transponder.intervalS > 0
+                && !track.isFlying()
+                && !track.isSuppressed()
+                && !Identities.isFresh(track, timeMs);
     }
 
     /** Call it before a report moves a track on. */

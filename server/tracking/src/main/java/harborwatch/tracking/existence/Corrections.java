@@ -63,7 +63,7 @@ public final class Corrections {
         }
         if (hasRunOut(track)) {
             var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
- lift(track);
+            lift(track);
             changes.touch(track);
         } else if (removal.survivorId != 0 && isLost(track)) {
             seekHeir(track, removal);
@@ -166,7 +166,7 @@ public final class Corrections {
         Removal next = survivor.removal;
         if (next != null && next.survivorId != 0) {
             track.removal = new Removal(removal.removedId, next.survivorId, next.survivorShard, false);
- track.removal.label = removal.label;
+            track.removal.label = removal.label;
             changes.touch(track);
         } else if (next != null || survivor.isInDistress()) {
             restore(track, survivor);
@@ -176,7 +176,7 @@ public final class Corrections {
             }
         } else {
             lift(track);
- carryOn(track, survivor, removal.removedId, track.birthMs);
+            carryOn(track, survivor, removal.removedId, track.birthMs);
         }
     }
 
@@ -288,7 +288,7 @@ public final class Corrections {
     private Removal suppress(Track track, Status last, long survivor) {
         var removal = new Removal(track.id, survivor, edges.self(), false);
         removal.label = track.label;
- changes.retire(track, last, survivor);
+        changes.retire(track, last, survivor);
         tracks.heirs.note(removal.removedId, track.id, Track.NONE);
         track.removal = removal;
         track.birthMs = clock.nowMs();

@@ -45,8 +45,8 @@ public final class Detections {
     private static final int MISSES_TO_LEAVE_RADAR = 4;
 
     private int[] entries = new int[16 * STRIDE];
- /** Some looks up to this time were only presumed at a takeover, and their plots may be still to come. */
- private long presumedUntilMs;
+    /** Some looks up to this time were only presumed at a takeover, and their plots may be still to come. */
+    private long presumedUntilMs;
 
     /**
      * Of two tracks' recent scans, how many saw either and how many saw both.
@@ -171,10 +171,10 @@ public final class Detections {
     public boolean isTaken(Track track, Report report) {
         Sensor sensor = report.sensor;
         int at = find(track, sensor.key);
- if (at < 0 || report.timeMs <= presumedUntilMs) {
- return false;
- }
- int age = entries[at + TIME] - (int) report.sensorTimeMs;
+        if (at < 0 || report.timeMs <= presumedUntilMs) {
+            return false;
+        }
+        int age = entries[at + TIME] - (int) report.sensorTimeMs;
         int scansAgo = sensor.rhythm.scansIn(age);
         if (scansAgo > 0) {
             // The bits of a sensor that scans many times a second are too roughly timed to tell.
@@ -362,9 +362,9 @@ public final class Detections {
             entries[at + SEEN] = scans >>> Short.SIZE;
             entries[at + SCAN_AND_MISSES] = (char) scans;
             Sensor sensor = sensors.withKey(entries[at + SENSOR]);
-            if ( sensor != null && (int) track.timeMs != writtenMs) {
+            if (sensor != null && (int) track.timeMs != writtenMs) {
                 catchUp(at, sensor.rhythm, writtenMs, (int) track.timeMs);
- presumedUntilMs = Math.max(presumedUntilMs, track.timeMs);
+                presumedUntilMs = Math.max(presumedUntilMs, track.timeMs);
             }
         }
         track.lastSensorKey = in.getInt();

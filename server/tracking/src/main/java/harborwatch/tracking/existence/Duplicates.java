@@ -52,7 +52,7 @@ final class Duplicates {
     private final Ends ends;
     private final Turns turns;
     private final Pair pair;
- private final Pasts pasts;
+    private final Pasts pasts;
     private final Measurement reach = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
@@ -69,7 +69,7 @@ final class Duplicates {
         ends = new Ends(tracks, sensors, changes);
         turns = new Turns(tracks, sensors, changes, parts);
         pair = new Pair(tracks);
- pasts = new Pasts(tracks);
+        pasts = new Pasts(tracks);
     }
 
     /** Call it when a hidden track has had a report. True while it is a part of a shown object. */
@@ -429,7 +429,10 @@ final class Duplicates {
     }
 
     private boolean isLiveRival(Track track, Track other) {
- return other != track && (other.isLive() || other.bars(track)) && !Pair.areKnownApart(track, other) && !pasts.areTwo(track, other);
+        return other != track
+                && (other.isLive() || other.bars(track))
+                && !Pair.areKnownApart(track, other)
+                && !pasts.areTwo(track, other);
     }
 
     /** True if a merge would put a ship's name on what may be a boat. The ship is doubted instead, until it is heard. */

@@ -67,6 +67,9 @@ public final class Lifecycle {
     /** A second beacon under the same identity would have been heard again by now. */
     private static final long WILD_SIGNAL_MS = 70_000;
 
+    /** A dark ship may come out of a radar's shadow, and its new track then says whose it probably is. */
+    private static final long NAME_WAITS_MS = 300_000;
+
     private static final double PLOTS_DUE_TO_END = 6;
     private static final double PLOTS_DUE_TO_DROP_CANDIDATE = 3;
     private static final double PLOTS_DUE_TO_END_UNMISSED = 7.8;
@@ -89,6 +92,7 @@ public final class Lifecycle {
     private final Swaps swaps;
     private final Closures closures;
     private final Tracing tracing;
+    private final Forerunners forerunners;
     private final Company company;
     private final Surroundings surroundings;
     private final AwakeClock clock;
@@ -114,6 +118,7 @@ public final class Lifecycle {
         surroundings = new Surroundings(tracks, clock);
         swaps = new Swaps(tracks, changes);
         closures = new Closures(clock);
+        forerunners = new Forerunners(tracks);
         tracing = new Tracing(tracks, closures, clock);
         company = new Company(tracks, sensors, changes);
         wildFixes = new WildFixes(tracks);
@@ -173,6 +178,9 @@ public final class Lifecycle {
                     && duplicates.admit(track)
                     && !duplicates.isBarredByAGhost(track)
                     && suspicion.admits(track)) {
+                if (!track.wasEverLive) {
+                    forerunners.link(track);
+                }
                 track.wasEverLive = true;
                 track.score = (float) Math.max(track.score, Score.TO_SHOW);
                 setStatus(track, Status.LIVE);
@@ -198,6 +206,7 @@ public final class Lifecycle {
     /** The upkeep of one of our own tracks, when {@link Vigilance} has it due. */
     public void review(Track track) {
         tracks.detections.expire(track, clock.nowMs());
+        forerunners.review(track);
         if (edges.hearsReportsOf(track)) {
             Score.charge(track, tracks.detections.chargeMisses(track, sensors, clock.nowMs()));
         }
@@ -246,6 +255,7 @@ public final class Lifecycle {
     /** Ends a track, unless it holds a correction. */
     private void giveUp(Track track) {
         if (!track.isSuppressed() || track.isInDistress() || isStranded(track) || Namesakes.isOutlived(track, tracks)) {
+            forerunners.note(track);
             changes.finish(track, Status.ENDED, 0);
             return;
         }
@@ -547,7 +557,8 @@ public final class Lifecycle {
             return !LateReports.awaitsBacklog(track, clock.awakeMs());
         }
         if (Score.isHopeless(track)) {
-            return !(track.wasEverLive && Identities.isFresh(track, track.timeMs + quietMs));
+            return !(track.wasEverLive && Identities.isFresh(track, track.timeMs + quietMs))
+                    && !(Blindness.isOnlyAName(track, track.timeMs + quietMs) && quietMs < NAME_WAITS_MS);
         }
         if (!track.wasEverLive && !track.hasIdentity()) {
             // A stray from before a failover has no scans left to miss it.

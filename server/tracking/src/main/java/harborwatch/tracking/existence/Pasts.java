@@ -34,6 +34,7 @@ public final class Pasts {
         Track lost = one.timeMs < other.timeMs ? one : other;
         Track later = lost == one ? other : one;
         if (later.timeMs - lost.timeMs < SHORTEST_GAP_MS
+                || lost.hits < Tuning.CONVERGED_HITS
                 || lost.isFlight()
                 || later.isFlight()
                 || (lost.hasIdentity() && lost.identity == later.identity)) {
@@ -41,7 +42,8 @@ public final class Pasts {
         }
         Course last = Leap.lastSureCourse(lost);
         double marginM = MARGIN_M + lost.echoM() + later.echoM() + ERRORS * (last.errM() + later.errM);
-        double fastestMps = PACE_MARGIN * Math.max(last.speedMps(), Math.min(later.speedMps(), 2 * last.speedMps())) + GAINED_MPS;
+        double fastestMps =
+                PACE_MARGIN * Math.max(last.speedMps(), Math.min(later.speedMps(), 2 * last.speedMps())) + GAINED_MPS;
         gap.between(later.latE7, later.lonE7, last.latE7(), last.lonE7());
         if (gap.length() > marginM + fastestMps * (later.timeMs - last.timeMs()) * 1e-3) {
             return true;

@@ -1,7 +1,8 @@
 package harborwatch.tracking.existence;
 
-import org.jspecify.annotations.Nullable;
 import harborwatch.tracking.state.Track;
+import org.jspecify.annotations.Nullable;
+
 /** Why a track is suppressed; see {@link Corrections}. */
 public final class Removal {
     public static final int GAP_WRAP_M = 16_384;

@@ -19,13 +19,13 @@ final class Successions {
     private final Tracks tracks;
     private final Sensors sensors;
     private final Pair pair;
- private final Pasts pasts;
+    private final Pasts pasts;
 
     Successions(Tracks tracks, Sensors sensors) {
         this.tracks = tracks;
         this.sensors = sensors;
         pair = new Pair(tracks);
- pasts = new Pasts(tracks);
+        pasts = new Pasts(tracks);
     }
 
     /** True if a track that is being fed was where a silent one was last seen, and no scan has seen the two. */
@@ -64,7 +64,7 @@ final class Successions {
                     && (track.timeMs - other.timeMs >= OVERLAP_MS || other.leap != null)
                     && !Identities.reportsItself(other, track.timeMs)
                     && !Pair.areKnownApart(track, other)
- && !pasts.areTwo(track, other)
+                    && !pasts.areTwo(track, other)
                     && mayCarryOn(track, other)) {
                 double share = shareOfReach(track, other);
                 if (share < nearest) {

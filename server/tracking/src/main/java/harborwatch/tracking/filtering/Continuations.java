@@ -1,9 +1,9 @@
 package harborwatch.tracking.filtering;
 
-import harborwatch.tracking.existence.Pasts;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.existence.Dormancy;
+import harborwatch.tracking.existence.Pasts;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -24,7 +24,7 @@ final class Continuations {
     private static final double SEARCH_S = 4;
 
     private final Tracks tracks;
- private final Pasts pasts;
+    private final Pasts pasts;
     private final Measurement gap = new Measurement();
     private final Gaussian belief = new Gaussian();
     private final Position position = new Position();
@@ -34,7 +34,7 @@ final class Continuations {
 
     Continuations(Tracks tracks) {
         this.tracks = tracks;
- pasts = new Pasts(tracks);
+        pasts = new Pasts(tracks);
     }
 
     @Nullable

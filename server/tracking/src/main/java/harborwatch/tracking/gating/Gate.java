@@ -90,7 +90,8 @@ public final class Gate {
         if (track.identity != report.identity && (track.isBeacon() || report.isBeacon())) {
             return NO_FIT;
         }
-        if (Dormancy.holds(track) && !(report.hasIdentity() && report.identity == track.identity)) {
+        if ((Dormancy.holds(track) || Blindness.isOnlyAName(track, report.timeMs))
+                && !(report.hasIdentity() && report.identity == track.identity)) {
             return NO_FIT;
         }
         if (Casualties.excludes(track, report)) {

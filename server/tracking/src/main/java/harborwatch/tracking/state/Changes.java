@@ -133,7 +133,9 @@ public final class Changes {
 
     private void renewId(Track track) {
         long oldId = track.id;
+        Former former = Former.of(track, tracks.clock.nowMs());
         closeId(track, Status.ENDED, 0);
+        track.formerly = former;
         track.version = 0;
         touch(track);
         successions.add(new Succession(oldId, track.id));
@@ -209,6 +211,8 @@ public final class Changes {
         char condition = queue.observations.condition[report.row];
         if (report.hasIdentity() || Conditions.statesAny(condition)) {
             Conditions.hear(track, condition, report.timeMs);
+        } else {
+            Conditions.check(track);
         }
     }
 

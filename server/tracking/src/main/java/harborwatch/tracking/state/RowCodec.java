@@ -11,6 +11,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.UnknownFormatException;
 import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Removal;
+import harborwatch.tracking.existence.Score;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Numbers;
@@ -37,8 +38,10 @@ public final class RowCodec {
 
     private static final int FORMAT = 1;
     private static final int CORE_WORDS = 4;
-    private static final long MEMO_EVERY_MS = 4_096;
-    private static final long UNEASY_MEMO_EVERY_MS = 1_024;
+    private static final int MEMO_MS = 1_024;
+    private static final int STEADY_MEMO_MS = 16_384;
+    private static final int NOTES_MS = 4_096;
+    private static final int STEADY_HITS = 15;
 
     private static final double LEAST_VARIANCE = 1e-4;
     private static final double LARGEST_HALF_FLOAT = 65_000;
@@ -84,13 +87,11 @@ public final class RowCodec {
         }
     }
 
-    /** A settled track's memo changes little, so a worker that takes over can start from one a few seconds old. */
+    /** A settled track's memo changes little, so a worker that takes over can start from an older one. */
     void writeChange(Track track, TrackRows rows, int row) {
         writeUpdate(track, rows, row);
-        // The id spreads the tracks' turns over the period.
-        long period = (track.timeMs + (HashCommon.mix(track.id) >>> 48))
-                / (track.isAtEase ? MEMO_EVERY_MS : UNEASY_MEMO_EVERY_MS);
-        long standing = (long) rows.labels(row) << 9
+        long standing = (long) rows.labels(row) << 10
+                | (track.speedSquared() > 2 ? 512 : 0)
                 | (track.believesVelocities() ? 0 : 256)
                 | (track.isOnlyCalled ? 128 : 0)
                 | Math.min(track.hits, 15) << 3
@@ -101,7 +102,7 @@ public final class RowCodec {
             track.memoIsDue();
         }
         long stamp = HashCommon.murmurHash3(
-                HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs) + (period << 32 | standing));
+                HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs) + standing);
         // A version that was published by another tracker meanwhile breaks the count. A row that is written again
         // in one step needs a memo if it did the first time.
         long versionsSince = stamp + track.version - track.memoStamp;
@@ -109,13 +110,34 @@ public final class RowCodec {
         track.memoStamp = stamp + track.version;
         if (track.status.isFinal()) {
             rows.forgetPrivate(row);
-        } else if (!(isAsBefore && track.isLive())) {
+        } else if (!(isAsBefore && track.isLive())
+                || isDue(track, track.memoMs, isSteady(track) ? STEADY_MEMO_MS : MEMO_MS)) {
             writeMemo(track, rows, row);
+            writeChangedNotes(track, rows, row);
+            track.memoMs = (int) track.timeMs;
+        } else if (isDue(track, track.notesMs, NOTES_MS)) {
             writeChangedNotes(track, rows, row);
         }
     }
 
+    /** What its memo says then holds for longer, but for times that move on with its own. */
+    private static boolean isSteady(Track track) {
+        return track.hits >= STEADY_HITS
+                && track.isPublishedLive()
+                && track.score > Score.TO_SHOW
+                && track.leap == null
+                && !track.isInDistress()
+                && !track.isFlying();
+    }
+
+    /** The id spreads the tracks' turns over the period. */
+    private static boolean isDue(Track track, int lastMs, int periodMs) {
+        int phaseMs = (int) HashCommon.mix(track.id);
+        return Math.floorDiv((int) track.timeMs + phaseMs, periodMs) != Math.floorDiv(lastMs + phaseMs, periodMs);
+    }
+
     private void writeChangedNotes(Track track, TrackRows rows, int row) {
+        track.notesMs = (int) track.timeMs;
         composeNotes(track);
         boolean isKnown = track.notesId == track.id;
         if (!isKnown || !scratch.holds(track.notes)) {
@@ -168,6 +190,9 @@ public final class RowCodec {
         rows.setSentIdentity(row, track.label != null && removal == null ? track.identity : Identity.NONE);
         boolean keepsAlarm = AlarmNotes.areKept(track);
         rows.setOnlyCalled(row, keepsAlarm && track.isOnlyCalled);
+        if (track.formerly != null && removal == null && track.formerly.key() != rows.identity(row)) {
+            rows.setFormerly(row, track.formerly.key(), track.formerly.isIdentity());
+        }
         Transponder own = track.transponder;
         long heardMs = track.hasIdentity() ? Math.max(own.heardMs, own.spokeMs) : Sources.NEVER;
         Sources.set(rows, row, heardMs, track.sight.timeMs, own.isParted);
@@ -255,6 +280,9 @@ public final class RowCodec {
         track.notesId = 0;
         track.memoIsDue();
         readCorrections(track, rows, row);
+        track.formerly = rows.formerKey(row) == 0
+                ? null
+                : Former.of(rows.formerKey(row), rows.isFormerKeyAnIdentity(row), clock.nowMs());
         track.isOnlyCalled = rows.isOnlyCalled(row);
 
         track.transponder.firstMs = track.birthMs = readBirth(core[2], track.timeMs);

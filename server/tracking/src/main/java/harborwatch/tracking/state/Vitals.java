@@ -31,6 +31,10 @@ public abstract sealed class Vitals extends Estimate permits Track {
     byte[] notes = RowCodec.NO_NOTES;
 
     long notesId;
+    /** The low bits of its time when its memo was last written, and when its notes were last compared. */
+    int memoMs;
+
+    int notesMs;
 
     /** It is published as unconfirmed. The tracker's own rules go by the status, which may be live all the same. */
     public boolean isUnconfirmed;
@@ -48,6 +52,8 @@ public abstract sealed class Vitals extends Estimate permits Track {
     /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. Set by {@code Labels}. */
     public Track.@Nullable Label label;
 
+    /** What it probably continues. */
+    public @Nullable Former formerly;
     /** Set while a supervisor has its object removed from the picture. */
     public @Nullable Removal removal;
 
@@ -140,7 +146,7 @@ public abstract sealed class Vitals extends Estimate permits Track {
         super(slot);
     }
 
-    /** Its next row gets a memo, and its notes if they have changed. Else that can take four seconds. */
+    /** Its next row gets a memo, and its notes if they have changed. Else that can take sixteen seconds, and four. */
     public final void memoIsDue() {
         memoStamp = 0;
     }

@@ -1,7 +1,5 @@
 package harborwatch.checker.offline;
 
-import java.util.LongSummaryStatistics;
-import java.util.Arrays;
 import harborwatch.checker.score.Matching;
 import harborwatch.model.Degrees;
 import harborwatch.model.FormatException;
@@ -19,9 +17,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -96,10 +96,12 @@ public final class RecordedScene {
                 .skip(1)
                 .filter(line -> !line.isBlank())
                 .forEach(line -> addTruth(line, truthFile));
-        LongSummaryStatistics times = Arrays.stream(reports.time, 0, reports.size()).summaryStatistics();
+        LongSummaryStatistics times =
+                Arrays.stream(reports.time, 0, reports.size()).summaryStatistics();
         if (truth.subMap(times.getMin(), true, times.getMax(), true).isEmpty()) {
-            throw new FormatException("%s has no time from %d to %d, the span of the observations. Times are in milliseconds"
-                    .formatted(truthFile, times.getMin(), times.getMax()));
+            throw new FormatException(
+                    "%s has no time from %d to %d, the span of the observations. Times are in milliseconds"
+                            .formatted(truthFile, times.getMin(), times.getMax()));
         }
     }
 
@@ -133,10 +135,10 @@ public final class RecordedScene {
                     Degrees.toE7(Double.parseDouble(fields[2])), Degrees.toE7(Double.parseDouble(fields[3])));
             long timeMs = Long.parseLong(fields[1]);
             if (timeMs % 1000 != 0) {
-                throw new FormatException(file + ": each time must be a whole second, in milliseconds, but found " + line);
+                throw new FormatException(
+                        file + ": each time must be a whole second, in milliseconds, but found " + line);
             }
-            truth.computeIfAbsent(timeMs, _ -> new ArrayList<>())
-                    .add(new Boat(fields[0], at));
+            truth.computeIfAbsent(timeMs, _ -> new ArrayList<>()).add(new Boat(fields[0], at));
         } catch (NumberFormatException | IndexOutOfBoundsException _) {
             throw new FormatException(file + ": expected boat,time,lat,lon but found " + line);
         }

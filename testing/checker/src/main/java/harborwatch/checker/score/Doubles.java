@@ -25,12 +25,20 @@ final class Doubles {
             int seconds = (int) ((elapsedMs - startMs) / 1000) + 1;
             String known = before == null ? "" : before.tracks();
             boolean breaksPromise = known.isEmpty() && seconds > Score.PROMISED_S;
- String tracks = breaksPromise ? sample.describeTracksOf(slot) : known;
- boolean isWild = breaksPromise ? sample.hasWildTrack(object) : before != null && before.isWild();
+            String tracks = breaksPromise ? sample.describeTracksOf(slot) : known;
+            boolean isWild = breaksPromise ? sample.hasWildTrack(object) : before != null && before.isWild();
             spells += before == null ? 1 : 0;
             open.put(
                     object,
-                    new Spell(object, truth.kinds()[slot], startMs, seconds, truth.x()[slot], truth.y()[slot], tracks, isWild));
+                    new Spell(
+                            object,
+                            truth.kinds()[slot],
+                            startMs,
+                            seconds,
+                            truth.x()[slot],
+                            truth.y()[slot],
+                            tracks,
+                            isWild));
         });
         open.values().removeIf(spell -> {
             boolean over = elapsedMs >= spell.startMs() + spell.seconds() * 1000L + BRIDGED_GAP_MS;

@@ -35,7 +35,7 @@ public final class PictureScorer {
     private static final double MARGIN_M = 50_000;
 
     private static final long WILD_FIX = 1L << 35;
- private static final long SOUND_FIX = 1L << 34;
+    private static final long SOUND_FIX = 1L << 34;
     private static final long LABELLED = 1L << 33;
     private static final long TIMELY = 1L << 32;
 
@@ -95,7 +95,7 @@ public final class PictureScorer {
             float errorM = packet.errorsM()[row];
             long fix = rows.identity[row] != Identity.NONE && !Float.isNaN(errorM) ? SOUND_FIX : 0;
             long wild = rows.identity[row] != Identity.NONE && fix == 0 ? WILD_FIX : 0;
- long label = LABELLED | timely | fix | wild | Integer.toUnsignedLong(object);
+            long label = LABELLED | timely | fix | wild | Integer.toUnsignedLong(object);
             labels.put(rows.sensor[row], rows.seq[row], label, packet.sendMs());
             if (fix != 0) {
                 classes.noteFixOf(object);

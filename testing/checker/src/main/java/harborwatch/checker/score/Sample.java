@@ -120,7 +120,8 @@ final class Sample {
     }
 
     boolean hasWildTrack(int object) {
-        return shown.stream().anyMatch(one -> one.track().isWild() && one.track().owner().object() == object);
+        return shown.stream()
+                .anyMatch(one -> one.track().isWild() && one.track().owner().object() == object);
     }
 
     /** A track whose owner has left is stale: it is spurious, but nobody's double. */

@@ -48,7 +48,8 @@ public record Score(
      * @param tracks the object's tracks at the moment that the spell broke the promise; else empty
      * @param isWild one of them then rested on nothing but a wild fix, as a ship's first must
      */
-    public record Spell(int object, Kind kind, long startMs, int seconds, float x, float y, String tracks, boolean isWild) {}
+    public record Spell(
+            int object, Kind kind, long startMs, int seconds, float x, float y, String tracks, boolean isWild) {}
 
     /**
      * The live and the unconfirmed tracks together.
@@ -146,8 +147,13 @@ public record Score(
                         (double) overPromise(screen.spells),
                         false,
                         Double.NaN),
-                new Figure("    of which from a wild first fix", (double) overPromise(screen.spells.stream().filter(Spell::isWild).toList()), false, Double.NaN),
- new Figure("RMS position error, m", rmsErrorM, false, rawRmsErrorM / 3),
+                new Figure(
+                        "    of which from a wild first fix",
+                        (double) overPromise(
+                                screen.spells.stream().filter(Spell::isWild).toList()),
+                        false,
+                        Double.NaN),
+                new Figure("RMS position error, m", rmsErrorM, false, rawRmsErrorM / 3),
                 new Figure("  of the raw reports", rawRmsErrorM, false, Double.NaN),
                 new Figure("GOSPA per object, m", gospaM, false, Double.NaN),
                 new Figure("observations on their own object's track, %", 100 * ownTrack, true, 96),

@@ -36,7 +36,7 @@ final class SeenTrack {
 
     private final int[] sources = new int[REMEMBERED_REPORTS];
     private int reports;
- private int wildFixes;
+    private int wildFixes;
     private long timeMs;
     private int latE7;
     private int lonE7;
@@ -60,7 +60,7 @@ final class SeenTrack {
     }
 
     void addReportOf(int source, boolean isWildFix) {
- wildFixes += isWildFix ? 1 : 0;
+        wildFixes += isWildFix ? 1 : 0;
         sources[reports++ % REMEMBERED_REPORTS] = source;
     }
 

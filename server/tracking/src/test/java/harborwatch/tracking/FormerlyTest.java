@@ -1,0 +1,138 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Condition;
+import harborwatch.model.Identity;
+import harborwatch.model.NavStatus;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import java.util.HashMap;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is still said of a ship that has gone dark, or has been lost and found again. */
+class FormerlyTest {
+    private static final String NAME = "mmsi:240000001";
+
+    private final Desk desk = new Desk();
+    private final SplittableRandom noise = new SplittableRandom(1);
+
+    @ParameterizedTest(name = "{0} m/s, unseen for {1} s, new worker: {2}")
+    @CsvSource({"6,45,false", "6,120,true", "11,60,true", "2,200,false"})
+    void aDarkShipComesOutOfAShadowWithHerNameOrItsTrace(float speedMps, int shadowS, boolean failsOver) {
+        desk.play(0, 260 + shadowS, second -> {
+            plot(second, 0, 9_000);
+            if (second < 200 || second >= 200 + shadowS) {
+                plot(second, speedMps * second, 0);
+            }
+            if (second < 60 && second % 10 == 0) {
+                desk.fix("ais", NAME, speedMps * second, 0, speedMps, 90);
+            }
+            if (failsOver && (second == 235 || second == 240 + shadowS)) {
+                desk.failOver(0);
+            }
+        });
+
+        TrackRows rows = desk.picture.rows();
+        int row = rowNear(speedMps * (259 + shadowS), 0);
+        assertThat(rows.identity(row) == Identity.keyOf(NAME) ? NAME : rows.formerly(row))
+                .isEqualTo(NAME);
+    }
+
+    @Test
+    void theTraceGoesOnceSheIsHeardElsewhere() {
+        IntConsumer traffic = second -> {
+            plot(second, 0, 9_000);
+            if (second < 200 || second >= 300) {
+                plot(second, 6 * second, 0);
+            }
+            if (second % 10 == 0 && (second < 60 || second >= 340)) {
+                desk.fix("ais", NAME, 6 * second, second < 60 ? 0 : -700, 6, 90);
+            }
+        };
+        desk.play(0, 330, traffic);
+        assertThat(desk.picture.rows().formerly(rowNear(6 * 329, 0))).isEqualTo(NAME);
+
+        desk.play(330, 400, traffic);
+
+        assertThat(desk.picture.rows().formerly(rowNear(6 * 399, 0))).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 5})
+    void shipsThatLoseTheirIdsInAnOutageEachNameTheirOwnForAWhile(double speedMps) {
+        IntConsumer traffic = second -> {
+            for (int ship = 0; ship < 4; ship++) {
+                plot(second, speedMps * second, 180 * ship);
+            }
+        };
+        desk.play(0, 60, traffic);
+        var before = new HashMap<Integer, String>();
+        for (int ship = 0; ship < 4; ship++) {
+            before.put(ship, TrackRows.idText(desk.picture.rows().id(rowNear(speedMps * 59, 180 * ship))));
+        }
+        desk.failOver(100_000);
+
+        desk.play(160, 190, traffic);
+        before.forEach((ship, id) -> assertThat(desk.picture.rows().formerly(rowNear(speedMps * 189, 180 * ship)))
+                .isEqualTo(id));
+
+        desk.play(190, 520, traffic);
+        assertThat(desk.liveRows())
+                .hasSize(4)
+                .allMatch(row -> desk.picture.rows().formerly(row) == null);
+    }
+
+    @ParameterizedTest(name = "{0} at {1} m/s, then {2} m/s towards {3}")
+    @CsvSource({
+        "AT_ANCHOR,0,6,180,UNKNOWN,-1",
+        "MOORED,0,3,10,UNKNOWN,-1",
+        "AT_ANCHOR,0,0,0,AT_ANCHOR,10",
+        "FISHING,4,4,10,FISHING,10",
+        "FISHING,4,4,100,FISHING,-1"
+    })
+    void aDarkShipKeepsWhatSheSaidUntilHerMotionDisprovesIt(
+            NavStatus said, float firstMps, double laterMps, double laterDeg, NavStatus kept, int headingDeg) {
+        desk.play(0, 400, second -> {
+            double firstM = firstMps * Math.min(second, 100);
+            double laterS = Math.max(0, second - 100);
+            double laterM = laterMps * (firstMps > 0 ? laterS : laterS * laterS / (laterS + 60));
+            double eastM = firstM * Math.sin(Math.toRadians(10)) + laterM * Math.sin(Math.toRadians(laterDeg));
+            double northM = firstM * Math.cos(Math.toRadians(10)) + laterM * Math.cos(Math.toRadians(laterDeg));
+            plot(second, eastM, northM);
+            if (second < 60 && second % 10 == 0) {
+                Observations rows = desk.report("ais", eastM, northM);
+                int row = rows.size() - 1;
+                rows.setIdentity(row, NAME);
+                rows.speedMps[row] = firstMps;
+                rows.courseDeg[row] = 10;
+                rows.condition[row] = Condition.withHeading(Condition.with(Condition.NONE, said), 10);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
+        int row = desk.liveRows().getFirst();
+        assertThat(desk.picture.rows().identity(row)).isEqualTo(Identity.keyOf(NAME));
+        assertThat(Condition.navStatus(desk.picture.rows().condition(row))).isEqualTo(kept);
+        assertThat(Condition.headingDeg(desk.picture.rows().condition(row))).isEqualTo(headingDeg);
+    }
+
+    private int rowNear(double eastM, double northM) {
+        return desk.liveRows().stream()
+                .filter(row -> desk.missM(row, eastM, northM) < 50)
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void plot(int second, double eastM, double northM) {
+        if (second % 2 == 0) {
+            desk.report("radar", eastM + 5 * noise.nextGaussian(), northM + 5 * noise.nextGaussian());
+            desk.stateError(6);
+        }
+    }
+}
