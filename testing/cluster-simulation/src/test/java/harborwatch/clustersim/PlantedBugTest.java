@@ -153,9 +153,9 @@ class PlantedBugTest {
                     "ROWS_KEPT"),
             new Bug(
                     "rows stay on a track that has ended",
-                    "stream/shard/Composer.java",
-                    "tables.follow(step.changes(), step.successions());",
-                    "",
+                    "model/Tables.java",
+                    "if (keysByTrack.isEmpty()) {",
+                    "if (true) {",
                     "ROWS_KEPT"),
             new Bug(
                     "a handoff that names no cause",
