@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.control.Cluster;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Placer;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Topology;
 import java.lang.reflect.Proxy;
@@ -29,6 +31,7 @@ final class ReadinessTest {
                 (_, method, _) -> switch (method.getName()) {
                     case "self" -> 1;
                     case "topology" -> topology;
+                    case "upgrade" -> new Upgrade(ClusterState.initial(topology));
                     case "isUp", "isLed" -> true;
                     case "isStandingBy" -> false;
                     case "clockOffsetMs" -> 0L;
