@@ -6,6 +6,9 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
+import harborwatch.model.alert.Alert;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,7 @@ final class Raiser {
     /** An alert that is sent for comes well within this time, unless its shard is changing its worker. */
     private static final long HOLD_MS = 2_000;
 
+    private static final long MINUTE_MS = 60_000;
     private static final String ALL_SOURCES = "";
 
     private final Cases cases;
@@ -51,6 +55,11 @@ final class Raiser {
         raised.calledAs = signal.identityKey();
         raised.saidMs = signal.saidMs();
         raised.witnesses.add(signal);
+        long lateMinutes = (nowMs - signal.saidMs()) / MINUTE_MS;
+        if (lateMinutes > 0) {
+            String made = Instant.ofEpochMilli(signal.saidMs()).truncatedTo(ChronoUnit.SECONDS).toString();
+            raised.note(Alert.SYSTEM, "This came %d min late. It is dated %s.".formatted(lateMinutes, made), nowMs);
+        }
         if (track != 0 && search.sendFor(raised.calledAs)) {
             raised.heldUntilMs = nowMs + HOLD_MS;
         }

@@ -64,6 +64,7 @@ final class WatchTest {
 
         assertThat(coast.only()).matches(alert -> alert.isActive() && alert.version() == 1);
         assertThat(coast.only().place()).isEqualTo(Coast.north(0));
+        assertThat(coast.only().notes()).map(Alert.Note::text).containsExactly("This came 300 min late. It is dated 2027-01-15T03:00:00Z.");
     }
 
     @Test
