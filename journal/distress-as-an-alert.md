@@ -42,7 +42,7 @@ clock can be. Only if both leave it open is an alert raised, with the doubt. [On
 
 ## What the simulation found
 
-`AlertSimulationTest` plants 15 craft in five stories, and acknowledges and closes their alerts on any node, through all the faults of the cluster simulation. The first design failed 4 of 60 seeds, all with wrong clocks.
+`AlertSimulationTest` plants 15 ships and 5 aircraft in five stories, and acknowledges and closes their alerts on any node, through all the faults of the cluster simulation. The first design failed 4 of 60 seeds, all with wrong clocks.
 
 | failure | cause | fix |
 | --- | --- | --- |
@@ -50,7 +50,23 @@ clock can be. Only if both leave it open is an alert raised, with the doubt. [On
 | The same | The leap counted as 15 minutes of silence. | A leap of over a minute moves the time of the last signal with it. |
 | A cancelled and closed call came back | Times that lay ahead of a slow cluster clock were taken for wrong, and overwritten. | They are left, and only ignored for a word that is not ahead too. |
 
-For the same reason nothing here expires by time. Closed alerts were to last 30 days, but a clock that is wrong by a month would have deleted them.
+A further 120 seeds, with aircraft in place of ships, failed twice. A cancellation reached two alerts of one call before they had met, so both stayed; now those merge too. And a cluster clock that was 20 s slow
+made a cancellation seem wrongly dated, but not its call.
+
+Because of wrong clocks, nothing here expires by time. Closed alerts were to last 30 days, but a clock that is wrong by a month would have deleted them.
+
+## On real nodes
+
+Three nodes shared three cores with their clients, and 3,000 ships reported each second. Four officers raised 484 alerts, by marked fixes and by calls with and without a track, and acknowledged them on any node.
+Two nodes were killed and restarted in turn. Each call had exactly one alert, none by a merge, and no acknowledgement was lost. It is one run.
+
+| answer, with its resends | calm: median, worst | with the kills |
+| --- | --- | --- |
+| A call | 70 ms, 166 ms | 70 ms, 469 ms |
+| An acknowledgement | 21 ms, 87 ms | 24 ms, 538 ms |
+
+Then four sensors sent 30,000 false beacons in 3 s. That left 19,833 open alerts, twelve of them for storms, and a call from another sensor was answered within 0.6 s throughout. The bound protects the
+cluster, but no officer can work such a list, and nothing yet closes many alerts at once.
 
 ## Left open
 

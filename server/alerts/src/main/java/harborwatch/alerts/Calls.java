@@ -189,8 +189,9 @@ final class Calls {
                         (caller != null && caller.track() == one.track()) || one.isNear(call.place(), nowMs)));
         return Stream.concat(ofCases, remembered)
                 .filter(end -> end.saidMs > call.saidMs())
-                // One that a wrong clock has dated would hide every call until then.
-                .filter(end -> !Case.isAhead(end.saidMs, nowMs) || Case.isAhead(call.saidMs(), nowMs))
+                // One that a wrong clock has dated would hide every call until then. If the call is ahead too, it is
+                // the cluster's clock that is slow.
+                .filter(end -> !Case.isAhead(end.saidMs, nowMs) || call.saidMs() > nowMs + PROMPT_MS)
                 .max(Comparator.comparing(End::isSurelyItsOwn).thenComparingLong(End::saidMs))
                 .orElse(null);
     }

@@ -81,7 +81,7 @@ final class Canceller {
             return;
         }
         called.putBefore(cancellation.saidMs(), nowMs);
-        if (cancellation.follows(called) && cancellation.saidMs() > called.cancelledMs) {
+        if (called.cancelledMs == 0 && cancellation.follows(called)) {
             // Further reports of the call that it ends must stay behind it.
             called.cancelledMs = Math.max(cancellation.saidMs(), called.saidMs + 1);
             called.cancelledBy = cancellation.sensor();

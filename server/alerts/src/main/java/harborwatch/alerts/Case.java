@@ -97,7 +97,7 @@ final class Case {
     /** Gives it a track, or a new one if it had lost its own. */
     void placeOn(long found) {
         track = found;
-        alert.isActive = true;
+        alert.isActive = cancelledMs == 0;
         alert.isLost = false;
     }
 

@@ -7,6 +7,7 @@ import harborwatch.model.alert.Alert.Mark;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,19 @@ final class Casualties {
         cases.touch(one);
     }
 
-    /** Leaves one of some active alerts for one call. */
+    /** Of one craft's alerts, leaves one that stands, and one for each cancellation. */
     void unite(List<Case> related, long nowMs) {
-        List<Case> active =
-                related.stream().filter(Case::stands).sorted(OLDEST_FIRST).toList();
-        active.stream().skip(1).forEach(younger -> absorb(active.getFirst(), younger, nowMs));
+        var oldest = new HashMap<Long, Case>();
+        List<Case> candidates = related.stream()
+                .filter(one -> one.stands() || (one.isOpen() && one.cancelledMs != 0))
+                .sorted(OLDEST_FIRST)
+                .toList();
+        for (Case one : candidates) {
+            Case older = oldest.putIfAbsent(one.cancelledMs, one);
+            if (older != null) {
+                absorb(older, one, nowMs);
+            }
+        }
     }
 
     /** @param isAnswered a signal of this step accounts for the track's emergency, though it has raised nothing */

@@ -1,12 +1,12 @@
 package harborwatch.alerts;
 
 import harborwatch.model.Emergency;
+import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Origin;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
-import harborwatch.model.alert.Alert;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -57,13 +57,15 @@ final class Raiser {
         raised.witnesses.add(signal);
         long lateMinutes = (nowMs - signal.saidMs()) / MINUTE_MS;
         if (lateMinutes > 0) {
-            String made = Instant.ofEpochMilli(signal.saidMs()).truncatedTo(ChronoUnit.SECONDS).toString();
+            String made = Instant.ofEpochMilli(signal.saidMs())
+                    .truncatedTo(ChronoUnit.SECONDS)
+                    .toString();
             raised.note(Alert.SYSTEM, "This came %d min late. It is dated %s.".formatted(lateMinutes, made), nowMs);
         }
         if (track != 0 && search.sendFor(raised.calledAs)) {
             raised.heldUntilMs = nowMs + HOLD_MS;
         }
-        search.askAtOnce(raised);
+        search.askAtOnce(raised, nowMs);
         cases.touch(raised);
         return raised;
     }

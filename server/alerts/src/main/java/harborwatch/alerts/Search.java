@@ -16,6 +16,8 @@ final class Search {
     private static final long ASKS_EVERY_MS = 1_000;
     private static final long ASKS_FOR_STALE_EVERY_MS = 10_000;
 
+    private static final long CANCELLED_FOR_MS = 60_000;
+
     private record Seeker(int shard, long askedMs) {}
 
     private final int shard;
@@ -30,13 +32,24 @@ final class Search {
         this.mail = mail;
     }
 
-    static boolean seeks(Case one) {
-        return one.stands() && !one.isGivenUp() && one.track == 0 && one.calledAs != Identity.NONE;
+    /** One that was cancelled before it was placed goes on for a while, in case its craft's shard has raised the same call. */
+    static boolean seeks(Case one, long nowMs) {
+        boolean isJustCancelled =
+                one.isOpen() && one.cancelledMs != 0 && one.alert.track == 0 && nowMs - one.heardMs < CANCELLED_FOR_MS;
+        return one.track == 0
+                && one.calledAs != Identity.NONE
+                && (isJustCancelled || (one.stands() && !one.isGivenUp()));
+    }
+
+    List<Case> seeking(long identity, long nowMs) {
+        return cases.answeringTo(identity).stream()
+                .filter(one -> seeks(one, nowMs))
+                .toList();
     }
 
     /** Gives a case the track of its craft, if that is here. */
-    void lookHere(Case one, Fleet fleet) {
-        List<Craft> found = seeks(one) ? Craft.distinct(fleet.answeringTo(one.calledAs)) : List.of();
+    void lookHere(Case one, Fleet fleet, long nowMs) {
+        List<Craft> found = seeks(one, nowMs) ? Craft.distinct(fleet.answeringTo(one.calledAs)) : List.of();
         if (!found.isEmpty()) {
             one.placeOn(found.getFirst().track());
             cases.touch(one);
@@ -45,7 +58,7 @@ final class Search {
 
     void ask(List<Case> all, long nowMs) {
         seekers.values().removeIf(seeker -> nowMs - seeker.askedMs > 2 * ASKS_FOR_STALE_EVERY_MS);
-        List<Case> seeking = all.stream().filter(Search::seeks).toList();
+        List<Case> seeking = all.stream().filter(one -> seeks(one, nowMs)).toList();
         boolean isUrgent = seeking.stream().anyMatch(one -> !one.alert.isStale);
         if (!seeking.isEmpty() && nowMs - askedMs >= (isUrgent ? ASKS_EVERY_MS : ASKS_FOR_STALE_EVERY_MS)) {
             askedMs = nowMs;
@@ -56,8 +69,8 @@ final class Search {
         }
     }
 
-    void askAtOnce(Case raised) {
-        if (seeks(raised)) {
+    void askAtOnce(Case raised, long nowMs) {
+        if (seeks(raised, nowMs)) {
             mail.toAll().forEach(letter -> letter.sought.add(raised.calledAs));
         }
     }
@@ -66,14 +79,13 @@ final class Search {
         for (long identity : letter.sought) {
             seekers.put(identity, new Seeker(letter.from, nowMs));
             // Two shards that seek one craft have alerts for one call, which meet on the lower.
-            boolean seeksToo =
-                    shard < letter.from && cases.answeringTo(identity).stream().anyMatch(Search::seeks);
+            boolean seeksToo = shard < letter.from && !seeking(identity, nowMs).isEmpty();
             if (seeksToo || !fleet.answeringTo(identity).isEmpty()) {
                 mail.to(letter.from).found.add(identity);
             }
         }
         for (long identity : letter.found) {
-            cases.answeringTo(identity).stream().filter(Search::seeks).forEach(one -> cases.send(one, letter.from));
+            seeking(identity, nowMs).forEach(one -> cases.send(one, letter.from));
         }
     }
 

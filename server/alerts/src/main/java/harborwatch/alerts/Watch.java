@@ -153,15 +153,9 @@ public final class Watch {
         List<Case> arrivals = keys.stream().map(cases::load).toList();
         for (Case one : arrivals) {
             casualties.noteAnchor(one);
-            search.lookHere(one, fleet);
+            search.lookHere(one, fleet, nowMs);
             canceller.catchUp(one, fleet, nowMs);
-            if (Search.seeks(one)) {
-                casualties.unite(
-                        cases.answeringTo(one.calledAs).stream()
-                                .filter(Search::seeks)
-                                .toList(),
-                        nowMs);
-            }
+            casualties.unite(search.seeking(one.calledAs, nowMs), nowMs);
         }
         return arrivals;
     }
@@ -196,7 +190,7 @@ public final class Watch {
         reviewedMs = nowMs;
         List<Case> open = cases.matching(Case::isOpen);
         for (Case one : open) {
-            search.lookHere(one, fleet);
+            search.lookHere(one, fleet, nowMs);
             if (one.stands() && Case.isAhead(Math.max(one.heardMs, one.heldUntilMs), nowMs)) {
                 one.heardMs = nowMs;
                 one.heldUntilMs = 0;

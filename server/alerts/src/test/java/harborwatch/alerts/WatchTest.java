@@ -19,6 +19,7 @@ import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -64,7 +65,9 @@ final class WatchTest {
 
         assertThat(coast.only()).matches(alert -> alert.isActive() && alert.version() == 1);
         assertThat(coast.only().place()).isEqualTo(Coast.north(0));
-        assertThat(coast.only().notes()).map(Alert.Note::text).containsExactly("This came 300 min late. It is dated 2027-01-15T03:00:00Z.");
+        assertThat(coast.only().notes())
+                .map(Alert.Note::text)
+                .containsExactly("This came 300 min late. It is dated 2027-01-15T03:00:00Z.");
     }
 
     @Test
@@ -104,6 +107,21 @@ final class WatchTest {
 
         assertThat(coast.active()).map(Alert::id).containsExactly(older);
         assertThat(coast.alerts.get(younger.id())).matches(alert -> alert.isClosed() && alert.into() == older);
+    }
+
+    @Test
+    void soAreTheyIfTheCallIsCancelledBeforeTheTwoMeet() {
+        coast.ship(1, SHIP, 0);
+        Hear call = call("dsc", 1_000);
+        coast.tellAll(1, List.of(call));
+        coast.tellAll(2, List.of(call, cancellation("dsc", 0)));
+        coast.pass(3_000);
+
+        assertThat(coast.alerts.values())
+                .hasSize(2)
+                .filteredOn(alert -> !alert.isClosed())
+                .singleElement()
+                .matches(alert -> !alert.isActive());
     }
 
     @Test

@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
 
 /** Plants calls and cancellations, acknowledges and closes their alerts on any node, and judges what is left at the end. */
 final class Coastguard {
-    private static final int CRAFT = 15;
+    private static final int SHIPS = 15;
+    private static final int AIRCRAFT = 5;
     private static final long PATIENCE_MS = 5_000;
     private static final int FAULTS_MS = 20_000;
     private static final long HEALED_MS = 27_000;
@@ -58,7 +59,7 @@ final class Coastguard {
         this.cluster = cluster;
         random = cluster.random.split();
         record = cluster.record.alerts;
-        for (int number = 0; number < CRAFT; number++) {
+        for (int number = 0; number < SHIPS + AIRCRAFT; number++) {
             casualties.add(new Casualty(number, Story.values()[number % Story.values().length]));
         }
         cluster.scheduler.every(1_000, this::sendFixes);
@@ -152,10 +153,11 @@ final class Coastguard {
 
         Casualty(int number, Story story) {
             this.story = story;
-            identity = "mmsi:" + (299_000_000 + number);
+            boolean flies = number >= SHIPS;
+            identity = flies ? "icao:fe" + (1_000 + number) : "mmsi:" + (299_000_000 + number);
             latE7 = -300_000_000 + random.nextInt(1_000_000);
             lonE7 = -200_000_000 + 1_000_000 * number;
-            speedMps = List.of(0f, 8f, 20f).get(random.nextInt(3));
+            speedMps = (flies ? List.of(60f, 120f, 250f) : List.of(0f, 8f, 20f)).get(random.nextInt(3));
             long startMs = cluster.scheduler.nowMs();
             callsMs = startMs + random.nextInt(1_000, FAULTS_MS - 6_000);
             boolean cancels = story == Story.CANCELS_BEFORE_ITS_CALL_COMES || random.nextInt(3) == 0;
