@@ -13,14 +13,22 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 final class Familiar {
     static final Familiar NOTHING = new Familiar(new TrackRows());
 
+    /** An area is young until a track in it has been updated this often. */
+    private static final int KNOWN_VERSION = 12;
+    /** Places are cells of about 280 m. */
+    private static final int PLACE_LEVEL = 15;
+
     private final LongOpenHashSet identities = new LongOpenHashSet();
+    private final LongOpenHashSet places = new LongOpenHashSet();
     private final Int2IntOpenHashMap tracksByArea = new Int2IntOpenHashMap();
     private final Int2LongOpenHashMap namedByArea = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap namelessByArea = new Int2LongOpenHashMap();
 
     Familiar(TrackRows tracks) {
         for (int row = 0; row < tracks.size(); row++) {
-            int area = Thinning.areaOf(Cells.leafAt(tracks.latE7(row), tracks.lonE7(row)));
+            long leaf = Cells.leafAt(tracks.latE7(row), tracks.lonE7(row));
+            int area = Thinning.areaOf(leaf);
+            expectTrackAt(leaf);
             tracksByArea.addTo(area, 1);
             boolean isNamed = tracks.identity(row) != Identity.NONE;
             (isNamed ? namedByArea : namelessByArea)
@@ -34,6 +42,21 @@ final class Familiar {
     /** How long an area has been followed, in updates. Named ships are followed in closed water too, so they say less. */
     long standing(int area) {
         return namelessByArea.getOrDefault(area, namedByArea.get(area));
+    }
+
+    boolean isYoung(int area) {
+        return standing(area) < KNOWN_VERSION;
+    }
+
+    /** Whether a report lies in young water, where no track is, and is of no ship on the screen. */
+    boolean isStranger(long identity, long leaf) {
+        return isYoung(Thinning.areaOf(leaf))
+                && !places.contains(Cells.parent(leaf, PLACE_LEVEL))
+                && !identities.contains(identity);
+    }
+
+    void expectTrackAt(long leaf) {
+        places.add(Cells.parent(leaf, PLACE_LEVEL));
     }
 
     int tracksIn(int area) {

@@ -38,9 +38,10 @@ final class Intake {
     private static final long PLAN_EVERY_MS = 250;
     private static final long FAMILIAR_FOR_MS = 900;
     // Strain begins with this much live work in a queue that is not draining. A cold worker is cured by doing the work,
-    // so its pace foretells nothing, and only its real wait counts.
+    // so its pace foretells nothing, and only its real wait counts, and how fast that grows.
     private static final long BURST_MS = 1_200;
-    private static final long COLD_WAIT_MS = 1_800;
+    private static final long COLD_WAIT_MS = 2_200;
+    private static final double LEAST_GROWTH = 0.2;
     private static final long STANDING_MS = 500;
     private static final long COLD_FOR_MS = 10_000;
     private static final long STANDING_AFTER_MS = 3_000;
@@ -51,8 +52,8 @@ final class Intake {
     // The longest delays over the whole path. A burst that ends by itself may use most of the 3 s that are promised.
     private static final long LONGEST_MS = 2_600;
     private static final long LONGEST_STRAINED_MS = 1_200;
-    /** Stale rows give up this much sooner, so that a flush costs no live report. */
-    private static final long STALE_SOONER_MS = 700;
+    /** A growing wait is judged by what it will be so much later. Stale rows give up by that, so a flush costs no live report. */
+    private static final long FORESIGHT_MS = 700;
     /** A longer step, or gap between steps, was a pause of the process or the log, which says nothing of capacity. */
     private static final long LONGEST_GAP_MS = 500;
 
@@ -101,6 +102,9 @@ final class Intake {
 
     private long refusedAtMs;
     private long slowMs;
+    private long plannedWaitMs;
+    /** By how much the longest wait has lately grown in each millisecond. */
+    private double waitGrowth;
 
     private int batches;
     private int wantedRows;
@@ -112,6 +116,7 @@ final class Intake {
     private int takenRows;
     private int allowedRows = Integer.MAX_VALUE;
     private final SlowStart freshRows = new SlowStart();
+    private final BirthRation ration = new BirthRation();
     /** For how long every step has left rows behind. */
     private long backloggedMs;
 
@@ -249,13 +254,14 @@ final class Intake {
         lastStepMs = tookMs;
         long gapMs = Math.min(nowMs - steppedAtMs, LONGEST_GAP_MS);
         double fading = StrictMath.exp(-gapMs / CAPACITY_MEMORY_MS);
+        ration.onStepDone(tracksBorn, tookMs, gapMs);
         servedRows = servedRows * fading + takenRows;
         births = births * fading + Math.clamp(tracksBorn, 0, takenRows);
         workedMs = workedMs * fading + (backloggedMs > 0 ? gapMs : Math.min(tookMs, LONGEST_GAP_MS));
         // A slow log takes fewer records, so a step may be as long as half a commit.
         double wantedMs =
                 Math.clamp((double) commitMs / 2, isStrained ? STRAINED_STEP_MS : STEP_MS, LONGEST_GAP_MS / 2.0);
-        if (!freshRows.onStepDone(tookMs, nowMs)
+        if (!freshRows.onStepDone(tookMs, tracksBorn, nowMs)
                 && (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0))) {
             double rowsPerMs = Math.min(stepWork, stepRows) / Math.max(tookMs, 0.01);
             double useful = BIRTH_ROWS * tracksBorn < takenRows
@@ -286,7 +292,11 @@ final class Intake {
         slowMs = backloggedMs == 0 || waitMs + aheadMs < SLOW_MS
                 ? 0
                 : slowMs + Math.min(nowMs - plannedAtMs, LONGEST_GAP_MS);
-        boolean isExcused = nowMs < warmAtMs && waitMs <= (backloggedMs > STANDING_AFTER_MS ? BURST_MS : COLD_WAIT_MS);
+        double growth = (double) (waitMs - plannedWaitMs) / (double) (nowMs - plannedAtMs);
+        waitGrowth += (Math.clamp(growth, -1, 1) - waitGrowth) / 2;
+        plannedWaitMs = waitMs;
+        boolean isStanding = backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
+        boolean isExcused = nowMs < warmAtMs && waitMs + foreseenMs() <= (isStanding ? BURST_MS : COLD_WAIT_MS);
         boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;
         if (!isStrained && ((isGrowing && !isExcused) || isStarved || slowMs > STANDING_AFTER_MS)) {
             beginStrain(waitMs + aheadMs, nowMs);
@@ -297,6 +307,7 @@ final class Intake {
                 steadyCapacity,
                 bestCapacity * StrictMath.exp((double) (plannedAtMs - nowMs) / BEST_CAPACITY_MEMORY_MS));
         sharedCapacity = Math.max(steadyCapacity, sharedCapacity * keptOfShares(nowMs));
+        ration.setLoad(perSecond * (servedRows - births), sharedCapacity);
         // Turns are counted in rows, so they give nearly all the time to a sender whose rows start tracks.
         boolean areTurnsUnfair = backloggedMs > 0
                 && senders.size() > 1
@@ -345,6 +356,11 @@ final class Intake {
         return areSparedBehind ? StrictMath.exp(-elapsedMs / CAPACITY_MEMORY_MS) : 1;
     }
 
+    /** How much longer the wait will soon be. */
+    private long foreseenMs() {
+        return Math.round(Math.max(0, waitGrowth) * FORESIGHT_MS);
+    }
+
     private void beginStrain(long delayMs, long nowMs) {
         isStrained = true;
         strainedAtMs = nowMs;
@@ -369,13 +385,17 @@ final class Intake {
         Observations rows = batch.submit.observations();
         Thinning thinning = plan.forSender(batch.submit.sender());
         // Refusing what is resent settles nothing: it would come again until the flood had ended.
-        boolean takesAll = batch.submit.isResent() ? leftMs >= 0 : thinning.isEmpty() && leftMs >= STALE_SOONER_MS;
+        boolean takesAll = batch.submit.isResent() ? leftMs >= 0 : thinning.isEmpty() && leftMs >= (isStrained ? FORESIGHT_MS : Math.min(2 * foreseenMs(), FORESIGHT_MS));
+        boolean isRationed = isStrained
+                && !familiar.equals(Familiar.NOTHING)
+                && !batch.submit.isResent()
+                && !plan.spared().contains(batch.submit.sender());
         int from = batch.next;
         Verdict run = Verdict.SAVED;
         int untilRows = leftMs >= 0 ? allowedRows : Integer.MAX_VALUE;
         for (; batch.next < batch.rows() && stepWork < untilWork && takenRows < untilRows; batch.next++) {
-            boolean isTaken = takesAll
-                    || (leftMs >= 0 && isWanted(batch, batch.next, thinning))
+            boolean isWanted = takesAll || (leftMs >= 0 && isWanted(batch, batch.next, thinning));
+            boolean isTaken = (isWanted && (!isRationed || fitsRation(batch, batch.next)))
                     || queue.distress.passes(rows, batch.next, nowMs);
             Verdict verdict = isTaken ? Verdict.SAVED : Verdict.OVERLOAD;
             if (verdict != run && batch.next > from) {
@@ -416,6 +436,18 @@ final class Intake {
         return !batch.stale.get(row)
                 && !thinning.refuses(rows, row, leaf)
                 && !thinning.closed().contains(familiar.areaOf(rows, row, leaf, thinning));
+    }
+
+    private boolean fitsRation(Batch batch, int row) {
+        long leaf = batch.submit.leaves()[row];
+        if (!familiar.isStranger(batch.submit.observations().identity[row], leaf)) {
+            return true;
+        }
+        boolean fits = ration.take();
+        if (fits) {
+            familiar.expectTrackAt(leaf);
+        }
+        return fits;
     }
 
     private void count(Batch batch, int sign) {

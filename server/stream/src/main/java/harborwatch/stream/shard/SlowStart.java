@@ -5,18 +5,25 @@ package harborwatch.stream.shard;
  * take seconds, and ten times that afterwards. As in TCP, the bound starts low, and doubles while steps stay short.
  */
 final class SlowStart {
-    private static final int FEWEST_ROWS = 64;
+    private static final int FIRST_ROWS = 8;
+    /** Upkeep alone can make a step look too long. So the bound goes below this only for steps that are slow. */
+    private static final int USEFUL_ROWS = 64;
+
+    private static final double SLOW_STEP_MS = 150;
+    /** As after a takeover, when all water seems new. */
+    private static final double GROWTH_WITH_FEW_BIRTHS = 8;
+
     private static final int MOST_ROWS = 1 << 16;
     private static final double STEP_MS = 100;
     private static final long FORGET_AFTER_MS = 5_000;
 
-    private int mostRows = FEWEST_ROWS;
+    private int mostRows = FIRST_ROWS;
     private int rows;
     private long reachedAtMs;
 
     void beginStep(long nowMs) {
         rows = 0;
-        mostRows = nowMs - reachedAtMs > FORGET_AFTER_MS ? FEWEST_ROWS : mostRows;
+        mostRows = nowMs - reachedAtMs > FORGET_AFTER_MS ? FIRST_ROWS : mostRows;
     }
 
     /** Counts a row. True if no more should follow it. */
@@ -25,13 +32,15 @@ final class SlowStart {
     }
 
     /** True if the step reached the bound, so that its time says nothing of steady rows. */
-    boolean onStepDone(double tookMs, long nowMs) {
+    boolean onStepDone(double tookMs, long births, long nowMs) {
         if (rows < mostRows) {
             return false;
         }
         reachedAtMs = nowMs;
-        mostRows =
-                Math.clamp(Math.round(mostRows * Math.min(2, STEP_MS / Math.max(tookMs, 1))), FEWEST_ROWS, MOST_ROWS);
+        double growth = 4 * births < rows ? GROWTH_WITH_FEW_BIRTHS : 2;
+        double scale = mostRows / Math.max(tookMs, 1);
+        double wanted = Math.min(growth * mostRows, Math.max(scale * STEP_MS, Math.min(scale * SLOW_STEP_MS, USEFUL_ROWS)));
+        mostRows = Math.clamp(Math.round(wanted), 1, MOST_ROWS);
         return true;
     }
 }

@@ -49,8 +49,6 @@ final class Triage {
     private static final int MOST_HALVINGS = 10;
     /** A scan that was skipped before, or a sender that was spared, looks this much cheaper, so that they do not take turns. */
     private static final double HABIT = 0.7;
-    /** An area is young until a track in it has been updated this often. */
-    private static final int KNOWN_VERSION = 12;
     /** In steady rows, what finding an object costs within its first turn. In all it is about 47. */
     private static final int BIRTH_ROWS = 20;
     /** In steady rows a second, what it costs to hold an object's track. */
@@ -137,7 +135,7 @@ final class Triage {
         Int2DoubleMap births = births(flows, load.familiar());
         IntSet closed = close(flows, births, left, load, before.closed());
         births.keySet()
-                .removeIf(area -> closed.contains(area) || load.familiar().standing(area) >= KNOWN_VERSION);
+                .removeIf(area -> closed.contains(area) || !load.familiar().isYoung(area));
         List<Flow> open =
                 flows.stream().filter(flow -> !closed.contains(flow.area())).toList();
         // Skipping scans spares no birth in young water, but does spare the false ones that come with so many reports.
@@ -206,7 +204,7 @@ final class Triage {
         var births = new Int2DoubleOpenHashMap();
         for (Flow flow : flows) {
             double objects = flow.objects();
-            double margin = familiar.standing(flow.area()) < KNOWN_VERSION ? 1.2 : 4;
+            double margin = familiar.isYoung(flow.area()) ? 1.2 : 4;
             if (flow.area() != Flow.ANYWHERE && objects > margin * familiar.tracksIn(flow.area()) + 1) {
                 births.mergeDouble(
                         flow.area(),
@@ -228,7 +226,7 @@ final class Triage {
         boolean hasTime = load.delayMs() < TARGET_MS / 2;
         IntSet closed = new IntOpenHashSet();
         IntPredicate isYoung = area ->
-                load.familiar().standing(area) < KNOWN_VERSION || (before.contains(area) && births.containsKey(area));
+                load.familiar().isYoung(area) || (before.contains(area) && births.containsKey(area));
         List<Integer> inOrder = usual.keySet()
                 .intStream()
                 .sorted()
