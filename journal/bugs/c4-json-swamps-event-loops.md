@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `FloodedGatewayTest.theDistressInLargeBodiesIsSavedHoweverLongTheyWaitAndTheyHoldUpNoSmallOne`, `UploadQueueTest`
+- Test: `FloodedGatewayTest.theDistressInLargeBodiesIsSavedHoweverLongTheyWaitAndTheyHoldUpNoSmallOne`, `SenderQueuesTest`
 
 Every body is received and skimmed on the loops that also serve streams. The first cause was [cold code](e7-cold-cluster-is-late.md). After that was mended, a flood of 540,000 reports a second
 could still stop three nodes on one core until 20 s after it had ended.
@@ -15,8 +15,10 @@ Meanwhile a quarter of the core went on reading and routing 65,000 rows a second
 **The fix.**
 
 - A loop begins two large bodies in each turn, for each sender in turn. The others stay in their sockets. Behind a wait of 300 ms the newest go first, and after 2 s a body gets 503 unread.
-- A sender whose bodies queue up is read only in spare time. Its reading rests ten times as long as it has waited for a core, but always gets 0.5% of one (`ReadingQueueTest`).
+- A sender whose bodies queue up is read only in spare time. Its reading rests ten times as long as it has waited for a core, but always gets 0.5% of one.
 - The skim goes over a line once, and not twice.
+
+[Windows](../one-queue-one-deadline.md) have since replaced the first two.
 
 **What failed.** Pacing the reading alone still collapsed in two runs of two. So did the cheaper skim on top of that, with four loops and with eight. Draining a refused body was not built:
 by the profile it saves half, which the sender's retry takes back.

@@ -3,7 +3,7 @@
 - State: open
 - Kind: overload
 - Found by: the outside audit
-- Test: `OverloadTest.soDoesOneWithEvenLessTime`, and `SmallNodesFloodTest`
+- Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
 
 A verdict waits for the step that is running, for its own, and for its commit to be seen, which can be behind a third. In a flood's first seconds a starved worker's step took up to 2.5 s,
 even with no rows: a birth costs 6 rows in its own step, and about 40 in the next seconds. One such worker holds up every request, since each has rows or ids for all shards.

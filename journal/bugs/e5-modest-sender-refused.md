@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `OverloadTest.aSenderWithinItsShareLosesNothingBesideAFloodOrCostlyRows`, `…BesideAnothersFlush`, `…BesideAFloodUnderItsSensorsName`, `RefusingTest.aSenderWithinAnEqualShareIsNotRefusedForTimeOrMemory`
+- Test: `OverloadTest.aSenderWithinItsShareLosesNothingBesideAFloodOrCostlyRows`, `…BesideAnothersFlush`, `…BesideAFloodUnderItsSensorsName`, `RefusingTest.aSenderWithinAnEqualShareIsNotRefusedForMemory`, `SenderQueuesTest.aSenderOfManySmallBodiesKeepsItsShareOfALoopThatIsBehind`
 
 A sender that needed 40% of the worker lost 4,400 to 8,000 rows in the first 5 s of a flood of ships. There were several causes.
 

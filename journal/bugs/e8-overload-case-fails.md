@@ -3,7 +3,7 @@
 - State: open
 - Kind: tests
 - Found by: the release's fault suite
-- Test: `ShortOfTimeTest.aSenderWithinItsShareLosesNothingThoughTheFloodSlowsTheWorker`
+- Test: none but the case itself, since its model now passes
 
 The test was wrong. Its first coast of 60,000 objects sends 150,000 reports a second, to three nodes of one core that take 150,000 to 200,000. That is far
 over an equal share, which is all that is promised. The case was written with `--objects 12000`, where it lost 0 and 0.28%.

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: overload
 - Found by: an independent test of the fixes for overload
-- Test: `ReadingQueueTest.aSenderWhoseFlushHasEndedIsReadAgainThoughEachOfItsBodiesWouldEarnALongRest`
+- Test: `SenderQueuesTest.aSendersUsualLoadIsReadAgainAfterItsFloodHoweverSlowTheAnswers`
 
 **How it showed.** One node shared two cores with 20 busy processes. A sender posted 10,000 lines three times a second, and flushed 300 bodies at once. The flush was over in 3 s, but half of its ordinary posts got 429 for up to 16 s. 0.8.0 did not do that.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: a review of the limits that 0.9.0 documented
-- Test: `FloodedGatewayTest.theDistressInLargeBodiesIsSavedHoweverLongTheyWaitAndTheyHoldUpNoSmallOne`, `UploadQueueTest`, `LaneTest.muchDistressGoesInSmallRequestsUnlessTheyWouldRunOut`
+- Test: `FloodedGatewayTest.theDistressInLargeBodiesIsSavedHoweverLongTheyWaitAndTheyHoldUpNoSmallOne`, `SenderQueuesTest`, `LaneTest.muchDistressGoesInSmallRequestsUnlessTheyWouldRunOut`
 
 **How it showed.** Three nodes shared one core. A plain client posted 540,000 lines a second for 15 s, in bodies of 2,000, with a timeout of 5 s and one retry. Of its bodies, 150 ended with a beacon of their own.
 On 0.9.0, three runs left 62, 87 and 74 of those beacons out of the picture for good.

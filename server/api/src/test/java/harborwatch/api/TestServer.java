@@ -73,6 +73,7 @@ final class TestServer implements AutoCloseable {
                 new IngestEndpoints(
                         recorded,
                         ids -> savedAmong.apply(ids),
+                        () -> 1,
                         new SensorLedger(limits.sensors(), InstantSource.system()),
                         limits,
                         metrics),

@@ -232,7 +232,7 @@ public final class ByteWriter {
         size = end;
     }
 
-    static long longAt(byte[] bytes, int at) {
+    public static long longAt(byte[] bytes, int at) {
         return (long) LONGS.get(bytes, at);
     }
 

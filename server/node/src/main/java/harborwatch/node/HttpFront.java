@@ -98,7 +98,13 @@ final class HttpFront implements AutoCloseable {
         AlertDesk desk = data.router().alerts();
         listedCalls = new ListedCalls(cluster.controller(), desk);
         endpoints = List.of(
-                new IngestEndpoints(data.router()::submit, data.router()::savedAmong, ledger, limits, metrics),
+                new IngestEndpoints(
+                        data.router()::submit,
+                        data.router()::savedAmong,
+                        data.router()::shardCount,
+                        ledger,
+                        limits,
+                        metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(

@@ -20,7 +20,7 @@ public record Limits(int connections, int subscriptions, int sensors, long inFli
                 10_000,
                 4_000,
                 100_000,
-                Math.min(Math.round(IN_FLIGHT_BYTES_A_CORE * Math.max(cores, 0.67)), heapBytes / 12),
+                Math.min(Math.round(IN_FLIGHT_BYTES_A_CORE * cores), heapBytes / 12),
                 heapBytes / 5);
     }
 }

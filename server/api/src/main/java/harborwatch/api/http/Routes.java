@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
+import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Route;
@@ -11,16 +12,23 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where endpoints are added. Each names the access that it needs, so none can be left open by omission. */
 public final class Routes {
     static final String BODY = "body";
-    static final String TURN = "turn";
+
+    /** Keeps large bodies in their sockets until their turns. */
+    public interface Turnstile {
+        /** Runs {@code receive} on the request's event loop, perhaps at once, unless the upload is over first. */
+        void await(RoutingContext request, long bytes, BooleanSupplier isOver, Runnable receive);
+    }
 
     private static final String CALLER = "caller";
     private static final String CHECK = "check";
@@ -47,14 +55,12 @@ public final class Routes {
         return request.get(CALLER);
     }
 
-    /** For how long the request's body lay in its socket, for want of a turn. */
-    public static long waitedMs(RoutingContext request) {
-        return request.get(TURN, UploadQueue.Turn.AT_ONCE).waitedMs();
-    }
-
-    /** Whether its sender brings more bodies than there is time to receive. */
-    public static boolean isOneOfTooMany(RoutingContext request) {
-        return request.get(TURN, UploadQueue.Turn.AT_ONCE).isCrowded();
+    /** Runs a task on the request's event loop after so many milliseconds, and not before that has looked at its sockets again. */
+    public static ObjLongConsumer<Runnable> loopOf(RoutingContext request) {
+        EventExecutor loop = Client.contextOf(request.request().connection()).executor();
+        return (task, delayMs) -> {
+            var _ = loop.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+        };
     }
 
     /** From any thread: throws unless the request's token would still let it in. For after a wait. */
@@ -86,18 +92,14 @@ public final class Routes {
 
     /** The same for a larger body: see {@link Params#body}. */
     public void post(String path, Access access, int maxBytes, Handler<RoutingContext> handler) {
-        postInTurns(path, access, maxBytes, _ -> null, handler);
+        postInTurns(path, access, maxBytes, null, handler);
     }
 
-    /** The same for bodies that can come in floods. Large ones are received for each sender in turn. */
+    /** The same for bodies that can come in floods. */
     public void postInTurns(
-            String path,
-            Access access,
-            int maxBytes,
-            Function<RoutingContext, @Nullable Integer> senderOf,
-            Handler<RoutingContext> handler) {
+            String path, Access access, int maxBytes, @Nullable Turnstile turnstile, Handler<RoutingContext> handler) {
         Route route = add(HttpMethod.POST, path, access)
-                .handler(request -> Upload.receive(request, maxBytes, senderOf.apply(request), memory));
+                .handler(request -> Upload.receive(request, maxBytes, turnstile, memory));
         // A sender can hold a body back until after its token is revoked.
         checkToken(route, access).handler(handler);
     }

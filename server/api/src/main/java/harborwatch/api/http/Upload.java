@@ -1,6 +1,5 @@
 package harborwatch.api.http;
 
-import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -9,7 +8,6 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +27,11 @@ final class Upload {
     /** A body of this size comes in one read. */
     private static final int SMALL_BYTES = 32 << 10;
 
-    private static final ThreadLocal<UploadQueue> QUEUE = new ThreadLocal<>();
-
     private final RoutingContext request;
-    /** Null if the body need not wait for a turn, or has had it. */
-    private @Nullable Integer sender;
+    /** Null if the body need not wait for a turn, or has asked for it. */
+    private Routes.@Nullable Turnstile turnstile;
 
+    private boolean hasHadTurn;
     private boolean isWaiting;
     private long statedBytes;
     private final int maxBytes;
@@ -45,17 +42,18 @@ final class Upload {
     private boolean isOver;
     private long timer = -1;
 
-    private Upload(RoutingContext request, int maxBytes, @Nullable Integer sender, ClientMemory memory) {
-        this.sender = sender;
+    private Upload(RoutingContext request, int maxBytes, Routes.@Nullable Turnstile turnstile, ClientMemory memory) {
+        this.turnstile = turnstile;
         this.request = request;
         this.maxBytes = maxBytes;
         Context eventLoop = request.vertx().getOrCreateContext();
         claim = memory.open(Client.of(request).token(), () -> eventLoop.runOnContext(_ -> refuse(noRoom())));
     }
 
-    /** Passes the request on once its body is whole: see {@link Params#body}. With a sender, it heeds the {@link UploadQueue}. */
-    static void receive(RoutingContext request, int maxBytes, @Nullable Integer sender, ClientMemory memory) {
-        var upload = new Upload(request, maxBytes, sender, memory);
+    /** Passes the request on once its body is whole: see {@link Params#body}. */
+    static void receive(
+            RoutingContext request, int maxBytes, Routes.@Nullable Turnstile turnstile, ClientMemory memory) {
+        var upload = new Upload(request, maxBytes, turnstile, memory);
         request.addEndHandler(_ -> {
             upload.finish();
             upload.claim.close();
@@ -103,33 +101,17 @@ final class Upload {
             pieces.add(
                     piece.length() < BLOCK_BYTES ? Buffer.buffer(piece.length()).appendBuffer(piece) : piece);
         }
-        if (sender != null && (statedBytes == 0 ? received : statedBytes - received) > SMALL_BYTES) {
-            int itsSender = sender;
-            sender = null;
-            setWaiting(!queue().tryBegin(itsSender, this::onTurn));
+        if (turnstile != null && (statedBytes == 0 ? received : statedBytes - received) > SMALL_BYTES) {
+            Routes.Turnstile asked = turnstile;
+            turnstile = null;
+            asked.await(request, Math.max(statedBytes, received), () -> isOver, this::onTurn);
+            setWaiting(!hasHadTurn);
         }
     }
 
-    private UploadQueue queue() {
-        if (QUEUE.get() == null) {
-            EventExecutor loop =
-                    Client.contextOf(request.request().connection()).executor();
-            // A task that is only executed could run before the loop looks at its sockets again.
-            QUEUE.set(new UploadQueue(
-                    task -> {
-                        var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
-                    },
-                    () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
-        }
-        return QUEUE.get();
-    }
-
-    private boolean onTurn(UploadQueue.Turn turn) {
-        if (!isOver) {
-            request.put(Routes.TURN, turn);
-            setWaiting(false);
-        }
-        return !isOver;
+    private void onTurn() {
+        hasHadTurn = true;
+        setWaiting(false);
     }
 
     /** Vert.x's own pause would first read a megabyte more. */

@@ -1,11 +1,13 @@
 package harborwatch.api.ingest;
 
 import harborwatch.model.ByteReader;
+import harborwatch.model.Cells;
 import harborwatch.model.DistressLane;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
@@ -31,7 +33,7 @@ final class BinaryBody implements Body {
     }
 
     @Override
-    public Skim skim() {
+    public Skim skim(int mostAreas) {
         Observations batch = decode();
         var skim = new Skim(batch.size(), lines -> {
             var chosen = new Observations(lines.length);
@@ -40,6 +42,13 @@ final class BinaryBody implements Body {
         });
         for (int row = 0; row < batch.size(); row++) {
             skim.add(row + 1, batch.sensor[row], batch.seq[row], DistressLane.isDistress(batch, row));
+        }
+        for (int row = 0; row < batch.size(); row++) {
+            skim.ids().addArea(Thinning.areaOf(Cells.leafAt(batch.latE7[row], batch.lonE7[row])));
+            if (skim.ids().areas().size() > mostAreas) {
+                skim.ids().addAnywhere();
+                break;
+            }
         }
         return skim;
     }

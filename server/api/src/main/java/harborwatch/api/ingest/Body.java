@@ -7,8 +7,8 @@ import harborwatch.model.ObservationFormat;
 sealed interface Body permits BinaryBody, JsonBody {
     Submission read();
 
-    /** For a body that there is no time to read. */
-    Skim skim();
+    /** For a body that there is no time to read. One that lies in more than {@code mostAreas} may be said to lie anywhere. */
+    Skim skim(int mostAreas);
 
     static void checkCount(long observations) {
         if (observations > ObservationFormat.MAX_PER_REQUEST) {

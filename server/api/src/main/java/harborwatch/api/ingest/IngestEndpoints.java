@@ -12,16 +12,19 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.sensors.SensorLedger;
+import harborwatch.model.AwakeTime;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
-import harborwatch.model.SpareTime;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
+import harborwatch.stream.gateway.SenderQueues;
+import harborwatch.stream.gateway.SenderQueues.Turn;
+import harborwatch.stream.gateway.Windows;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -34,10 +37,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,21 +55,32 @@ public final class IngestEndpoints implements Endpoints {
     /** The memory of a row in a batch that grows by doubling, with its copy on the way to a worker. */
     private static final int BYTES_PER_ROW = 256;
 
-    /** An event loop that is further behind than this has no time to read bodies itself. */
-    private static final long PROMPT_LOOP_LAG_MS = 5;
+    /** Of the memory for requests, the part that is read before the workers have shown that they can take more. */
+    private static final int MEMORY_OVER_FIXED_WINDOW = 12;
 
-    /** What has lain longer in its socket would be refused by a strained worker. */
-    private static final long LONGEST_LAG_FOR_USUAL_MS = 700;
+    /** Most shards own some of a body that lies in more areas. Asking them all costs less than placing its other lines. */
+    private static final int AREAS_A_SHARD = 4;
 
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
-    private static final Executor READERS = threads("ingest-");
-    private static final Executor REFUSERS = threads("refusals-");
-    private static final ThreadLocal<LoopLag> LOOP_LAG =
-            ThreadLocal.withInitial(() -> new LoopLag(IngestEndpoints::monotonicMs));
+    private static final String TURN = "turn";
+
+    /** Each of a sender's lanes has a queue and a window of its own, so that its flood holds up neither of the others. */
+    private enum Lane {
+        FRESH,
+        /** Refusing these would settle nothing. */
+        REPEATS,
+        DISTRESS;
+
+        @SuppressWarnings("EnumOrdinal") // It only tells them apart.
+        long of(int sender) {
+            return (long) sender << 2 | ordinal();
+        }
+    }
 
     private final Workers workers;
-    private final RepeatFinder repeats;
+    private final Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong;
+    private final IntSupplier shardCount;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
     /**
@@ -74,7 +90,8 @@ public final class IngestEndpoints implements Endpoints {
     private final MemoryBudget skimmed;
 
     private final IngestMetrics metrics;
-    private final ReadingQueue unread = new ReadingQueue(READERS, System::nanoTime, SpareTime::waitedNanos);
+    private final Windows windows;
+    private final Map<Thread, SenderQueues> queuesByLoop = new ConcurrentHashMap<>();
     private final LoadingCache<Integer, DistressLane> distressBySender = CacheBuilder.newBuilder()
             .expireAfterAccess(Duration.ofSeconds(2))
             .build(CacheLoader.from(DistressLane::new));
@@ -91,14 +108,17 @@ public final class IngestEndpoints implements Endpoints {
     public IngestEndpoints(
             Workers workers,
             Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong,
+            IntSupplier shardCount,
             SensorLedger sensors,
             Limits limits,
             PrometheusRegistry registry) {
         this.workers = workers;
-        repeats = new RepeatFinder(savedAmong, IngestEndpoints::monotonicMs);
+        this.savedAmong = savedAmong;
+        this.shardCount = shardCount;
+        windows = new Windows(limits.inFlightBytes() / MEMORY_OVER_FIXED_WINDOW, AwakeTime.ofProcess()::nowMs);
         this.sensors = sensors;
         budget = new MemoryBudget(limits.inFlightBytes(), limits.connections() / 2);
-        skimmed = new MemoryBudget(limits.inFlightBytes() / 2, limits.connections());
+        skimmed = new MemoryBudget(limits.inFlightBytes(), limits.connections());
         metrics = new IngestMetrics(registry, budget);
     }
 
@@ -109,9 +129,26 @@ public final class IngestEndpoints implements Endpoints {
                 PATH,
                 Access.WRITE,
                 Limits.MAX_OBSERVATION_BODY_BYTES,
-                Senders::idOf,
+                this::awaitUpload,
                 request -> new Post(request).start());
         routes.post(SAVED_PATH, Access.WRITE, MOST_BYTES_OF_IDS, this::tellSaved);
+    }
+
+    private void awaitUpload(RoutingContext request, long bytes, BooleanSupplier isOver, Runnable receive) {
+        queuesOf(request).add(laneOf(request).of(Senders.idOf(request)), bytes, isOver, turn -> {
+            request.put(TURN, turn);
+            request.addEndHandler(_ -> turn.release());
+            receive.run();
+        });
+    }
+
+    private SenderQueues queuesOf(RoutingContext request) {
+        return queuesByLoop.computeIfAbsent(
+                Thread.currentThread(), _ -> new SenderQueues(windows, Routes.loopOf(request)));
+    }
+
+    private static Lane laneOf(RoutingContext request) {
+        return request.request().headers().contains(ObservationFormat.RESENT_HEADER) ? Lane.REPEATS : Lane.FRESH;
     }
 
     /** For a client that is about to refuse reports itself. */
@@ -120,30 +157,29 @@ public final class IngestEndpoints implements Endpoints {
         ids.keepSensors(Routes.caller(request)::mayWriteAs);
         Replies.when(
                 request,
-                repeats.find(ids),
+                savedAmong.apply(ids),
                 saved -> Replies.bytes(request, ObservationIds.TYPE, ByteWriter.bytesOf(ids.among(saved)::write)));
     }
 
-    /** One request. Its steps run one after another, on its event loop or on a reader's thread. */
+    /** One request. Its steps run one after another, on its event loop. */
     private final class Post {
         private final RoutingContext request;
         private final Context eventLoop;
         private final int sender;
-        private final boolean isResent;
         private final int bodyBytes;
         private final MemoryBudget.Claim memory;
-        private final long lagMs;
-        /** The time that an upload takes is its sender's, and does not count as waiting. */
-        private final long arrivedAtMs;
-
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
+        private final long receivedAtNanos = System.nanoTime();
+        /** The time that an upload takes is its sender's, and does not count as waiting. */
+        private long arrivedAtMs;
+
         private @Nullable Body body;
+        private @Nullable Skim firstSkim;
 
         Post(RoutingContext request) {
             this.request = request;
             eventLoop = request.vertx().getOrCreateContext();
             sender = Senders.idOf(request);
-            isResent = request.request().headers().contains(ObservationFormat.RESENT_HEADER);
             String type = request.request().getHeader(HttpHeaders.CONTENT_TYPE);
             byte[] bytes = Params.takeBody(request);
             bodyBytes = bytes.length;
@@ -151,58 +187,82 @@ public final class IngestEndpoints implements Endpoints {
                     ? new BinaryBody(bytes)
                     : new JsonBody(bytes);
             memory = budget.claim(sender, bodyBytes);
-            LOOP_LAG.get().onRequest(this::onLoop);
-            lagMs = LOOP_LAG.get().ms() + Routes.waitedMs(request);
-            arrivedAtMs = monotonicMs() - lagMs;
         }
 
         void start() {
             request.addEndHandler(_ -> ended.complete(null));
-            var turn = new CompletableFuture<Boolean>();
-            CompletableFuture<Verdicts> verdicts = turn.thenCompose(
-                    // The distress of a sender that has gone is still saved.
-                    hasTime -> hasTime && !ended.isDone() ? read() : shed());
-            Future.fromCompletionStage(verdicts.thenApply(this::writeReply), eventLoop)
+            Turn hadInSocket = request.get(TURN);
+            CompletableFuture<Turn> turn = hadInSocket == null
+                    ? CompletableFuture.completedFuture(null).thenCompose(_ -> awaitTurn(lane(), bodyBytes))
+                    : CompletableFuture.completedFuture(hadInSocket);
+            CompletableFuture<Verdicts> verdicts = turn.thenCompose(this::onTurn);
+            long inSocketMs = hadInSocket == null ? 0 : hadInSocket.waitedMs();
+            Future.fromCompletionStage(verdicts, eventLoop)
                     .andThen(_ -> memory.release())
-                    .onSuccess(json -> reply(verdicts.resultNow(), json))
+                    .onSuccess(all -> reply(all, inSocketMs))
                     .onFailure(request::fail);
-            Runnable read = () -> turn.complete(true);
-            if (Routes.isOneOfTooMany(request)) {
-                unread.onFlood(sender);
-            }
-            if (LOOP_LAG.get().refuses(sender, bodyBytes, Routes.waitedMs(request)) || memory.isOverBudget()) {
-                turn.complete(false);
-            } else if (isResent) {
-                unread.addRepeats(sender, read, () -> turn.complete(false));
-            } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(sender, bodyBytes, read)) {
-                unread.add(sender, read, () -> turn.complete(false));
-            }
         }
 
-        private CompletableFuture<Verdicts> read() {
-            Submission lines = takeBody().read();
-            return submit(lines).thenApply(verdicts -> {
-                usualBySender.getUnchecked(sender).onAnswered(lines.batch(), verdicts.hasOverload(), monotonicMs());
-                return verdicts;
-            });
+        /** Only a body that would have to wait is searched for distress. */
+        private Lane lane() {
+            Lane lane = laneOf(request);
+            return queuesOf(request).isOpen(lane.of(sender)) || skim().maybeDistress().length == 0
+                    ? lane
+                    : Lane.DISTRESS;
+        }
+
+        /** It comes even if the sender has gone, whose distress is still saved. */
+        private CompletableFuture<Turn> awaitTurn(Lane lane, long bytes) {
+            var turn = new CompletableFuture<Turn>();
+            queuesOf(request).add(lane.of(sender), bytes, () -> false, turn::complete);
+            return turn;
+        }
+
+        private CompletableFuture<Verdicts> onTurn(Turn turn) {
+            arrivedAtMs = windows.nowMs() - turn.waitedMs();
+            Windows.Pass pass = turn.pass();
+            if (pass != null && !ended.isDone() && !memory.isOverBudget()) {
+                return submit(pass.renew(bodyBytes), () -> takeBody().read());
+            }
+            turn.release();
+            return shed(turn.waitedMs() <= Windows.DEADLINE_MS);
+        }
+
+        private CompletableFuture<Verdicts> submit(Windows.Pass pass, Supplier<Submission> reading) {
+            return CompletableFuture.completedFuture(null)
+                    .thenApply(_ -> reading.get())
+                    .thenCompose(lines -> submit(lines).thenApply(verdicts -> {
+                        double served = verdicts.servedShare();
+                        pass.onAnswer(served);
+                        usualBySender.getUnchecked(sender).onAnswered(lines.batch(), served < 1, windows.nowMs());
+                        return verdicts;
+                    }))
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            pass.release();
+                        }
+                    });
         }
 
         /** Reads only the distress and the sensors' usual rates, at once, and then the repeats. The other lines are refused. */
-        private CompletableFuture<Verdicts> shed() {
+        private CompletableFuture<Verdicts> shed(boolean isTimely) {
             // What waits for no work must not keep the next bodies from being read.
             memory.add(-bodyBytes);
-            Skim skim = takeBody().skim();
-            CompletableFuture<Verdicts> distress = submit(takeDistress(skim));
+            Skim skim = skim();
+            takeBody();
+            CompletableFuture<Verdicts> distress = submitDistress(skim);
             if (ended.isDone()) {
                 throw new CancellationException("the sender has gone");
             }
-            CompletableFuture<Verdicts> first = distress.thenCombine(submit(takeUsual(skim)), Verdicts::plus);
+            CompletableFuture<Verdicts> first =
+                    distress.thenCombine(submitLines(skim, isTimely ? usualLines(skim) : new int[0]), Verdicts::plus);
             MemoryBudget.Claim kept = skimmed.claim(sender, bodyBytes);
             if (bodyBytes > SMALL_BODY_BYTES && kept.isOverBudget()) {
                 kept.release();
                 skim.dropBody();
             }
-            return repeats.find(skim.idsLeft())
+            return savedAmong
+                    .apply(skim.idsLeft())
                     .whenComplete((_, _) -> kept.release())
                     .thenComposeAsync(saved -> submitRepeats(skim, skim.maybeAmong(saved)), this::onLoop)
                     .thenCombine(first, (repeated, urgent) -> {
@@ -217,47 +277,64 @@ public final class IngestEndpoints implements Endpoints {
                     });
         }
 
+        private Skim skim() {
+            if (firstSkim == null) {
+                firstSkim = Objects.requireNonNull(body).skim(AREAS_A_SHARD * shardCount.getAsInt());
+            }
+            return firstSkim;
+        }
+
+        /** So that it can be collected while the answer is awaited. */
         private Body takeBody() {
             Body taken = Objects.requireNonNull(body);
             body = null;
+            firstSkim = null;
             return taken;
         }
 
-        private Submission takeDistress(Skim skim) {
-            Submission distress = skim.read(skim.maybeDistress());
+        private CompletableFuture<Verdicts> submitDistress(Skim skim) {
+            int[] lines = skim.maybeDistress();
+            if (lines.length == 0) {
+                return CompletableFuture.completedFuture(Verdicts.NONE);
+            }
+            Submission distress = skim.read(lines);
             DistressLane lane = distressBySender.getUnchecked(sender);
-            long nowMs = monotonicMs();
+            long nowMs = windows.nowMs();
             synchronized (lane) {
                 distress.keepOnly(row -> lane.passes(distress.batch(), row, nowMs));
             }
             distress.lines().forEach(skim::take);
-            return distress;
+            return submit(distress);
         }
 
-        private Submission takeUsual(Skim skim) {
+        private int[] usualLines(Skim skim) {
             UsualRates rates = usualBySender.getUnchecked(sender);
-            long nowMs = monotonicMs();
+            long nowMs = windows.nowMs();
             rates.onShed(nowMs);
-            int[] lines = lagMs > LONGEST_LAG_FOR_USUAL_MS || memory.isFarOverBudget()
-                    ? new int[0]
-                    : skim.runs((sensor, rows) -> rates.take(sensor, rows, nowMs));
+            return memory.isFarOverBudget() ? new int[0] : skim.runs((sensor, rows) -> rates.take(sensor, rows, nowMs));
+        }
+
+        private CompletableFuture<Verdicts> submitLines(Skim skim, int[] lines) {
+            if (lines.length == 0) {
+                return CompletableFuture.completedFuture(Verdicts.NONE);
+            }
             Arrays.stream(lines).forEach(skim::take);
-            return skim.read(lines);
+            return submit(skim.read(lines));
         }
 
         private CompletableFuture<Verdicts> submitRepeats(Skim skim, int[] lines) {
-            Arrays.stream(lines).forEach(skim::take);
-            var turn = new CompletableFuture<Void>();
-            CompletableFuture<Verdicts> verdicts = turn.thenCompose(_ -> submit(skim.read(lines)));
-            Runnable giveUp = () -> turn.completeExceptionally(RepeatFinder.noTime());
             if (lines.length <= FEW_LINES) {
-                turn.complete(null);
-            } else if (memory.isFarOverBudget() || ended.isDone()) {
-                giveUp.run();
-            } else {
-                unread.addRepeats(sender, () -> turn.complete(null), giveUp);
+                return submitLines(skim, lines);
             }
-            return verdicts;
+            Arrays.stream(lines).forEach(skim::take);
+            return awaitTurn(Lane.REPEATS, (long) bodyBytes * lines.length / skim.size())
+                    .thenCompose(turn -> {
+                        if (turn.pass() == null || memory.isFarOverBudget() || ended.isDone()) {
+                            turn.release();
+                            throw Skim.noTime();
+                        }
+                        return submit(turn.pass(), () -> skim.read(lines));
+                    });
         }
 
         private CompletableFuture<Verdicts> submit(Submission lines) {
@@ -270,30 +347,26 @@ public final class IngestEndpoints implements Endpoints {
             if (batch.size() == 0) {
                 return CompletableFuture.completedFuture(account(lines, new Outcome(List.of())));
             }
-            CompletableFuture<Outcome> outcome = workers.submit(sender, batch, monotonicMs() - arrivedAtMs, isResent);
+            CompletableFuture<Outcome> outcome =
+                    workers.submit(sender, batch, windows.nowMs() - arrivedAtMs, laneOf(request) == Lane.REPEATS);
             var _ = ended.thenRun(() -> {
                 if (!outcome.isDone()
                         && IntStream.range(0, batch.size()).noneMatch(row -> DistressLane.isDistress(batch, row))) {
                     outcome.cancel(false);
                 }
             });
-            // It completes on the links' thread, and a long list of refusals is kept off the event loops too.
-            return outcome.thenCompose(answer -> CompletableFuture.supplyAsync(
-                    () -> account(lines, answer), answer.refusals().size() < FEW_LINES ? this::onLoop : REFUSERS));
+            return outcome.thenApplyAsync(answer -> account(lines, answer), this::onLoop);
         }
 
-        private byte[] writeReply(Verdicts verdicts) {
-            metrics.onAnswered(verdicts, monotonicMs() - arrivedAtMs);
-            return verdicts.toReply();
-        }
-
-        private void reply(Verdicts verdicts, byte[] json) {
+        private void reply(Verdicts verdicts, long inSocketMs) {
+            metrics.onAnswered(
+                    verdicts, inSocketMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - receivedAtNanos));
             if (!verdicts.thinningByShard().isEmpty()
                     && request.request().headers().contains(Thinning.HEADER)
                     && !Replies.isOver(request)) {
                 request.response().putHeader(Thinning.HEADER, Thinning.toHeader(verdicts.thinningByShard()));
             }
-            Replies.bytes(request, "application/json", json);
+            Replies.bytes(request, "application/json", verdicts.toReply());
         }
 
         private void onLoop(Runnable task) {
@@ -338,16 +411,6 @@ public final class IngestEndpoints implements Endpoints {
             }
         }
         submission.dropRefused();
-    }
-
-    private static Executor threads(String name) {
-        return Executors.newFixedThreadPool(
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-                Thread.ofPlatform().name(name, 0).daemon().factory());
-    }
-
-    private static long monotonicMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private static boolean areShedTogether(Outcome.Refusal one, Outcome.Refusal next) {

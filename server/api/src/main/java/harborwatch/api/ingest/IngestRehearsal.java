@@ -43,6 +43,9 @@ public final class IngestRehearsal {
 
     private static final int TIMEOUT_MS = 10_000;
     private static final int ROWS = 24;
+    /** Blank lines make a body so large that it asks for its turn, and cost little to read. */
+    private static final byte[] PADDING = (" ".repeat(8_000) + "\n").repeat(16).getBytes(UTF_8);
+
     private static final long ROOMY = 64 << 20;
 
     private final String token = Tokens.mint();
@@ -75,6 +78,7 @@ public final class IngestRehearsal {
         var ingest = new IngestEndpoints(
                 (_, _, _, _) -> CompletableFuture.completedFuture(outcome),
                 _ -> CompletableFuture.completedFuture(new ObservationIds()),
+                () -> 1,
                 new SensorLedger(limits.sensors(), InstantSource.system()),
                 limits,
                 metrics);
@@ -87,17 +91,23 @@ public final class IngestRehearsal {
                 List.of(ingest));
     }
 
-    /** Two with plots alone, and two with a beacon. The last ends the connection. */
+    /** Two with plots alone, and two with a beacon. The first two are large. The last ends the connection. */
     private byte[] requests() {
         var requests = new ByteArrayOutputStream();
         for (int request = 0; request < 4; request++) {
             var rows = new Observations(ROWS);
             for (int row = 0; row < ROWS; row++) {
-                rows.add("radar-" + row / 8, row, System.currentTimeMillis(), 391_234_567, 231_234_567);
+                rows.add(
+                        "radar-" + row / 8,
+                        row,
+                        System.currentTimeMillis(),
+                        391_234_567 + row * 1_000_000,
+                        231_234_567);
             }
             rows.identity[0] = Identity.mmsi(request % 2 == 0 ? 240_000_001 : 970_000_001);
             var body = new ByteArrayOutputStream();
             ObservationJson.write(rows, body);
+            body.writeBytes(request < 2 ? PADDING : new byte[0]);
             requests.writeBytes(
                     "POST /v1/observations HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %s\r\nConnection: %s\r\n\r\n"
                             .formatted(token, body.size(), request == 3 ? "close" : "keep-alive")

@@ -34,10 +34,10 @@ final class JsonBody implements Body, ObservationLines.Listener {
     }
 
     @Override
-    public Skim skim() {
+    public Skim skim(int mostAreas) {
         var starts = new IntArrayList();
         var skim = new Skim(bytes.length / SHORT_LINE_BYTES, chosen -> new JsonBody(bytes).read(chosen, starts));
-        new JsonSkimmer(bytes).skimInto(skim, starts);
+        new JsonSkimmer(bytes).skimInto(skim, starts, mostAreas);
         return skim;
     }
 

@@ -37,12 +37,14 @@ final class JsonSkimmer {
     }
 
     /** Adds to {@code starts} where each line begins, the blank ones too. */
-    void skimInto(Skim skim, IntList starts) {
+    void skimInto(Skim skim, IntList starts, int mostAreas) {
+        var areas = new AreaSkimmer(bytes, skim.ids(), mostAreas);
         for (int from = 0; from < bytes.length; from = lineEnd + 1) {
             starts.add(from);
             boolean hasSign = findEndAndSign(from);
             if (beginsLikeTheLast(from)) {
                 skim.add(starts.size(), sensor, seq, hasSign);
+                areas.addLine(from, lineEnd);
                 continue;
             }
             headLength = 0;
@@ -53,6 +55,9 @@ final class JsonSkimmer {
                 headFrom = from;
                 headLength = hasId && isSeqLast ? seqFrom - from : 0;
                 skim.add(starts.size(), hasId ? sensor : null, seq, hasSign);
+                if (hasId) {
+                    areas.addLine(from, lineEnd);
+                }
             }
         }
     }

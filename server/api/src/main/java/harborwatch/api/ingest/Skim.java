@@ -1,5 +1,6 @@
 package harborwatch.api.ingest;
 
+import harborwatch.api.http.ApiException;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Skim {
     private @Nullable Function<int[], Submission> reader;
     private final BitSet maybeDistress = new BitSet();
+    private final ObservationIds ids = new ObservationIds();
     private final BitSet taken = new BitSet();
     // By entry. A blank line has none.
     private int[] lines;
@@ -53,6 +55,15 @@ final class Skim {
         seqs[size++] = seq;
     }
 
+    /** For noting the lines' areas. It has no ids until {@link #idsLeft}. */
+    ObservationIds ids() {
+        return ids;
+    }
+
+    int size() {
+        return size;
+    }
+
     int[] maybeDistress() {
         return maybeDistress.stream().map(entry -> lines[entry]).toArray();
     }
@@ -73,12 +84,12 @@ final class Skim {
     }
 
     /** Of the lines that are left, those that have one of these ids, or one that is not known. */
-    int[] maybeAmong(ObservationIds ids) {
+    int[] maybeAmong(ObservationIds saved) {
         var chosen = new IntArrayList();
-        boolean hasIds = !ids.isEmpty();
+        boolean hasIds = !saved.isEmpty();
         for (int entry = 0; entry < size; entry++) {
             String sensor = sensors[entry];
-            if (sensor == null ? !taken.get(entry) : hasIds && ids.contains(sensor, seqs[entry])) {
+            if (sensor == null ? !taken.get(entry) : hasIds && saved.contains(sensor, seqs[entry])) {
                 chosen.add(lines[entry]);
             }
         }
@@ -90,9 +101,14 @@ final class Skim {
             return new Submission(new Observations(0), IntList.of(), List.of());
         }
         if (reader == null) {
-            throw RepeatFinder.noTime();
+            throw noTime();
         }
         return reader.apply(chosen);
+    }
+
+    static ApiException noTime() {
+        return new ApiException(
+                503, "this node has no time to tell repeats from new reports; send this again, to any node");
     }
 
     /** Keeps only the ids. No line can be read afterwards. */
@@ -111,8 +127,8 @@ final class Skim {
         return !taken.isEmpty();
     }
 
+    /** Call it once. */
     ObservationIds idsLeft() {
-        var ids = new ObservationIds();
         ids.addAll(sensors, seqs, size);
         return ids;
     }

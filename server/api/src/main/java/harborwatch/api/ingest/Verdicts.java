@@ -11,6 +11,8 @@ import java.util.Map;
 
 /** What became of a request's lines, or of some of them. */
 record Verdicts(int saved, List<Refusal> refusals, Map<Integer, Thinning> thinningByShard) {
+    static final Verdicts NONE = new Verdicts(0, List.of(), Map.of());
+
     private static final byte[] SAVED = JsonBytes.literal("{\"saved\":");
     private static final byte[] REFUSED = JsonBytes.literal(",\"refused\":[");
     private static final byte[] FIRST_LINE = JsonBytes.literal("{\"line\":");
@@ -26,8 +28,15 @@ record Verdicts(int saved, List<Refusal> refusals, Map<Integer, Thinning> thinni
         return new Verdicts(saved + other.saved, all, thinning);
     }
 
-    boolean hasOverload() {
-        return refusals.stream().anyMatch(refusal -> refusal.reason() == Verdict.OVERLOAD);
+    /** The part of the lines that were not refused for overload. */
+    double servedShare() {
+        long lines = saved;
+        long shed = 0;
+        for (Refusal refusal : refusals) {
+            lines += refusal.lines();
+            shed += refusal.reason() == Verdict.OVERLOAD ? refusal.lines() : 0;
+        }
+        return shed == 0 ? 1 : 1 - (double) shed / lines;
     }
 
     byte[] toReply() {

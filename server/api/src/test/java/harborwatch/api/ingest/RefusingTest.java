@@ -4,11 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ObservationIds;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,10 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RefusingTest {
     private static final String LINE = "{\"sensor\":\"ais\",\"seq\":%d,\"time\":1799100903120,\"lat\":39,\"lon\":23%s}";
     private static final String REST = "\"time\":1799100903120,\"lat\":39,\"lon\":23";
-
-    private final Queue<Runnable> loop = new ArrayDeque<>();
-    private long nowMs = 1_000_000;
-    private final LoopLag lag = new LoopLag(() -> nowMs);
 
     @Test
     void distressIsReadAloneAndEveryOtherLineIsAccountedFor() {
@@ -124,54 +117,11 @@ class RefusingTest {
     }
 
     @Test
-    void aLoopThatStaysBehindRefusesTheFloodButNotAModestSender() {
-        turn(600);
-        assertThat(lag.refuses(1, 100_000, 0)).as("after one pause").isFalse();
-
-        turn(600);
-        assertThat(lag.refuses(1, 100_000, 0)).isTrue();
-        assertThat(lag.refuses(2, 5_000, 0)).isFalse();
-
-        turn(10);
-        assertThat(lag.refuses(1, 100_000, 0)).isFalse();
-    }
-
-    @Test
-    void aSenderWithinAnEqualShareIsNotRefusedForTimeOrMemory() {
-        turn(600);
-        turn(600);
-        assertThat(lag.refuses(1, 60_000, 0)).isTrue();
-        assertThat(lag.refuses(2, 40_000, 0)).isFalse();
-
+    void aSenderWithinAnEqualShareIsNotRefusedForMemory() {
         var budget = new MemoryBudget(90_000, 100);
         MemoryBudget.Claim flood = budget.claim(1, 60_000);
         assertThat(budget.claim(2, 40_000).isOverBudget()).isFalse();
         assertThat(flood.isOverBudget()).isTrue();
-    }
-
-    @Test
-    void repeatsKeepTheirTurnBesideAStandingFlood() {
-        var queue = new ReadingQueue(loop::add, () -> nowMs * 1_000_000, () -> 0);
-        var fates = new ArrayList<String>();
-        for (int tenth = 0; tenth < 12; tenth++, nowMs += 100) {
-            queue.add(1, () -> {}, () -> {});
-            if (tenth == 6 || tenth == 11) {
-                queue.addRepeats(1, () -> fates.add("read"), () -> fates.add("refused"));
-            }
-        }
-        loop.forEach(Runnable::run);
-
-        assertThat(fates).containsExactly("read", "read");
-    }
-
-    @Test
-    void aLoopThatFellIdleWhileBehindTakesTheNextRequest() {
-        turn(600);
-        turn(600);
-        nowMs += 2_000;
-        lag.onRequest(loop::add);
-
-        assertThat(lag.refuses(1, 100_000, 0)).isFalse();
     }
 
     private static int[] distressIn(String body) {
@@ -179,18 +129,12 @@ class RefusingTest {
     }
 
     private static Skim skim(String body) {
-        return new JsonBody(body.getBytes(UTF_8)).skim();
+        return new JsonBody(body.getBytes(UTF_8)).skim(Integer.MAX_VALUE);
     }
 
     private static ObservationIds savedId() {
         var ids = new ObservationIds();
         ids.add("ré", 70);
         return ids;
-    }
-
-    private void turn(long ms) {
-        lag.onRequest(loop::add);
-        nowMs += ms;
-        loop.remove().run();
     }
 }

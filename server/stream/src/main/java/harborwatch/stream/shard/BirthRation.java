@@ -12,7 +12,8 @@ final class BirthRation {
     /** However busy the worker is, it counts this part of its time as spare. */
     private static final double LEAST_SPARE = 0.2;
 
-    // The ration grows while steps stay short, and shrinks while they do not, since a flood also takes CPU from the worker.
+    // The ration grows while steps stay short, and shrinks while they do not, since a flood also takes CPU from the
+    // worker.
     private static final double SHORT_STEP_MS = 150;
     private static final double DOUBLING_MS = 1_000;
     private static final double MOST_GAIN = 8;
@@ -45,7 +46,9 @@ final class BirthRation {
         gain = Math.clamp(gain * StrictMath.pow(2, doublings), 1 / MOST_GAIN, MOST_GAIN);
         wasShort = false;
         left = Math.clamp(
-                left + gain * birthsAMs * (double) elapsedMs - (double) births, -birthsAMs * OWED_MS, gain * birthsAMs * SAVED_UP_MS);
+                left + gain * birthsAMs * (double) elapsedMs - (double) births,
+                -birthsAMs * OWED_MS,
+                gain * birthsAMs * SAVED_UP_MS);
         promised = 0;
     }
 }

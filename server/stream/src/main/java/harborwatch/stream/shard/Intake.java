@@ -385,7 +385,10 @@ final class Intake {
         Observations rows = batch.submit.observations();
         Thinning thinning = plan.forSender(batch.submit.sender());
         // Refusing what is resent settles nothing: it would come again until the flood had ended.
-        boolean takesAll = batch.submit.isResent() ? leftMs >= 0 : thinning.isEmpty() && leftMs >= (isStrained ? FORESIGHT_MS : Math.min(2 * foreseenMs(), FORESIGHT_MS));
+        boolean takesAll = batch.submit.isResent()
+                ? leftMs >= 0
+                : thinning.isEmpty()
+                        && leftMs >= (isStrained ? FORESIGHT_MS : Math.min(2 * foreseenMs(), FORESIGHT_MS));
         boolean isRationed = isStrained
                 && !familiar.equals(Familiar.NOTHING)
                 && !batch.submit.isResent()

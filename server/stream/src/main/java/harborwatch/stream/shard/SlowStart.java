@@ -39,7 +39,8 @@ final class SlowStart {
         reachedAtMs = nowMs;
         double growth = 4 * births < rows ? GROWTH_WITH_FEW_BIRTHS : 2;
         double scale = mostRows / Math.max(tookMs, 1);
-        double wanted = Math.min(growth * mostRows, Math.max(scale * STEP_MS, Math.min(scale * SLOW_STEP_MS, USEFUL_ROWS)));
+        double wanted =
+                Math.min(growth * mostRows, Math.max(scale * STEP_MS, Math.min(scale * SLOW_STEP_MS, USEFUL_ROWS)));
         mostRows = Math.clamp(Math.round(wanted), 1, MOST_ROWS);
         return true;
     }

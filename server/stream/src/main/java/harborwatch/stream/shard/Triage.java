@@ -225,8 +225,8 @@ final class Triage {
         // A worker with little to do seems slow, since each step has a fixed cost. A short queue says more.
         boolean hasTime = load.delayMs() < TARGET_MS / 2;
         IntSet closed = new IntOpenHashSet();
-        IntPredicate isYoung = area ->
-                load.familiar().isYoung(area) || (before.contains(area) && births.containsKey(area));
+        IntPredicate isYoung =
+                area -> load.familiar().isYoung(area) || (before.contains(area) && births.containsKey(area));
         List<Integer> inOrder = usual.keySet()
                 .intStream()
                 .sorted()

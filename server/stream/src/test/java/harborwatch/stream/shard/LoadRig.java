@@ -10,6 +10,8 @@ import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.gateway.Outcome;
 import harborwatch.stream.gateway.Router;
+import harborwatch.stream.gateway.SenderQueues;
+import harborwatch.stream.gateway.Windows;
 import harborwatch.stream.message.Message;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracker;
@@ -23,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +39,7 @@ final class LoadRig {
     private static final double MS_PER_ROW = 1_000.0 / CAPACITY;
     private static final double ROWS_PER_BIRTH = 6;
     private static final double ROWS_PER_TRACK_SECOND = 0.5;
+    private static final long BYTES_PER_ROW = 170;
     private static final long COMMIT_MS = 4;
     /** Ships lie still on the equator, in rows of ten, 330 m apart. Each area is a degree further east. */
     private static final int SPACING_E7 = 30_000;
@@ -60,6 +64,9 @@ final class LoadRig {
     final ShardRig shard = new ShardRig((territory, ids) -> timed(new Tracker(territory, ids)));
     private final Router router;
     private long nowMs = shard.nowMs;
+    private final SenderQueues gateway = new SenderQueues(
+            new Windows(CAPACITY / 2 * BYTES_PER_ROW, () -> nowMs),
+            (task, delayMs) -> events.add(new Event(nowMs + 1 + delayMs, task)));
     private long term = 1;
     private final LongOpenHashSet tracks = new LongOpenHashSet();
     private long chargedUntilMs = nowMs;
@@ -87,6 +94,8 @@ final class LoadRig {
 
         boolean numbersScans = true;
         boolean heedsThinning;
+        /** Whether its gateway may shed it, as it does a sensor that has no usual rate. */
+        boolean mayBeShed;
 
         long saved;
         /** Of those, how many took over 3 s. */
@@ -167,9 +176,25 @@ final class LoadRig {
         }
 
         void submit(Observations batch, boolean isResent) {
-            long sentAtMs = nowMs;
-            var _ = router.submit(sender, batch, 0, isResent).whenComplete((outcome, failure) -> {
+            if (!mayBeShed) {
+                submit(batch, isResent, 0, _ -> {});
+                return;
+            }
+            gateway.add(sender, (long) batch.size() * BYTES_PER_ROW, () -> false, turn -> {
+                Windows.Pass pass = turn.pass();
+                if (pass == null) {
+                    refusedUnsent += batch.size();
+                } else {
+                    submit(batch, isResent, turn.waitedMs(), pass::onAnswer);
+                }
+            });
+        }
+
+        private void submit(Observations batch, boolean isResent, long waitedMs, DoubleConsumer onServedShare) {
+            long sentAtMs = nowMs - waitedMs;
+            var _ = router.submit(sender, batch, waitedMs, isResent).whenComplete((outcome, failure) -> {
                 int refused = failure == null ? outcome.refusals().size() : batch.size();
+                onServedShare.accept(1 - (double) refused / batch.size());
                 lastAnswer = failure == null ? outcome : lastAnswer;
                 saved += batch.size() - refused;
                 savedLate += nowMs - sentAtMs > 3_000 ? batch.size() - refused : 0;

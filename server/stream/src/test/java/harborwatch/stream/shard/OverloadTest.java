@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.shard.LoadRig.Feed;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -294,7 +293,6 @@ class OverloadTest {
 
     @ParameterizedTest
     @ValueSource(longs = {7, 8, 10})
-    @KnownBug("e2-flood-goes-unanswered")
     void soDoesOneWithEvenLessTime(long seed) {
         floodWithShips(seed);
     }

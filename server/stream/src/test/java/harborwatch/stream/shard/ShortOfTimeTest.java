@@ -20,7 +20,6 @@ class ShortOfTimeTest {
 
     /** The first sender needs a fifth of the worker's core. Receiving the flood takes three fifths, and is charged to nobody. */
     @Test
-    @KnownBug("e8-overload-case-fails")
     void aSenderWithinItsShareLosesNothingThoughTheFloodSlowsTheWorker() {
         Feed ordinary = rig.feed(400, 0, 4).at(2_000);
         rig.run(15_000);
@@ -49,6 +48,23 @@ class ShortOfTimeTest {
         }
 
         assertThat(rig.refused()).isLessThan(rig.saved() / 1_000);
+    }
+
+    /** Their gateway sheds most of the newcomers' reports at random, so each that it passes on starts a track. */
+    @ParameterizedTest
+    @ValueSource(doubles = {2, 3, 5})
+    void knownShipsAreStillHeardBesideAFloodOfShipsThatAreNeverFound(double slowness) {
+        List<Feed> known = rig.coast(4, 0, 2);
+        rig.run(35_000);
+        rig.resetCounts();
+        rig.slowness = slowness;
+        for (int radar = 0; radar < 40; radar++) {
+            rig.feed(2_000, 8 + 4 * radar, 4).sentBy(known.getFirst()).mayBeShed = true;
+        }
+        rig.run(25_000);
+
+        assertThat(known).allSatisfy(radar -> assertThat(radar.refused()).isLessThan(radar.saved / 5));
+        assertThat(rig.longestWaitMs()).isLessThan(2_800);
     }
 
     /** A client has up to 40,000 rows under way when a node freezes. */

@@ -1,0 +1,273 @@
+package harborwatch.stream.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.AwakeTime;
+import harborwatch.stream.gateway.SenderQueues.Turn;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One event loop with its windows, under simulated time. Its workers answer as each test says. */
+class SenderQueuesTest {
+    private static final long BODY_BYTES = 250_000;
+    private static final long FIXED_BYTES = 4 * BODY_BYTES;
+
+    private record Event(long atMs, long order, Runnable action) {}
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
+    private final Queue<Runnable> sockets = new ArrayDeque<>();
+    private final List<Sender> senders = new ArrayList<>();
+    private long nowMs;
+    private long scheduled;
+    private long longestRoundMs;
+    private final AwakeTime awake = new AwakeTime(() -> nowMs);
+    private final SenderQueues queues = new SenderQueues(new Windows(FIXED_BYTES, awake::nowMs), this::after);
+
+    /** What a body takes of the loop's time. */
+    private long readMs;
+
+    private long shedMs;
+    private long answerMs = 100;
+    /** The workers save so many bodies a second for each sender, and refuse the rest. */
+    private double capacity = Double.POSITIVE_INFINITY;
+
+    private final class Sender {
+        final List<Long> waitsMs = new ArrayList<>();
+        long bytes = BODY_BYTES;
+        int bodiesASecond;
+        int offered;
+        int read;
+        int shed;
+        double saved;
+        private final long id = senders.size();
+        private double busyUntilMs;
+
+        void send() {
+            offered++;
+            sockets.add(() -> queues.add(id, bytes, () -> false, this::onTurn));
+        }
+
+        void resetCounts() {
+            offered = read = shed = 0;
+            saved = 0;
+            waitsMs.clear();
+        }
+
+        private void onTurn(Turn turn) {
+            waitsMs.add(turn.waitedMs());
+            Windows.Pass pass = turn.pass();
+            if (pass == null) {
+                shed++;
+                pass(shedMs);
+                return;
+            }
+            read++;
+            busyUntilMs = Math.max(busyUntilMs, (double) nowMs);
+            double share = Math.clamp(((double) nowMs + 300 - busyUntilMs) * capacity / 1_000, 0, 1);
+            busyUntilMs += 1_000 * share / capacity;
+            saved += share;
+            after(() -> pass.onAnswer(share), answerMs);
+            pass(readMs);
+        }
+    }
+
+    @Test
+    void ofAFloodLittleMoreIsReadThanTwiceWhatIsSavedAndTheRestIsShedAtOnce() {
+        capacity = 20;
+        Sender flood = sender(1_000);
+        Sender modest = sender(15);
+        run(1_000);
+        assertThat(flood.read).as("in its first second").isLessThan(80);
+        assertThat(flood.waitsMs).allMatch(ms -> ms < 700);
+        run(1_000);
+        flood.resetCounts();
+        run(10_000);
+
+        assertThat(flood.saved).isGreaterThan(190);
+        assertThat(flood.read).as("of 10,000").isLessThan(800);
+        assertThat(flood.waitsMs).hasSize(flood.offered).allMatch(ms -> ms <= 10);
+        assertThat(modest.shed).isZero();
+        assertThat(modest.waitsMs).allMatch(ms -> ms <= 100);
+    }
+
+    /** As on a starved core, or behind a narrow link. */
+    @Test
+    void aFloodWhoseAnswersAreSlowIsReadNoFasterThanTheyShowToBeUseful() {
+        capacity = 2;
+        answerMs = 1_500;
+        Sender flood = sender(200);
+        run(5_000);
+        flood.resetCounts();
+        run(10_000);
+
+        assertThat(flood.read).isBetween(15, 55);
+    }
+
+    @Test
+    void aSenderWithinTheFixedWindowIsHeldBackTooOnceSlowAnswersRefuseMostOfIt() {
+        capacity = 0.1;
+        answerMs = 1_500;
+        Sender sender = sender(6);
+        run(5_000);
+        sender.resetCounts();
+        run(10_000);
+
+        assertThat(sender.read).isBetween(10, 20);
+    }
+
+    /** Earlier gateways latched shut, since what they refused kept them from learning that there was room. */
+    @ParameterizedTest
+    @ValueSource(longs = {50, 300, 1_500})
+    void aSendersUsualLoadIsReadAgainAfterItsFloodHoweverSlowTheAnswers(long ms) {
+        answerMs = ms;
+        capacity = 1;
+        Sender sender = sender(500);
+        run(5_000);
+        capacity = Double.POSITIVE_INFINITY;
+        sender.bodiesASecond = ms > 1_000 ? 4 : 15;
+        run(2_000);
+        sender.resetCounts();
+        run(10_000);
+
+        assertThat(sender.shed).isZero();
+    }
+
+    @Test
+    void aBurstOfManyWindowsIsAbsorbedIfTheWorkersKeepUp() {
+        answerMs = 50;
+        Sender flush = sender(0);
+        LongStream.range(0, 200).forEach(_ -> flush.send());
+        run(1_000);
+
+        assertThat(flush.read).isEqualTo(200);
+    }
+
+    /** Each body has rows for that shard, so none is answered. */
+    @Test
+    void aShardWithNoWorkerDoesNotSlowASteadySenderEvenIfItSpeedsUpByHalf() {
+        Sender sender = sender(100);
+        run(5_000);
+        sender.resetCounts();
+        answerMs = 60_000;
+        sender.bodiesASecond = 150;
+        run(20_000);
+
+        assertThat(sender.shed).isZero();
+    }
+
+    @Test
+    void roundsStayShortAndEveryBodyIsReceivedAtFourTimesWhatTheLoopCanReceive() {
+        readMs = shedMs = 20;
+        Sender flood = sender(200);
+        Sender modest = sender(2);
+        run(10_000);
+        assertThat(longestRoundMs).isLessThanOrEqualTo(4 * readMs);
+        assertThat(modest.shed).isZero();
+        assertThat(modest.waitsMs).allMatch(ms -> ms <= 100);
+        List<Long> lateInTheFlood = flood.waitsMs.subList(100, 400);
+        assertThat(lateInTheFlood).filteredOn(ms -> ms <= 100).hasSize(225);
+        assertThat(lateInTheFlood).as("the oldest").filteredOn(ms -> ms > 1_000).hasSize(75);
+
+        flood.bodiesASecond = 0;
+        run(40_000);
+        assertThat(flood.read + flood.shed).isEqualTo(flood.offered);
+    }
+
+    /** Reading it all would take twice the loop's time, though the workers have room. */
+    @Test
+    void aLoopThatCannotReadAFloodShedsEnoughToAnswerInTime() {
+        readMs = 10;
+        shedMs = 1;
+        Sender flood = sender(200);
+        run(20_000);
+
+        assertThat(flood.read).isGreaterThan(1_000);
+        assertThat(flood.waitsMs).allMatch(ms -> ms < 750);
+    }
+
+    @Test
+    void aSenderOfManySmallBodiesKeepsItsShareOfALoopThatIsBehind() {
+        readMs = shedMs = 2;
+        sender(2_000);
+        Sender modest = sender(300);
+        modest.bytes = 2_000;
+        run(10_000);
+
+        assertThat(modest.shed).isZero();
+        assertThat(modest.waitsMs).allMatch(ms -> ms <= 100);
+    }
+
+    @Test
+    void requestsThatAreOverUseNoTurns() {
+        Sender sender = sender(0);
+        LongStream.range(0, 2).forEach(_ -> sender.send());
+        run(1);
+        LongStream.range(0, 100).forEach(_ -> queues.add(sender.id, BODY_BYTES, () -> true, _ -> sender.shed++));
+        sender.send();
+        run(1);
+
+        assertThat(sender.read).isEqualTo(3);
+        assertThat(sender.shed).isZero();
+    }
+
+    @Test
+    void aPauseOfTheProcessGivesUpNothingAndCountsForLittle() {
+        answerMs = 20;
+        Sender sender = sender(0);
+        LongStream.range(0, 12).forEach(_ -> sender.send());
+        run(1);
+        nowMs += 10_000;
+        run(1_000);
+
+        assertThat(sender.read).isEqualTo(12);
+        assertThat(sender.waitsMs).allMatch(ms -> ms < 250);
+    }
+
+    private Sender sender(int bodiesASecond) {
+        var sender = new Sender();
+        sender.bodiesASecond = bodiesASecond;
+        senders.add(sender);
+        return sender;
+    }
+
+    private void after(Runnable task, long delayMs) {
+        events.add(new Event(nowMs + delayMs, scheduled++, task));
+    }
+
+    /** The loop looks at its sockets, and then runs the tasks that were due. */
+    private void run(long ms) {
+        for (long endMs = nowMs + ms; nowMs < endMs; ) {
+            long fromMs = nowMs;
+            for (int ready = sockets.size(); ready > 0; ready--) {
+                sockets.remove().run();
+            }
+            var due = new ArrayList<Event>();
+            while (!events.isEmpty() && events.element().atMs() <= nowMs) {
+                due.add(events.remove());
+            }
+            due.forEach(event -> event.action().run());
+            longestRoundMs = Math.max(longestRoundMs, nowMs - fromMs);
+            pass(nowMs == fromMs ? 1 : 0);
+        }
+    }
+
+    private void pass(long ms) {
+        for (long left = ms; left > 0; left--) {
+            nowMs++;
+            awake.tick();
+            for (Sender sender : senders) {
+                long due = nowMs * sender.bodiesASecond / 1_000 - (nowMs - 1) * sender.bodiesASecond / 1_000;
+                LongStream.range(0, due).forEach(_ -> sender.send());
+            }
+        }
+    }
+}
