@@ -25,6 +25,21 @@ If that commit's shard has no quorum, the choice is between hiding a live shard'
 
 After these, 600 seeds of each of the three scenes pass. `AlertPictureTest` runs 12, or more with `-Dseeds=`.
 
+**On real nodes.** Three senders raised ten alerts a second, half as calls and half as beacons' reports. One officer listed and acknowledged, and eight streams resumed from node to node.
+All the processes shared three cores of a busy machine, so the times, from the first send to a stream's cursor, are upper bounds. Each is one run.
+
+| cluster | phase | p50 | p99 |
+| --- | --- | --- | --- |
+| 3 nodes, 10,000 observations a second | calm | 71 ms | 339 ms |
+| | a node killed | 75 ms | 152 ms |
+| | it returns | 74 ms | 1.6 s |
+| | a node paused for 8 s; the senders wait 2 s for it | 69 ms | 2.2 s |
+| 7 nodes, no other traffic | calm | 286 ms | 469 ms |
+| | two of seven shards without a majority; only 4 alerts, as the senders then waited on those shards | 2.5 s | 2.6 s |
+
+Each of the 875 casualties had one alert, every stream had every version once and in order, no list was older than a stream or an acknowledgement, and the two dead shards were named.
+The first run showed a fault in the deciding half instead: during a shard's repair, every record gave each open alert a new version, and a stream had 200,000 lines for 335 alerts. The streams fell up to 50 s behind, but kept their order.
+
 **Feeds.** They used to renew a late signal as an observation of the present, and to offer a call every 2 s until it had a track, for 15 minutes and from memory. Now that the cluster stores a call for good, a feed posts it until it is answered once, from a file.
 Its decoders still put a call at the craft's last position and mark later ones, because `decode` and `track` have no cluster to do that.
 

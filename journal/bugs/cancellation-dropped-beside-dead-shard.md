@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent record of requests
-- Test: `CallsTest.aCancellationIsNotConfirmedWhileItsTrackMayBeOnAShardThatIsDown`
+- Test: `AlertDeskTest.aCancellationReachesAShardThatDidNotAnswerForIt`
 
 The node read a picture that lacked the shard, found no track, and answered `over`. It now takes what it can of the batch, and answers 503 if a cancellation found no track while a shard was missing.
 

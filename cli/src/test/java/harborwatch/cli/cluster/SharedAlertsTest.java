@@ -80,8 +80,11 @@ final class SharedAlertsTest {
         streamed.stream()
                 .collect(Collectors.groupingBy(
                         PublishedAlert::alert, Collectors.mapping(PublishedAlert::version, Collectors.toList())))
-                .forEach((_, versions) ->
-                        assertThat(versions).startsWith(1L).isSorted().doesNotHaveDuplicates());
+                .forEach((_, versions) -> assertThat(versions)
+                        .startsWith(1L)
+                        .isSorted()
+                        .doesNotHaveDuplicates()
+                        .hasSizeLessThan(8));
 
         ClusterFolder fresh = create("fresh", 1);
         try (var cluster = new LocalCluster(fresh, _ -> {})) {
