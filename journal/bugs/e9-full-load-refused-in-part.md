@@ -3,7 +3,7 @@
 - State: open
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `ShortOfTimeTest.aTakeoverAsAStormBeginsCostsNoReport`
+- Test: none but the case `whole-brief`, since its model now passes
 
 Three runs left 0.59, 0 and 0.21% unsaved, where the aim is 0.1. The node is killed as the storm's flush begins, so the two that are left are probably short of time for some seconds. It was not traced.
 

@@ -5,6 +5,7 @@ import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Backups;
 import harborwatch.history.History;
 import harborwatch.history.Retention;
+import harborwatch.model.AwakeTime;
 import harborwatch.model.SpareTime;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Gossip;
@@ -51,7 +52,8 @@ record DataPath(
                 names,
                 System::nanoTime,
                 gossip.clock()::bestEstimateMs,
-                SpareTime::waitedNanos);
+                SpareTime::waitedNanos,
+                AwakeTime.ofProcess()::nowMs);
         var picture = new Picture(context, thread("updates"), thread("views"));
         var alerts = new AlertPicture(context, thread("alerts"));
         Executor later = CompletableFuture.delayedExecutor(Picture.NEW_NAME_MS, TimeUnit.MILLISECONDS);

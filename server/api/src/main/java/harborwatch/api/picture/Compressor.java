@@ -2,6 +2,7 @@ package harborwatch.api.picture;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import harborwatch.model.AwakeTime;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +36,7 @@ final class Compressor {
     private static final ThreadLocal<Deflater> DEFLATER =
             ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED, true));
 
-    private record Waiting(long sinceNanos, Runnable task) implements Runnable {
+    private record Waiting(long sinceMs, Runnable task) implements Runnable {
         @Override
         public void run() {
             task.run();
@@ -52,7 +53,7 @@ final class Compressor {
 
     static long lagMs() {
         return THREADS.getQueue().peek() instanceof Waiting oldest
-                ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - oldest.sinceNanos)
+                ? AwakeTime.ofProcess().nowMs() - oldest.sinceMs
                 : 0;
     }
 
@@ -101,7 +102,9 @@ final class Compressor {
     private static CompletableFuture<byte[]> start(List<byte[]> run) {
         SPELL.count(1);
         return CompletableFuture.supplyAsync(
-                        () -> block(run), task -> THREADS.execute(new Waiting(System.nanoTime(), task)))
+                        () -> block(run),
+                        task -> THREADS.execute(
+                                new Waiting(AwakeTime.ofProcess().nowMs(), task)))
                 .whenComplete((_, _) -> SPELL.count(-1));
     }
 

@@ -59,15 +59,15 @@ public final class Loop {
     public void postNews(Runnable task) {
         news.add(task);
         if (need == Need.EACH_COMMIT) {
-            newsSinceMs.compareAndSet(NO_NEWS, nowMs());
+            newsSinceMs.compareAndSet(NO_NEWS, context.awakeMs().getAsLong());
             post(() -> {});
         }
     }
 
-    /** From any thread: for how long news has waited for the work to be done with it. */
+    /** From any thread: for how long news has waited for the work to be done with it, but for pauses of the process. */
     public long lagMs() {
         long sinceMs = Math.min(newsSinceMs.get(), workingSinceMs);
-        return sinceMs == NO_NEWS ? 0 : nowMs() - sinceMs;
+        return sinceMs == NO_NEWS ? 0 : context.awakeMs().getAsLong() - sinceMs;
     }
 
     /** From any thread: runs a task on this one, and the work after it. */

@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
  * @param nanoTime a monotonic clock
  * @param wallTimeMs this node's idea of the time, which no answer's correctness rests on
  * @param waitedNanos a clock that runs only while the calling thread does not
+ * @param awakeMs a clock that stands still while the whole process does
  */
 public record PictureContext(
         LocalShards local,
@@ -23,8 +24,9 @@ public record PictureContext(
         Names names,
         LongSupplier nanoTime,
         LongSupplier wallTimeMs,
-        LongSupplier waitedNanos) {
-    /** For a thread that never waits for a core. */
+        LongSupplier waitedNanos,
+        LongSupplier awakeMs) {
+    /** For a thread that never waits for a core, in a process that never pauses. */
     public PictureContext(
             LocalShards local,
             Peers peers,
@@ -33,6 +35,15 @@ public record PictureContext(
             Names names,
             LongSupplier nanoTime,
             LongSupplier wallTimeMs) {
-        this(local, peers, directory, barrier, names, nanoTime, wallTimeMs, () -> 0);
+        this(
+                local,
+                peers,
+                directory,
+                barrier,
+                names,
+                nanoTime,
+                wallTimeMs,
+                () -> 0,
+                () -> nanoTime.getAsLong() / 1_000_000);
     }
 }

@@ -79,7 +79,6 @@ final class Worker {
     private long tickMs;
     private long progressAtMs;
     private long commitMs;
-    private long lastPublishingLagMs;
 
     Worker(long epoch, ShardConfig config, ShardState state, ReplicatedLog log, ShardContext context) {
         this.epoch = epoch;
@@ -95,7 +94,7 @@ final class Worker {
                 !context.directory().strainedAreas(config.shard()).equals(StrainedAreas.NONE));
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
-        excess = new Excess(context.monotonicMs());
+        excess = new Excess(context.monotonicMs(), state.tracks().size() == 0);
         room = new LogRoom(log);
         stepper = new Stepper(
                 config.shard(),
@@ -376,9 +375,7 @@ final class Worker {
             return List.of();
         }
         long lagMs = publishingLagMs();
-        // One long lag is a pause of the process.
-        boolean isHopeless = Math.min(lagMs, lastPublishingLagMs) > HOPELESS_PUBLISHING_LAG_MS;
-        lastPublishingLagMs = lagMs;
+        boolean isHopeless = lagMs > HOPELESS_PUBLISHING_LAG_MS;
         queue.allow(room.rows());
         List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
         excess.onStep(queue.takenRows(), context.directory().readersLagMs(), context.monotonicMs());

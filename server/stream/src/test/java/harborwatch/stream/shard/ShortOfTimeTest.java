@@ -33,7 +33,6 @@ class ShortOfTimeTest {
 
     /** The successor has room for the storm once its code is compiled. */
     @Test
-    @KnownBug("e9-full-load-refused-in-part")
     void aTakeoverAsAStormBeginsCostsNoReport() {
         List<Feed> coast =
                 List.of(rig.feed(300, 0, 3).at(3_000), rig.feed(300, 0, 3).at(100));
@@ -112,6 +111,38 @@ class ShortOfTimeTest {
         rig.run(3_000);
         rig.resetCounts();
         rig.run(3_000);
+        assertThat(coast.refused()).isZero();
+    }
+
+    /** The node with the readers publishes this part of the load at first, and twice the load after half a minute. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.6})
+    void aNewClusterAcceptsNoMoreThanAColdNodeCanPublishAndAllOnceThatIsWarm(double firstShare) {
+        rig.laterRowsPerBirth = 0;
+        Feed coast = rig.feed(300, 0, 3).at(5_000);
+        double published = 0;
+        for (int tenth = 0; tenth < 400; tenth++) {
+            rig.run(100);
+            double publishedEachMs = 5 * (firstShare + (2 - firstShare) * Math.min(1, tenth / 300.0));
+            published = Math.min((double) coast.saved, published + 100 * publishedEachMs);
+            rig.shard.readersLagMs = Math.round(((double) coast.saved - published) / publishedEachMs);
+            assertThat(rig.shard.readersLagMs).isLessThan(2_500);
+        }
+        rig.resetCounts();
+        rig.run(5_000);
+
+        assertThat(coast.refused()).isZero();
+    }
+
+    @Test
+    void readersThatNeverCatchUpHoldBackANewClusterForAMinuteAtMost() {
+        Feed coast = rig.feed(300, 0, 3).at(1_000);
+        rig.run(3_000);
+        rig.shard.readersLagMs = 10_000;
+        rig.run(75_000);
+        rig.resetCounts();
+        rig.run(5_000);
+
         assertThat(coast.refused()).isZero();
     }
 
