@@ -178,6 +178,7 @@ class TransponderTest {
         });
 
         assertThat(rows().identity(onlyLive())).isEqualTo(Identity.keyOf(NEW_NAME));
+        assertThat(rows().formerly(onlyLive())).isEqualTo(NAME);
         assertThat(desk.unconfirmedRows()).isEmpty();
     }
 

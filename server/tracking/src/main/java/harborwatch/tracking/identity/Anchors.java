@@ -21,6 +21,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 public final class Anchors {
     private static final int MISSES_TO_FADE = 2;
     private static final double CLEAR_M = 160;
+    private static final double LEAVING_MPS = 20;
+    private static final double LONGEST_LEAVING_S = 30;
     private static final double SURELY_STILL = 0.98;
     private static final double SWING_MPS = 0.05;
 
@@ -41,7 +43,9 @@ public final class Anchors {
         if (fix == null || !track.isLive() || fix.speedMps() > Tuning.AT_REST_MPS) {
             return;
         }
-        track.transponder.isHemmedIn = hasNeighbour(track);
+        // A neighbour that has since sailed on may have been the ship itself.
+        track.transponder.isHemmedIn =
+                (track.transponder.isHemmedIn && track.missesInARow > MISSES_TO_FADE) || hasNeighbour(track);
         if (!Identities.restsOnTime(track, tracks.clock.nowMs())) {
             return;
         }
@@ -57,18 +61,19 @@ public final class Anchors {
         }
     }
 
+    /** True if another track is near, or has begun there since the ship's last plot, as the ship's own would if it had left. */
     private boolean hasNeighbour(Track ship) {
-        error.spread(square(CLEAR_M), 0, square(CLEAR_M));
-        IntArrayList slots = tracks.index.near(place.set(ship.latE7, ship.lonE7), tracks.clock.nowMs(), error, 1);
-        Course berth = Course.of(ship);
+        long nowMs = tracks.clock.nowMs();
+        double radiusM = CLEAR_M + LEAVING_MPS * Math.min((nowMs - ship.timeMs) * 1e-3, LONGEST_LEAVING_S);
+        error.spread(square(radiusM), 0, square(radiusM));
+        IntArrayList slots = tracks.index.near(place.set(ship.latE7, ship.lonE7), nowMs, error, 1);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            if (other != null
-                    && other != ship
-                    && other.wasEverLive
-                    && other.isOnScreen()
-                    && berth.distanceTo(other) < CLEAR_M) {
-                return true;
+            if (other != null && other != ship && other.wasEverLive && other.isOnScreen()) {
+                long thenMs = other.birthMs > ship.timeMs ? other.birthMs : other.timeMs;
+                if (Course.of(other).distanceTo(thenMs, ship.latE7, ship.lonE7) < CLEAR_M) {
+                    return true;
+                }
             }
         }
         return false;

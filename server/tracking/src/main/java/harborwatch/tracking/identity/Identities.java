@@ -68,6 +68,7 @@ public final class Identities {
 
     private static final double SAME_VELOCITY_MPS = 5;
 
+    private static final long SAME_SCAN_MS = 5_000;
     private static final long NEIGHBOURS_MS = 20_000;
 
     private Identities() {}
@@ -101,19 +102,24 @@ public final class Identities {
     public static boolean restsOnTime(Track track, long timeMs) {
         return restsAtItsFix(track)
                 && !track.transponder.isHemmedIn
+                // If plots ceased just as a fix stopped the track, that fix's speed may rather be false.
+                && (track.transponder.movesAsSaid
+                        || Math.abs(track.sight.timeMs - track.transponder.heardMs) > SAME_SCAN_MS)
                 && track.speedMps() < Motion.ANCHORED_MPS + 2 * track.errMps
                 && (!track.transponder.isOverdueAt(timeMs)
                         || (track.kind == Kind.VESSEL
                                 && timeMs - track.transponder.heardMs < 1_000 * AT_REST_INTERVAL_S));
     }
 
-    /** True if a transponder places its track far more sharply than a plot with some error can. */
+    /** True if a ship at rest is placed far more sharply by its transponder than it can be by a plot with some error. */
     public static boolean outweighs(Track track, float errorM, long timeMs) {
         Course last = track.transponder.fix;
         return last != null
                 && !track.transponder.isParted
+                && !flies(track.kind, track.identity)
                 && Report.isFarRougher(errorM, last.errM())
-                && (isFresh(track, timeMs) || (last.speedMps() < Tuning.AT_REST_MPS && holdsAt(last, timeMs)));
+                && last.speedMps() < Tuning.AT_REST_MPS
+                && holdsAt(last, timeMs);
     }
 
     public static boolean hadAFixLast(Track track) {

@@ -96,7 +96,7 @@ public final class Relays {
         Transponder own = holder.transponder;
         Course last = own.fix;
         if (last == null
-                || !own.isUnderWayAsSaid
+                || !own.movesAsSaid
                 || fix.signals()
                 || !holder.isOnScreen()
                 || !Identities.isUpToDate(holder, fix)

@@ -2,11 +2,13 @@ package harborwatch.tracking.identity;
 
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
+import harborwatch.model.Succession;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.identity.Transponder.Credit;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Former;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -164,13 +166,19 @@ public final class Rivalry {
         }
         Track renamed = renamedOf(track);
         if (renamed == null) {
+            if (track.formerly != null && track.formerly.key() == own.alias && firstWith(own.alias) != null) {
+                track.formerly = null;
+                changes.touch(track);
+            }
             own.alias = Identity.NONE;
         } else {
             weighUnseen(track, renamed);
             if (credit == Credit.VOID) {
+                changes.successions.add(new Succession(track.id, renamed.id));
                 changes.finish(track, Status.ENDED, 0);
                 return;
             }
+            noteIfContinues(track, renamed);
         }
         if (credit != own.credit) {
             grant(track);
@@ -187,6 +195,16 @@ public final class Rivalry {
                 && own.credit != Credit.SOUND
                 && isFree(track)
                 && nowMs - own.rivalledMs < (own.credit == Credit.CONTESTED ? BRIEFLY_AWAITED_MS : AWAITED_MS);
+    }
+
+    /** It is taken back if the old name is heard again. */
+    private void noteIfContinues(Track track, Track forerunner) {
+        if (track.formerly == null
+                && succeeds(track, forerunner)
+                && forerunner.transponder.isOverdueAt(track.transponder.heardMs)) {
+            track.formerly = Former.of(forerunner, tracks.clock.nowMs());
+            changes.touch(track);
+        }
     }
 
     private void grant(Track track) {

@@ -64,8 +64,8 @@ public final class Transponder {
     /** The last fix's time was in whole seconds. */
     public boolean wasTimeCut;
 
-    /** Its last fix lay where the one before led, so its velocity says which way is astern. */
-    boolean isUnderWayAsSaid;
+    /** Its last fix lay where the one before led, so the velocity that it states is true. */
+    boolean movesAsSaid;
 
     Route route = new Route();
     /** How late a relay passes its fixes on, or zero. */
@@ -98,7 +98,7 @@ public final class Transponder {
             intervalS = (float) Math.max(gapS, keptS);
         }
         if (fix != null && newest.timeMs() - fix.timeMs() > Identities.ECHO_MS / 4) {
-            isUnderWayAsSaid = Route.bearsOut(fix, newest);
+            movesAsSaid = Route.bearsOut(fix, newest);
         }
         heardMs = newest.timeMs();
         spokeMs = Math.max(spokeMs, heardMs);

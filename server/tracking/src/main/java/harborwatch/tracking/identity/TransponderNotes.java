@@ -20,7 +20,7 @@ public final class TransponderNotes implements MemoPiece {
     // The lowest bits hold the credit.
     private static final int CREDIT = 3;
     private static final int CLAIMED = 1 << 2;
-    private static final int UNDER_WAY_AS_SAID = 1 << 3;
+    private static final int MOVES_AS_SAID = 1 << 3;
     private static final int OFF_ITS_TRACK = 1 << 4;
     private static final int TIME_WAS_CUT = 1 << 5;
     private static final int HAS_OPENING = 1 << 6;
@@ -42,7 +42,7 @@ public final class TransponderNotes implements MemoPiece {
         boolean isTroubled =
                 own.spokeMs != own.heardMs || (own.alias | own.stuckMs | own.echoId) != 0 || own.delayS != 0;
         out.putVarint(own.credit.ordinal()
-                | (own.isUnderWayAsSaid ? UNDER_WAY_AS_SAID : 0)
+                | (own.movesAsSaid ? MOVES_AS_SAID : 0)
                 | (own.hasFitted ? 0 : OFF_ITS_TRACK)
                 | (own.wasTimeCut ? TIME_WAS_CUT : 0)
                 | (own.opening == null ? 0 : HAS_OPENING)
@@ -75,7 +75,7 @@ public final class TransponderNotes implements MemoPiece {
         track.claimTimeMs = (flags & CLAIMED) == 0 ? 0 : in.getVarint();
         Transponder own = track.transponder;
         own.credit = CREDITS[flags & CREDIT];
-        own.isUnderWayAsSaid = (flags & UNDER_WAY_AS_SAID) != 0;
+        own.movesAsSaid = (flags & MOVES_AS_SAID) != 0;
         own.hasFitted = (flags & OFF_ITS_TRACK) == 0;
         own.wasTimeCut = (flags & TIME_WAS_CUT) != 0;
         own.isShared = (flags & SHARED) != 0;

@@ -265,7 +265,8 @@ public final class Report {
     public boolean addsNothingTo(Track track) {
         return isCoarse()
                 && !(track.isFlying() && errorM < COARSEST_ALOFT_M)
-                && ((isFarRougherThan(track.lastErrorM) && timeMs - track.timeMs < SHARP_FOR_MS)
+                && ((isFarRougherThan(track.lastErrorM)
+                                && (timeMs - track.timeMs < SHARP_FOR_MS || Identities.isFresh(track, timeMs)))
                         || Identities.outweighs(track, errorM, timeMs));
     }
 
