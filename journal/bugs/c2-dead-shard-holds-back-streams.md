@@ -5,26 +5,24 @@
 - Found by: a review of the documents
 - Test: `UpdateStreamTest.aShardThatIsLostWithItsLastHandoffsHoldsUpNoOther`, `LostShardStreamTest`
 
-It takes five or more nodes, and the loss of every replica that knew of one shard's last commits before the stream has read them. Nothing is lost or
-wrong meanwhile. Views, partial snapshots, search and corrections go on. So does [a new stream](c2-new-stream-refused-beside-dead-shard.md), or one that is
-resumed with the other `shards`.
+It took five or more nodes, and the loss of every replica that knew of one shard's last commits before the stream had read them. A stream gives a track's
+versions in order, so a receiver's commits waited for the sender's, and in time every shard's waited for the receiver's.
 
-A stream gives a track's versions in order, so a receiver's commits wait for the sender's. These cures were thought through, and none was built:
-
-| cure | what stands in the way |
+| cure | verdict |
 | --- | --- |
-| Go on, and drop the sender's older rows when they come | Their reports would never be listed. |
+| Go on, and drop the sender's older rows when they come | Their reports would never be listed, or would need a new kind of line, which released clients skip or fail on. |
 | A transfer carries the sender's latest rows | A reader may be any way behind, and all the sender's replicas may be gone. |
 | Send a track only once every replica knows of its release | One replica that is down would stop all handoffs. |
-| Hold back only the tracks that crossed | A record must name the tracks that it adopts, and a cursor must hold those ids and a second place to replay them from. The replay needs its own encoding, under epochs that do not go down. |
+| **Hold back only the tracks that crossed** | Built. Every line is still an ordinary update, given once. |
 
-The crossing tracks themselves must wait in any case, since their earlier versions are yet to be listed.
+**The fix.** A record's ledger names the tracks that it adopts, and from where. When a stream has waited a second for a silent shard, its `Bypass` reads on
+ahead and gives every row but those tracks'. The ordinary merge stays where it was. When the shard is back, the merge comes to the same commits, and gives only
+the rows that were held. The cursor has both places and the held ids, so the stream resumes on any node at any stage.
 
-**The last cure is not complete either.** Say that a shard adopts a track in one epoch, and then gets a new worker. The track's update must wait for the lost commits. The
-shard's later updates must wait for that one, since an epoch never goes down in a stream. Giving it under the new epoch would name the wrong worker, and differ from other streams.
-The nodes that take a shard's majority with them mostly had other shards' workers too, so this is the usual case. Only more copies of the lost commits can help it.
+This cure had been put aside because the receiver may get a new worker meanwhile, and an epoch must not go down in a stream. A held row is now given under the
+newest epoch that its shard has had in that stream. The row was committed before that worker began, and is part of the state that it took over, so no
+deposed worker speaks. But two streams can name different epochs for that version.
 
-A simpler form was written: the record names its arrivals, the cursor lists up to 500 held tracks with their first versions, and a resumed stream reads the logs again for them.
-It was never compiled or run, for lack of time, and is not in the project. It would free only the shards that keep their workers.
-
-Sending a track only once every replica that answers knows of its release was weighed too. It narrows a window of milliseconds, and makes each handoff wait for the slowest replica.
+**What is left.** The cursor holds 200 ids, so that it fits an address. A commit that would bring more, as from a move of cells, still waits, and so does one that
+0.9.0 wrote. The held rows are read again from the logs, so after an outage longer than those reach back, the stream gets 410, as it did before.
+This was tested on simulated nodes, and not on real processes.

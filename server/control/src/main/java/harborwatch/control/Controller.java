@@ -18,6 +18,7 @@ import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -305,7 +306,10 @@ public final class Controller implements LogMachine {
             if (nowMs - spreadAtMs >= SPREAD_EVERY_MS) {
                 spreadAtMs = nowMs;
                 Health health = context.health().get();
-                var handovers = WorkerSpread.plan(next, health, probation.review(health, nowMs));
+                var barred = new HashSet<>(probation.review(health, nowMs));
+                barred.addAll(Placer.awaitingShards(
+                        state.topology(), health, context.policy().apply(next)));
+                var handovers = WorkerSpread.plan(next, health, barred);
                 probation.expect(handovers);
                 handovers.forEach(context.workers()::handOver);
             }

@@ -14,6 +14,7 @@ import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.Levels;
 import harborwatch.node.config.NodeConfig;
+import harborwatch.node.config.NodeFile;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.Heartbeat.Condition;
@@ -286,7 +287,10 @@ public final class Node implements Closeable {
     private void startTimers(RemoteWorkers workers) {
         timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
         var starvation = new Starvation(ThisProcess.gauges(data.shards()::waitedMs));
-        timers.every(Starvation.REVIEW_EVERY_MS, "starvation", () -> gossip.noteCores(starvation.review()));
+        // Crowded nodes starve each other, and none would do better with another's work.
+        if (!Boolean.getBoolean(NodeFile.CROWDED_PROPERTY)) {
+            timers.every(Starvation.REVIEW_EVERY_MS, "starvation", () -> gossip.reviewCores(starvation));
+        }
         data.router()
                 .onPollWanted(
                         timers.onDemand(Router.POLL_INTERVAL_MS, "router", data.router()::poll),

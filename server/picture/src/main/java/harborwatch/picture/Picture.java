@@ -3,6 +3,7 @@ package harborwatch.picture;
 import harborwatch.model.Bbox;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Loop;
+import harborwatch.picture.follow.NewsUnderWay;
 import harborwatch.picture.follow.Relay;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.PictureException;
@@ -41,8 +42,9 @@ public final class Picture implements CommitListener {
      * delays the update stream. A simulation passes its one event queue twice.
      */
     public Picture(PictureContext context, Executor updatesThread, Executor viewsThread) {
-        updateFeeds = new Feeds(new Loop(context, updatesThread));
-        viewFeeds = new Feeds(new Loop(context, viewsThread));
+        var news = new NewsUnderWay();
+        updateFeeds = new Feeds(new Loop(context, updatesThread), news);
+        viewFeeds = new Feeds(new Loop(context, viewsThread), news);
         updates = new UpdateStreams(updateFeeds);
         views = new Views(viewFeeds);
         var relay = new Relay(updateFeeds, viewFeeds);

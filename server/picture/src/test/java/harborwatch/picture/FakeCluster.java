@@ -155,6 +155,10 @@ final class FakeCluster implements Directory {
 
         final Set<Integer> askedAbout = new HashSet<>();
         final List<Integer> barriers = new ArrayList<>();
+        long answeredBytes;
+        /** Whether its replicas say that their commits are on their way. */
+        boolean isFed;
+
         boolean isCutOff;
         boolean isFrozen;
         long logStartsAtIndex;
@@ -214,6 +218,11 @@ final class FakeCluster implements Directory {
         }
 
         @Override
+        public boolean isFed(int shard) {
+            return isFed;
+        }
+
+        @Override
         public int self() {
             return id;
         }
@@ -222,6 +231,7 @@ final class FakeCluster implements Directory {
         public CompletableFuture<ByteBuffer> request(int to, String channel, ByteBuffer request, long timeoutMs) {
             askedAbout.add((int) request.get(2));
             var result = new CompletableFuture<ByteBuffer>();
+            var _ = result.thenAccept(reply -> answeredBytes += reply.remaining());
             after(timeoutMs, () -> result.completeExceptionally(new TimeoutException()));
             if (to == id || !(isCutOff || node(to).isCutOff)) {
                 after(random.nextInt(5), () -> {

@@ -527,6 +527,52 @@ class UpdateStreamTest {
     }
 
     @Test
+    void aCursorTellsOfOneShardThatReachesItsNodeLate() {
+        cluster.world.handsOver = false;
+        client.open(cluster.node(1));
+        cluster.run(1_000);
+        assertThat(Objects.requireNonNull(client.cursor).logTime()).isGreaterThan(cluster.nowMs - 200);
+
+        List.of(1, 2, 3).forEach(node -> cluster.node(node).lags.put(2, 60));
+        cluster.run(4_000);
+
+        assertThat(Objects.requireNonNull(client.cursor).logTime()).isLessThan(cluster.nowMs - 1_400);
+    }
+
+    @Test
+    void aNodeAsksForNoCommitThatALeaderIsSendingIt() {
+        cluster.world.handsOver = false;
+        client.open(cluster.node(1));
+        cluster.run(1_000);
+        long from = cluster.world.observations();
+
+        cluster.node(1).isFed = true;
+        cluster.node(1).answeredBytes = 0;
+        List.of(0, 1, 2, 3).forEach(shard -> cluster.node(1).lags.put(shard, 120));
+        cluster.run(8_000);
+
+        assertThat(cluster.node(1).answeredBytes).as("only empty answers").isLessThan(1_000);
+        cluster.node(1).lags.clear();
+        assertHasAllFrom(from);
+    }
+
+    @Test
+    void aNodeWithoutReplicasFetchesEachCommitOnceForItsStreamsAndItsViews() {
+        client.open(cluster.node(4));
+        cluster.run(1_000);
+        long start = cluster.node(4).answeredBytes;
+        cluster.run(5_000);
+        long forStreams = cluster.node(4).answeredBytes - start;
+
+        var _ = new Screen(cluster.node(4), new ViewQuery(Bbox.WORLD, true, true));
+        cluster.run(1_000);
+        start = cluster.node(4).answeredBytes;
+        cluster.run(5_000);
+
+        assertThat(cluster.node(4).answeredBytes - start).isLessThan(forStreams * 5 / 4);
+    }
+
+    @Test
     void onlyACursorsOwnTextParses() {
         var cursor = new Cursor(true, new TreeMap<>(Map.of(0, LogPosition.START, 1, new LogPosition(9_000, 8_000))));
         String text = cursor.text();

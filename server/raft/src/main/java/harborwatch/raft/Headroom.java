@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * How many bytes a leader may append now, and still have them confirmed in time by a majority's links and disks.
  *
- * <p>One slow follower holds nothing back. But where the majority's own links are full, the other followers count too.
+ * <p>One slow follower holds nothing back. But where the majority's own links are full, or nearly, the other followers count too.
  * Otherwise each node would fall behind in some log, and no reader would be served in time.
  */
 final class Headroom {
@@ -71,18 +71,15 @@ final class Headroom {
         Replication last = bestFirst.get(needed - 1);
         // With two records under way, the link does not idle while the next is made.
         long room = Math.min(last.roomBytes(), last.window.bytes() / 2);
-        if (areLinksFull(needed + 1, nowMs)) {
-            for (Replication other : bestFirst.subList(needed, bestFirst.size())) {
-                room = Math.min(room, leftBy(other, nowMs));
+        boolean areFull = areLinksFull(needed + 1, nowMs);
+        for (Replication other : bestFirst.subList(needed, bestFirst.size())) {
+            boolean isNear = other.matched() >= newestOldIndex;
+            if (isNear && (areFull || (last.window.isBusy() && other.window.wasFull(nowMs)))) {
+                room = Math.min(room, other.roomBytes() + other.window.bytes() / 2);
+            } else if (areFull && Math.floorMod(nowMs, REST_EVERY_MS) < REST_MS) {
+                room = Math.min(room, 0);
             }
         }
         return room;
-    }
-
-    private long leftBy(Replication follower, long nowMs) {
-        if (follower.matched() >= newestOldIndex) {
-            return follower.roomBytes() + follower.window.bytes() / 2;
-        }
-        return Math.floorMod(nowMs, REST_EVERY_MS) < REST_MS ? 0 : Long.MAX_VALUE;
     }
 }

@@ -67,6 +67,10 @@ final class SendWindow {
         busyShare += ((isCarrying ? 1 : 0) - busyShare) / LOOKS_REMEMBERED;
     }
 
+    boolean isBusy() {
+        return busyShare >= 0.5;
+    }
+
     void onSent(long lastIndex, long bytes, long nowMs) {
         underWay.add(new Sent(lastIndex, bytes, nowMs, confirmedBytes));
         underWayBytes += bytes;
@@ -85,7 +89,7 @@ final class SendWindow {
     }
 
     private void learn(long bytes, long tookMs, long nowMs) {
-        boolean isBusy = busyShare >= 0.5;
+        boolean isBusy = isBusy();
         if (tookMs < bestMs && !(isBusy && bestMs == UNKNOWN)) {
             bestMs = Math.min(tookMs, LONGEST_BEST_MS);
         } else if (!isBusy && tookMs > budgetMs() && carriedBytes <= 2 * LEAST_BYTES) {

@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.stream.cluster.Directory.Leader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Promise 3 where the links between nodes are the limit. {@code -Dseed=N} tries other traffic. */
+// Each of these clusters takes a good part of the heap.
+@Isolated
+@Execution(ExecutionMode.SAME_THREAD)
 class NarrowLinkTest {
     private static final long SEED = Long.getLong("seed", 1);
     private static final long PROMISED_MS = 3_000;

@@ -102,7 +102,7 @@ final class NodeProcess implements Directory, LocalShards {
         });
         var starvation = new Starvation(
                 new Starvation.Gauges(this::nowMs, () -> waitedMs, () -> 0, () -> cluster.host(node).slowdown));
-        every(Starvation.REVIEW_EVERY_MS, () -> gossip.noteCores(starvation.review()));
+        every(Starvation.REVIEW_EVERY_MS, () -> gossip.reviewCores(starvation));
         router.onPollWanted(this::pollRouterSoon, this::pollRouterSoon);
         every(Picture.POLL_INTERVAL_MS * 2, picture::poll);
     }

@@ -54,6 +54,19 @@ class SlowNodeTest {
     }
 
     @Test
+    void workReturnsToAStarvedNodeOnceTheOthersAreNoBetterOff() {
+        var sites = new Sites(SEED, "abc", 2, OBJECTS);
+        sites.cluster.host(3).slowdown = 4;
+        sites.runFor(3_000);
+        assertThat(sites.workersOn(3)).isZero();
+
+        sites.cluster.hosts.forEach(host -> host.slowdown = 4);
+        sites.runFor(40_000);
+
+        assertThat(sites.workersOn(3)).isPositive();
+    }
+
+    @Test
     void aFarNodeKeepsItsWorkWhenAnotherSiteIsLost() {
         var sites = new Sites(SEED, "aacbb", 60, OBJECTS);
 

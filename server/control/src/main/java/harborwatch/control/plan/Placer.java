@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -104,14 +105,30 @@ public final class Placer {
         }
     }
 
+    /**
+     * The nodes that are about to lead new shards, whose cells come to them a slice at a time. Handing them a loaded worker
+     * meanwhile would stall its shard on a cold node, and again when it was handed back.
+     */
+    public static Set<Integer> awaitingShards(Topology topology, Health health, Policy policy) {
+        Set<Integer> nodes =
+                Set.copyOf(firstLeadersOfMissingGroups(topology, policy).values());
+        return nodes.stream().anyMatch(health.downForMs()::containsKey) ? Set.of() : nodes;
+    }
+
     /** A new group's first replica is its first leader, so the newest nodes lead the newest shards. */
-    private void addGroups() {
+    private static Map<Integer, Integer> firstLeadersOfMissingGroups(Topology topology, Policy policy) {
         List<Integer> active = topology.nodesThatAre(Standing.ACTIVE);
         var firsts = new TreeMap<Integer, Integer>();
         int end = policy.shardsPerNode() * active.size();
         for (int group = Topology.CONTROLLER + topology.groups().size(); group < end; group++) {
             firsts.put(group, active.get(Math.max(group, 0) / policy.shardsPerNode()));
         }
+        return firsts;
+    }
+
+    private void addGroups() {
+        List<Integer> active = topology.nodesThatAre(Standing.ACTIVE);
+        Map<Integer, Integer> firsts = firstLeadersOfMissingGroups(topology, policy);
         if (!firsts.values().stream().allMatch(health::isUp)
                 || active.stream().filter(health::isUp).count() < wanted(Topology.CONTROLLER)
                 || !firsts.keySet().stream()

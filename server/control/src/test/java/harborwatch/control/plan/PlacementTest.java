@@ -63,6 +63,24 @@ final class PlacementTest {
     }
 
     @Test
+    void newNodesGetNoLoadedWorkersWhileTheirOwnShardsAreStillToCome() {
+        var cluster = new FakeCluster(3, 3);
+        List.of(4, 5).forEach(node -> cluster.topology = cluster.topology.with(cluster.member(node)));
+        assertThat(Placer.awaitingShards(cluster.topology, cluster.health(), FakeCluster.POLICY))
+                .containsExactlyInAnyOrder(4, 5);
+
+        cluster.down.add(5);
+        assertThat(Placer.awaitingShards(cluster.topology, cluster.health(), FakeCluster.POLICY))
+                .as("no shard comes until both are up")
+                .isEmpty();
+
+        cluster.down.clear();
+        cluster.settle();
+        assertThat(Placer.awaitingShards(cluster.topology, cluster.health(), FakeCluster.POLICY))
+                .isEmpty();
+    }
+
+    @Test
     void aNodeThatJoinsOneZoneOfThreeSharesThatZonesCopies() {
         var cluster = new FakeCluster(3, 3);
         ask(cluster, new Request.Join(cluster.member(4), 0));

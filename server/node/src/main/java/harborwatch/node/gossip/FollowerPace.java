@@ -108,6 +108,7 @@ public final class FollowerPace {
     private double busiest;
     private long busiestAtMs = LONG_AGO;
     private long reviewedAtMs;
+    private long fedAtMs = LONG_AGO;
     private long calmAtMs = LONG_AGO;
     private long strainedAtMs = LONG_AGO;
 
@@ -144,6 +145,7 @@ public final class FollowerPace {
      */
     synchronized Verdicts review(long nowMs, IntPredicate isStarved, boolean isFed) {
         reviewedAtMs = nowMs;
+        fedAtMs = isFed ? nowMs : fedAtMs;
         followers.values().forEach(follower -> follower.advanceTo(nowMs));
         followers.values().removeIf(follower -> nowMs - follower.appendedAtMs > FORGET_AFTER_MS);
         List<Follower> timed = followers.values().stream()
@@ -167,7 +169,8 @@ public final class FollowerPace {
         followers.forEach((node, follower) -> {
             boolean isJudged = nowMs - follower.judgedAtMs <= FORGET_AFTER_MS;
             follower.slow &= isJudged;
-            follower.starved = isStarved.test(node) && (follower.starved || isFed);
+            follower.starved =
+                    isStarved.test(node) && (isFed || (follower.starved && nowMs - fedAtMs < RECOVERED_AFTER_MS));
             if (follower.slow || follower.starved) {
                 slow.add(node);
             } else if (isJudged || wasStrained(nowMs)) {

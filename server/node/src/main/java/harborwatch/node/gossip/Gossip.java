@@ -124,8 +124,9 @@ public final class Gossip {
         condition = now;
     }
 
-    public void noteCores(Starvation.State now) {
-        cores = now;
+    /** Blocks, as {@link Starvation#review} does. */
+    public void reviewCores(Starvation starvation) {
+        cores = starvation.review(accusers.stream().anyMatch(node -> node != peers.self() && isStarved(node)));
     }
 
     /** Due before each beat. One long lag is a pause of the process. */

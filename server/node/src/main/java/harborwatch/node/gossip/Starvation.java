@@ -52,8 +52,12 @@ public final class Starvation {
         reviewedAtMs = gauges.monotonicMs.getAsLong();
     }
 
-    /** Can take a good part of a second, so it needs a thread of its own. */
-    public State review() {
+    /**
+     * Can take a good part of a second, so it needs a thread of its own.
+     *
+     * @param isAnotherStarved it may share its cores with this node, which then does no better
+     */
+    public State review(boolean isAnotherStarved) {
         long nowMs = gauges.monotonicMs.getAsLong();
         long waited = gauges.waitedMs.getAsLong();
         long used = gauges.usedMs.getAsLong();
@@ -65,9 +69,9 @@ public final class Starvation {
         waitedMs = waited;
         usedMs = used;
 
-        boolean isTimed = isSuspect || starvedReviews > 0 || state == State.STARVED;
-        double slowdown = isTimed ? slowdown(usedShare) : 0;
-        starvedReviews = slowdown >= STARVED_FROM ? starvedReviews + 1 : 0;
+        boolean mayStarve = isSuspect || starvedReviews > 0 || state == State.STARVED;
+        double slowdown = mayStarve || isAnotherStarved ? slowdown(usedShare) : 0;
+        starvedReviews = mayStarve && slowdown >= STARVED_FROM ? starvedReviews + 1 : 0;
         pressedAtMs = slowdown >= PRESSED_FROM ? nowMs : pressedAtMs;
         if (starvedReviews >= REVIEWS_TO_STARVE
                 || (state == State.STARVED && nowMs - pressedAtMs < RECOVERED_AFTER_MS)) {

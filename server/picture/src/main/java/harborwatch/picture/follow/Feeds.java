@@ -72,13 +72,15 @@ public final class Feeds {
     }
 
     private final Loop loop;
+    private final NewsUnderWay news;
     private final List<Feed> feeds = new ArrayList<>();
     private long commitAtAwakeMs = LONG_AGO;
     private long answerAtAwakeMs = LONG_AGO;
     private long newestLogTime;
     private volatile long latenessMs;
 
-    public Feeds(Loop loop) {
+    public Feeds(Loop loop, NewsUnderWay news) {
+        this.news = news;
         this.loop = loop;
     }
 
@@ -235,9 +237,9 @@ public final class Feeds {
         }
         feed.askAtMs = Long.MAX_VALUE;
         var question = new Question(Question.Type.NEWS, shard, waits ? NO_NEWS_WANTED : feed.tail.sequence());
+        int node = others.get(Math.floorMod(feed.fruitlessAsks, others.size()));
         loop.when(
-                ask(others.get(Math.floorMod(feed.fruitlessAsks, others.size())), question)
-                        .thenApply(Page::decode),
+                news.after(shard, question.after(), () -> ask(node, question).thenApply(Page::decode)),
                 page -> {
                     answerAtAwakeMs = loop.awakeMs();
                     page.commits(shard, page.follows()).forEach(this::add);

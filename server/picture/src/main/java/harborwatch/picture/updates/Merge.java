@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * therefore rise across handoffs. Nothing else is waited for, and a shard that is lost has a {@link Bypass}, so it holds up no other.
  */
 final class Merge {
+    private static final long TOLD_LATENESS_MS = 700;
+
     private record Doubtful(LogPosition before, Commit commit) {}
 
     private final Feeds feeds;
@@ -91,6 +93,14 @@ final class Merge {
                 this::reached);
     }
 
+    /** If some shards reach this node late, the others' commits must not hide that from a reader who could move. */
+    private long toldLogTime() {
+        long lateMs = feeds.latenessMs();
+        return lateMs < TOLD_LATENESS_MS
+                ? logTime
+                : Math.min(logTime, feeds.loop().context().wallTimeMs().getAsLong() - lateMs);
+    }
+
     /** Takes in the shards that were silent. Others may have seen their doubtful records, so only the newest versions are given. */
     private @Nullable Batch join() {
         for (int shard : List.copyOf(joinTimes.keySet())) {
@@ -110,7 +120,7 @@ final class Merge {
     Cursor cursor() {
         var positions = new TreeMap<Integer, LogPosition>();
         readers.values().forEach(reader -> positions.put(reader.shard(), positionOf(reader)));
-        var cursor = new Cursor(isWhole, positions, logTime);
+        var cursor = new Cursor(isWhole, positions, toldLogTime());
         cursor.joinTimes().putAll(joinTimes);
         return bypass.addTo(cursor);
     }
