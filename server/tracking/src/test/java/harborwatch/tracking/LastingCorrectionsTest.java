@@ -255,8 +255,46 @@ class LastingCorrectionsTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"is slower", "is too far", "comes later", "has a name"})
+    void anEndedBoatThatHasGoneInAnOutageHidesNoOther(String boat) {
+        endAnEcho(5);
+        desk.failOver(70_000);
+        desk.play(110, 170, second -> {
+            farBoats(second);
+            switch (boat) {
+                case "is slower" -> plot(second, 200, -90 - second);
+                case "is too far" -> plot(second, 200, 5 * second + 100);
+                case "has a name" -> desk.fix("ais", SENT, 200, -5 * (second - 40), 5, 180);
+                default -> {
+                    if (second > 135) {
+                        plot(second, 200, -5 * (second - 100));
+                    }
+                }
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(3);
+    }
+
     @Test
     @KnownBug("correction-lost-when-its-boat-cannot-be-traced")
+    void anEndOutlastsAnOutageInWhichItsBoatTurnsBesideAnother() {
+        endAnEcho(5);
+        desk.play(40, 60, second -> {
+            plot(second, 5 * second, 0);
+            plot(second, 5 * second, 400);
+        });
+        desk.failOver(70_000);
+        desk.play(130, 170, second -> {
+            plot(second, 300, -5 * (second - 60));
+            plot(second, 5 * second, 400);
+        });
+
+        assertThat(desk.liveRows()).noneMatch(row -> desk.missM(row, 300, -540) < 40);
+    }
+
+    @Test
     void anEndOutlastsAnOutageInWhichItsBoatTurns() {
         endAnEcho(5);
 

@@ -23,7 +23,9 @@ public final class Dormancy {
     /** New tracks that are nearer to each other may be one object's. */
     private static final double APART_M = 26;
 
-    /** Fewer plots do not tell an echo from a boat that happens to be passing its place. */
+    /** From a boat's last plot before an outage to its first after, less the outage. */
+ private static final long SOON_AFTER_MS = 15_000;
+ /** Fewer plots do not tell an echo from a boat that happens to be passing its place. */
     static final int HITS_TO_RESUME = 7;
 
     private Dormancy() {}
@@ -73,8 +75,18 @@ public final class Dormancy {
                 && dormant.bars(track)
                 && !track.differsInNatureFrom(dormant)
                 && !Identities.awaitsFix(dormant, track.timeMs)
-                && missM(track, dormant) < reachM
-                && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps);
+                && ((missM(track, dormant) < reachM && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps))
+                        || mayHaveTurned(track, dormant));
+    }
+
+    /** True for a boat that is there as an outage ends, where a lone one at its speed can have got to by turning. */
+    private static boolean mayHaveTurned(Track track, Track dormant) {
+        double slackMps = SAME_VELOCITY_MPS + VELOCITY_ERRORS * Math.hypot(track.errMps, dormant.errMps);
+        double runM = dormant.speedMps() * (track.timeMs - dormant.timeMs) * 1e-3;
+        return dormant.wasAloneInOutage
+                && track.birthMs - dormant.timeMs < dormant.downtimeMs + SOON_AFTER_MS
+                && Math.abs(track.speedMps() - dormant.speedMps()) < slackMps
+                && Course.of(dormant).distanceTo(dormant.timeMs, track.latE7, track.lonE7) < runM + WIDEST_REACH_M;
     }
 
     /** A speed that is within its error would in minutes lead far from an echo that lies still. */

@@ -118,7 +118,7 @@ final class Duplicates {
 
     /** True while a new track is kept off the screen, to see whether it carries on a dormant one. */
     boolean mayResumeDormant(Track track) {
-        return !track.wasEverShown && Dormancy.predecessorOf(track, neighbours(track, 0), tracks) != null;
+        return !track.wasEverShown && Dormancy.predecessorOf(track, neighbours(track, LOST_SEARCH_M), tracks) != null;
     }
 
     /** True if a new track has been merged into a dormant one, or must wait for that to be decided. */
@@ -130,7 +130,7 @@ final class Duplicates {
         if (dormant != null && dormant.isGhost()) {
             edges.sendToMerge(track, dormant);
         } else if (dormant != null) {
-            dormant.wasGivenUp = false;
+            dormant.wasGivenUp = dormant.wasAloneInOutage = false;
             changes.mergeInto(track, dormant, true);
         }
         return dormant != null;

@@ -397,6 +397,11 @@ public final class Lifecycle {
             track.distinctUntilMs = tracing.distinctUntilMs(track);
         });
         tracing.inDoubt().forEach(changes::doubtId);
+        for (Track ended : tracing.endedAndAlone()) {
+            ended.wasAloneInOutage = true;
+            ended.downtimeMs = clock.downtimeOf(ended);
+            lost.add(ended);
+        }
         lost.forEach(this::giveUp);
     }
 

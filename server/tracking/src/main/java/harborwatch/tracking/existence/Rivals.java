@@ -50,19 +50,27 @@ final class Rivals {
     /** True if another ship can have come to where a track's course leads. */
     boolean reach(Track track) {
         track.positionAt(nowMs, place);
-        if (anyReaches(TILING.tileAt(place.latE7, place.lonE7), track)) {
+        if (anyReaches(TILING.tileAt(place.latE7, place.lonE7), track, 0)) {
             return true;
         }
         TILING.cover(place.latE7, place.lonE7, widestM, widestM, tiles);
-        return tiles.longStream().anyMatch(tile -> anyReaches(tile, track));
+        return tiles.longStream().anyMatch(tile -> anyReaches(tile, track, 0));
     }
 
-    private boolean anyReaches(long tile, Track track) {
+    /** True if another ship can have come to any place that a track's own can. */
+    boolean meet(Track track) {
+        place.set(track.latE7, track.lonE7);
+        double ownM = reachM(track);
+        TILING.cover(place.latE7, place.lonE7, widestM + ownM, widestM + ownM, tiles);
+        return tiles.longStream().anyMatch(tile -> anyReaches(tile, track, ownM));
+    }
+
+    private boolean anyReaches(long tile, Track track, double slackM) {
         for (Track other : shipsByTile.getOrDefault(tile, List.of())) {
             if (other != track
                     && gap.between(place.latE7, place.lonE7, other.latE7, other.lonE7)
                                     .length()
-                            < reachM(other)) {
+                            < reachM(other) + slackM) {
                 return true;
             }
         }

@@ -67,6 +67,20 @@ final class Tracing {
         return unseen;
     }
 
+    /** The ended boats that may have turned unseen, far from any other. Call it as {@link #inDoubt}. */
+    List<Track> endedAndAlone() {
+        var ended = new ArrayList<Track>();
+        tracks.forEach(track -> {
+            if (track.removal != null && track.removal.survivorId == 0 && !track.isGhost() && wasDown(track) && goesByPlace(track) && !isAtRest(track) && !track.isFlying() && !Dormancy.holds(track)) {
+                ended.add(track);
+            }
+        });
+        if (!ended.isEmpty()) {
+            ended.removeIf(new Rivals(tracks, clock.nowMs())::meet);
+        }
+        return ended;
+    }
+
     private boolean goesByPlace(Track track) {
         return clock.nowMs() - track.timeMs >= Blindness.UNSEEN_GAPS * track.usualGapMs && isOnlyAPlace(track);
     }

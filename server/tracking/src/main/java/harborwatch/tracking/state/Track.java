@@ -105,7 +105,9 @@ public final class Track extends Vitals {
     /** Set once a report has stated its velocity. */
     public @Nullable StatedVelocity statedVelocity;
 
-    /** Its row says that it is dormant; see {@code Dormancy}. */
+    /** It was suppressed and under way in an outage, and no other ship could come where it could; see {@code Dormancy}. */
+ public boolean wasAloneInOutage;
+ /** Its row says that it is dormant; see {@code Dormancy}. */
     public boolean wasGivenUp;
 
     /** Until when it is not handed on. */
