@@ -124,9 +124,11 @@ public final class Births {
             plot.sensor.strayField.count(plot);
         }
 
-        if (((updater.wasSurprised() || track.isFlying()) && !hadRivals) || (isYoung && plot.isAmongFew())) {
+        if ((track.isFlying() && !hadRivals)
+                || (updater.wasSurprised() && (isYoung || !hadRivals))
+                || (isYoung && plot.isAmongFew())) {
             adoptIfProven(follow(plot), plot, track);
-        } else if (isYoung && (updater.wasSurprised() || !hadRivals)) {
+        } else if (isYoung && !hadRivals) {
             runs.remember(plot).track = track;
         }
     }
@@ -179,7 +181,7 @@ public final class Births {
             kept = before;
         }
         plot.sensor.rhythm.learn(run.periodMs());
-        Foresight.grant(kept, plot.isAmongFew() || run.isOfOneSensor());
+        Foresight.grant(kept, plot, run.isOfOneSensor());
         Gaussian found = run.belief();
         updater.overrule(kept, plot, found.u, found.v, (found.uu + found.vv) / 2);
         Position at = new Position().set(kept.latE7, kept.lonE7).move(found.x, found.y);

@@ -86,8 +86,16 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
         return before != null && (periodMs() > 0 || before.hasRepeat());
     }
 
+    /** One of a flight's plots may go to a ship by chance, but not many. */
     boolean isExplained(Report plot) {
-        return last.isExplained(plot) || (before != null && before.isExplained(plot));
+        int explained = 0;
+        for (Run run = this; run != null; run = run.before) {
+            if (run.last.isSpentFor(plot)) {
+                return true;
+            }
+            explained += run.last.isExplained(plot) ? 1 : 0;
+        }
+        return 3 * explained >= plots;
     }
 
     /** Spends all but its last stray, and returns what goes on from that. */
@@ -120,12 +128,12 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
         return (int) shortestMs;
     }
 
-    long longestGapMs() {
-        return before == null ? 0 : Math.max(last.timeMs - before.last.timeMs, before.longestGapMs());
-    }
-
     boolean isOfOneSensor() {
         return before == null || (before.last.sensor == last.sensor && before.isOfOneSensor());
+    }
+
+    long longestGapMs() {
+        return before == null ? 0 : Math.max(last.timeMs - before.last.timeMs, before.longestGapMs());
     }
 
     /** The density of a white noise that moves it as far in some seconds as a turn does. */

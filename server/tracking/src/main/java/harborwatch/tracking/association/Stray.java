@@ -13,9 +13,9 @@ final class Stray {
     private static final double PER_CHOICE = 1.3;
 
     private static final double RARITY = 2;
-    private static final double NEW_PER_M2_MS = 3e-12;
+    private static final double NEW_PER_M2_MS = 2e-11;
 
-    private static final int SLOW_HITS = 4;
+    private static final int SLOW_HITS = 6;
     private static final double SHARP_M = 50;
 
     final Sensor sensor;
@@ -95,7 +95,7 @@ final class Stray {
     }
 
     /** A second plot in the scan that has proven a run is a second object's, which has flown beside the first. */
-    private boolean isSpentFor(Report plot) {
+    boolean isSpentFor(Report plot) {
         return spentOn != null
                 && (spentOn.sensor != plot.sensor
                         || Math.abs(plot.timeMs - spentOn.timeMs) > 1000 * Runs.SHORTEST_SCAN_S);

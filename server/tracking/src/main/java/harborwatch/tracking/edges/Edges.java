@@ -37,7 +37,7 @@ import java.util.TreeMap;
  */
 public final class Edges {
 
-    /** A log of a release before 0.10.0 can hold formats 1 and 2. All after their observations can be done without. */
+    /** A log of a release before 0.10.0 can hold formats 1 and 2. */
     private static final int FORMAT = 4;
 
     private static final int MOST_HOPS = 2;
@@ -224,7 +224,9 @@ public final class Edges {
             }
 
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
-            Track twin = format == FORMAT ? tracks.withId(in.getVarint()) : null;
+            Track twin = format == Parcel.BARE_FORMAT
+                    ? null
+                    : tracks.withId(format == FORMAT ? in.getVarint() : readOldNote(format, in));
             changes.touch(track);
             tracks.timers.alert(track);
             ghosts.announce(track);
@@ -233,10 +235,22 @@ public final class Edges {
                 changes.merge(track, twin);
             }
         }
-        if (format == FORMAT) {
-            SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
-            tracks.radarCover.read(in.getLastBlob());
+        SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
+        tracks.radarCover.read(in.getLastBlob());
+    }
+
+    /** Returns the id of the twin. The rest, which a memo now holds, is learnt again. */
+    private static long readOldNote(int format, ByteReader in) {
+        in.getVarint();
+        long twinId = in.getVarint();
+        if (format == 2) {
+            boolean hasReceivers = (in.getVarint() & 2) != 0;
+            in.take(hasReceivers ? Long.BYTES : 0);
+            in.getVarint();
+            in.getVarint();
         }
+        in.take((in.getByte() + 1L) * Integer.BYTES);
+        return twinId;
     }
 
     public SortedMap<Integer, Parcel> takeParcels() {

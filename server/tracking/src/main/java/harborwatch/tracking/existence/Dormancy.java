@@ -24,8 +24,8 @@ public final class Dormancy {
     private static final double APART_M = 26;
 
     /** From a boat's last plot before an outage to its first after, less the outage. */
- private static final long SOON_AFTER_MS = 15_000;
- /** Fewer plots do not tell an echo from a boat that happens to be passing its place. */
+    private static final long SOON_AFTER_MS = 15_000;
+    /** Fewer plots do not tell an echo from a boat that happens to be passing its place. */
     static final int HITS_TO_RESUME = 7;
 
     private Dormancy() {}
@@ -75,7 +75,8 @@ public final class Dormancy {
                 && dormant.bars(track)
                 && !track.differsInNatureFrom(dormant)
                 && !Identities.awaitsFix(dormant, track.timeMs)
-                && ((missM(track, dormant) < reachM && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps))
+                && ((missM(track, dormant) < reachM
+                                && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps))
                         || mayHaveTurned(track, dormant));
     }
 

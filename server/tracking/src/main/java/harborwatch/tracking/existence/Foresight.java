@@ -78,9 +78,14 @@ public final class Foresight {
         track.unbrokenScans = packed >> RUN_SHIFT;
     }
 
-    /** For a track that a run of strays has begun, unless that was picked from much clutter. */
-    public static void grant(Track track, boolean isPlain) {
-        track.foresight = Math.max(track.foresight, isPlain ? PROVEN : 0);
+    /**
+     * For a track that a run of strays has begun. Sharp ones may have been ships', so it must first foretell a plot, and two
+     * if they were picked from several sensors' clutter.
+     */
+    public static void grant(Track track, Report last, boolean isOfOneSensor) {
+        int toForetell = last.isAmongFew() || isOfOneSensor ? 1 : 2;
+        track.foresight = Math.max(
+                track.foresight, last.isCoarse() && last.isAmongFew() ? PROVEN : TO_BE_LIVE - toForetell * PER_PLOT);
     }
 
     static boolean doubts(Track track) {

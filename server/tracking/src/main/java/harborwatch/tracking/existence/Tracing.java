@@ -71,7 +71,14 @@ final class Tracing {
     List<Track> endedAndAlone() {
         var ended = new ArrayList<Track>();
         tracks.forEach(track -> {
-            if (track.removal != null && track.removal.survivorId == 0 && !track.isGhost() && wasDown(track) && goesByPlace(track) && !isAtRest(track) && !track.isFlying() && !Dormancy.holds(track)) {
+            if (track.removal != null
+                    && track.removal.survivorId == 0
+                    && !track.isGhost()
+                    && wasDown(track)
+                    && goesByPlace(track)
+                    && !isAtRest(track)
+                    && !track.isFlying()
+                    && !Dormancy.holds(track)) {
                 ended.add(track);
             }
         });

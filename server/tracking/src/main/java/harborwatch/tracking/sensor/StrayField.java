@@ -24,6 +24,7 @@ public final class StrayField {
     /** Where none has been seen, this many are allowed for. */
     private static final double UNSEEN_STRAYS = 0.2;
 
+    private static final double THICK_PER_M2 = 2.5e-7;
     private static final double SLOWEST_SCAN_MS = 12_000;
     private static final double SHORTEST_SILENCE_MS = 2_500;
 
@@ -57,8 +58,11 @@ public final class StrayField {
         double strays = count == null ? 0 : recent(count);
         double countedMs = MEMORY_MS * (1 - fading(0));
 
-        return (Math.max(strays - OWN_STRAYS, OWN_SHARE * strays) + UNSEEN_STRAYS)
+        double perM2 = (Math.max(strays - OWN_STRAYS, OWN_SHARE * strays) + UNSEEN_STRAYS)
                 / (Math.max(1, countedMs / periodMs()) * AREA_M2);
+        // This long remembers ships' first plots. A patch counts only the strays that came to nothing, if they are
+        // thick.
+        return plot.isCoarse() ? perM2 : Math.min(perM2, Math.max(THICK_PER_M2, Numbers.roughExp(-plot.clutterCost())));
     }
 
     void advance(long elapsedMs) {

@@ -97,6 +97,6 @@ final class Standing implements MemoPiece {
         }
         track.leap = Leap.keep(track, fields);
         track.passage = Passage.keep(track, fields);
- track.wasAloneInOutage = fields.flag(track.wasAloneInOutage);
+        track.wasAloneInOutage = fields.flag(track.wasAloneInOutage);
     }
 }

@@ -106,8 +106,8 @@ public final class Track extends Vitals {
     public @Nullable StatedVelocity statedVelocity;
 
     /** It was suppressed and under way in an outage, and no other ship could come where it could; see {@code Dormancy}. */
- public boolean wasAloneInOutage;
- /** Its row says that it is dormant; see {@code Dormancy}. */
+    public boolean wasAloneInOutage;
+    /** Its row says that it is dormant; see {@code Dormancy}. */
     public boolean wasGivenUp;
 
     /** Until when it is not handed on. */
