@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Starts a node on what each release wrote: its file, checkpoints, stores and the log after them. The script
@@ -43,7 +44,18 @@ final class ReleasedDataTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.9.0+distress"
+            strings = {
+                "0.1.0",
+                "0.2.0",
+                "0.3.0",
+                "0.4.0",
+                "0.5.0",
+                "0.6.0",
+                "0.7.0",
+                "0.8.0",
+                "0.9.0",
+                "0.9.0+distress",
+                "0.10.0"
             })
     @Timeout(120)
     void aNodeFindsAllThatAReleaseSaved(String release) throws Exception {
@@ -79,7 +91,7 @@ final class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"})
+    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0"})
     void whatAReplicaHasAbandonedIsReadWithNoCluster(String release) throws IOException {
         ClusterFolder folder = unpack(release);
         try {
@@ -146,6 +158,7 @@ final class ReleasedDataTest {
                 assertThat(found.required("identity").asString()).isEqualTo("mmsi:240000123");
                 assertThat(found.required("name").asString()).isEqualTo("ARGO");
                 findTheCasualtiesAndCorrections(folder, officer);
+                findTheAlerts(folder, officer);
                 findTheObservations(officer, release, saved.required("time").asLong());
                 if (!release.equals("0.1.0")) {
                     assertThat(found.required("callsign").asString()).isEqualTo("SVAB");
@@ -175,6 +188,24 @@ final class ReleasedDataTest {
         }
     }
 
+    private static void findTheAlerts(ClusterFolder folder, HarborClient officer) throws IOException {
+        Path file = folder.path().resolve("alerts.json");
+        if (Files.exists(file)) {
+            assertThat(lastingPartsOf(officer.get("/v1/alerts")))
+                    .hasSize(3)
+                    .containsExactlyInAnyOrderElementsOf(lastingPartsOf(Files.readAllBytes(file)))
+                    .anyMatch(alert -> alert.has("acknowledged"));
+        }
+    }
+
+    private static List<ObjectNode> lastingPartsOf(byte[] alerts) {
+        return JSON.readTree(alerts)
+                .required("alerts")
+                .valueStream()
+                .map(alert -> ((ObjectNode) alert).retain("alert", "identity", "raised", "acknowledged", "closed"))
+                .toList();
+    }
+
     private static String fieldOf(HarborClient officer, String track, String field) throws IOException {
         return JSON.readTree(officer.get("/v1/tracks/" + track)).required(field).asString();
     }
@@ -184,7 +215,7 @@ final class ReleasedDataTest {
         List<String> lines = new String(officer.get("/v1/observations?from=0&sensor=ais-03"), StandardCharsets.UTF_8)
                 .lines()
                 .toList();
-        boolean keptThem = release.compareTo("0.5.0") >= 0;
+        boolean keptThem = !release.matches("0\\.[1-4]\\.0");
         assertThat(lines).hasSize(keptThem ? 117 : 1);
         assertThat(JSON.readTree(lines.getLast()).required("oldest").asLong() > lastReportMs)
                 .isNotEqualTo(keptThem);

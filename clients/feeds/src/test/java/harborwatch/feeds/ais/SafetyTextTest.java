@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import harborwatch.model.Emergency;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,12 @@ final class SafetyTextTest {
 
         assertThat(section).isEqualTo("[nothing]");
         assertThat(misread).isEmpty();
+    }
+
+    @Test
+    @KnownBug("call-in-unforeseen-words-unseen")
+    void soDoesTroubleThatIsToldInOtherWords() {
+        assertThat(SafetyText.read("RUDDER GONE IN SURF").needsJudging()).isTrue();
     }
 
     private static String sectionOf(SafetyText text) {
