@@ -22,3 +22,17 @@ a shard for 4 s is left for the next, because it may be the one that is cut off.
 
 **Sound** is one looping buffer, because timers in a hidden tab can be a minute late. It stops only when the cluster has saved the acknowledgement. During an outage that would leave no way to stop it, so there is a
 silence of 30 s, which a new alert breaks. The notice that sound is blocked takes no room: as a bar it would vanish under the very click that allows sound, and move what the officer aimed at.
+
+**A shared list moves by itself.** When a colleague acknowledges the top alert, the next slides under this officer's pointer, and a click would silence it on every screen unread. The guard against double clicks did not cover that.
+A click on Acknowledge is now ignored for 400 ms after waiting rows have moved. A key is not, since the focus stays with its row.
+
+**Measured** in one run, with three nodes, 1,500 simulated objects and Chromium on three cores of a busy machine, from posting a beacon's report to the change in the page. Each of the first two rows is 40 beacons.
+
+| case | median | slowest |
+| --- | --- | --- |
+| Under 50 alerts open | 28 ms | 81 ms |
+| 3,000 open | 47 ms | 84 ms |
+| The last of 3,000 in one request | | 1.3 s |
+| The page's own node frozen just before | | 2.7 s |
+
+**Not covered.** The stream's cursors have no time, so the page cannot tell that a link delivers them steadily but late. Only the picture's own warning shows that.

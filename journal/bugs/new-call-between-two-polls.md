@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: reading the fix of [a related bug](new-call-stays-acknowledged.md)
-- Test: `distress.test.ts`, "a call that follows a cancellation between two polls is raised"; `CallOrderTest.aCallIsANewEpisodeOnlyAfterACancellation`; `CallsTest.aListedCallIsANewEpisodeAfterACancellationButNotWhenItIsRepeated`
+- Test: `distress.test.ts`, "a call that follows a cancellation at once is raised"; `CallOrderTest.aCallIsANewEpisodeOnlyAfterACancellation`; `CallsTest.aListedCallIsANewEpisodeAfterACancellationButNotWhenItIsRepeated`
 
 The console polls every 2 s. If a ship cancelled and called again between two replies, the page saw no end, and the row did not ask to be acknowledged again.
 

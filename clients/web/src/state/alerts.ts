@@ -21,8 +21,21 @@ export const alerts = signal<Alert[]>([]);
 export const unacknowledged = computed(() => alerts.value.filter(({ acknowledged }) => !acknowledged));
 /** What the officer is told while an empty list does not mean that all is well. */
 export const unheard = signal('');
-/** By alert, what has become of an action that is not known to be saved. */
-export const unsaved = signal<Record<string, { text: string; isSending?: boolean } | undefined>>({});
+
+type Action = 'acknowledge' | 'close' | 'note';
+
+interface Unsaved {
+  text: string;
+  isSending?: boolean;
+}
+
+const unsaved = signal<Record<string, (Unsaved & { action: Action }) | undefined>>({});
+
+/** What has become of an action that is not known to be saved. */
+export function unsavedOf({ alert, acknowledged }: Alert): Unsaved | undefined {
+  const state = unsaved.value[alert];
+  return state?.action === 'acknowledge' && acknowledged ? undefined : state;
+}
 
 onChangeOfOfficer(() => batch(() => ([alerts.value, unheard.value, unsaved.value] = [[], '', {}])));
 
@@ -62,14 +75,10 @@ function failureOf(error: unknown): string {
 }
 
 /** It is for the version that the officer saw, and is safe to send again. Returns whether it was saved. */
-export async function act(
-  { alert, version }: Alert,
-  action: 'acknowledge' | 'close' | 'note',
-  note = '',
-): Promise<boolean> {
+export async function act({ alert, version }: Alert, action: Action, note = ''): Promise<boolean> {
   const officer = token.peek();
-  const tell = (state?: { text: string; isSending?: boolean }) => {
-    if (token.peek() === officer) unsaved.value = { ...unsaved.peek(), [alert]: state };
+  const tell = (state?: Unsaved) => {
+    if (token.peek() === officer) unsaved.value = { ...unsaved.peek(), [alert]: state && { ...state, action } };
   };
   tell({ text: 'Saving…', isSending: true });
   const untilMs = performance.now() + ACTION_PATIENCE_MS;

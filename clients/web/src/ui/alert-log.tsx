@@ -1,7 +1,7 @@
 import { useSignal } from '@preact/signals';
 import { dateText } from '../geo/units';
 import type { Alert } from '../server/shapes';
-import { act, alerts, unsaved } from '../state/alerts';
+import { act, alerts, unsavedOf } from '../state/alerts';
 import { isDistress, kindText, statesOf, subjectText } from './alert-words';
 import { Modal } from './modal';
 
@@ -18,7 +18,7 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
     ...(acknowledged ? [{ ...acknowledged, text: 'Acknowledged.' }] : []),
     ...alert.notes,
   ].sort((one, other) => one.time - other.time);
-  const failure = unsaved.value[alert.alert];
+  const failure = unsavedOf(alert);
   const save = async (action: 'note' | 'close') => {
     if (await act(alert, action, note.value)) onClose();
   };

@@ -2,7 +2,7 @@ import { signal } from '@preact/signals';
 import { useLayoutEffect, useRef } from 'preact/hooks';
 import { clockText, countOf, countText, dateText, durationText, positionText } from '../geo/units';
 import type { Alert } from '../server/shapes';
-import { act, alerts, unacknowledged, unheard, unsaved } from '../state/alerts';
+import { act, alerts, unacknowledged, unheard, unsavedOf } from '../state/alerts';
 import { onChangeOfOfficer } from '../state/session';
 import { silence, SILENCE_MS, soundIsBlocked, sounding } from '../state/sound';
 import { change, following, goTo, select } from '../state/store';
@@ -13,10 +13,15 @@ import { SteadyList } from './steady-list';
 /** In a storm the others come up as these are acknowledged. */
 const MOST_ROWS = 200;
 const DAY_MS = 86_400_000;
+/** Too short to read a row that has just come under the pointer. */
+const UNREAD_MS = 400;
 
 /** The alert whose log is open, as it was then. */
 const opened = signal<Alert>();
 onChangeOfOfficer(() => (opened.value = undefined));
+
+/** When waiting rows last moved, as they do when a colleague acknowledges one. A click then may be meant for another. */
+let shiftedAtMs = -Infinity;
 
 const whenText = (timeMs: number) => (Date.now() - timeMs < DAY_MS / 2 ? clockText(timeMs) : dateText(timeMs));
 
@@ -27,14 +32,25 @@ function show({ track = '', lat, lon }: Alert): void {
   if (track === '' && lat !== undefined && lon !== undefined) goTo({ lat, lon });
 }
 
-function Row({ alert }: { alert: Alert }) {
+function Row({ alert, index }: { alert: Alert; index: number }) {
   const { acknowledged, priority, track, lat, lon, notes } = alert;
   const row = useRef<HTMLLIElement>(null);
   const isFirstInLine = !acknowledged && priority === unacknowledged.peek()[0]?.priority;
   useLayoutEffect(() => {
+    const before = row.current?.parentElement?.scrollTop;
     if (isFirstInLine) row.current?.scrollIntoView({ block: 'nearest' });
+    if (row.current?.parentElement?.scrollTop !== before) shiftedAtMs = performance.now();
   }, [isFirstInLine]);
-  const failure = unsaved.value[alert.alert];
+  const lastIndex = useRef(index);
+  useLayoutEffect(() => {
+    if (!acknowledged && index !== lastIndex.current) shiftedAtMs = performance.now();
+    lastIndex.current = index;
+  }, [index]);
+  const acknowledge = ({ detail, timeStamp }: MouseEvent) => {
+    const isByKeyboard = detail === 0;
+    if (isByKeyboard || timeStamp > shiftedAtMs + UNREAD_MS) void act(alert, 'acknowledge');
+  };
+  const failure = unsavedOf(alert);
   const note = notes.at(-1);
   const place = lat !== undefined && lon !== undefined && positionText([lon, lat]);
   return (
@@ -69,7 +85,7 @@ function Row({ alert }: { alert: Alert }) {
       {(track !== undefined || place) && <button onClick={() => show(alert)}>Show</button>}
       <button onClick={() => (opened.value = alert)}>{acknowledged ? 'Note or close…' : 'Note…'}</button>
       {!acknowledged && (
-        <button data-settles disabled={failure?.isSending} onClick={() => void act(alert, 'acknowledge')}>
+        <button data-settles disabled={failure?.isSending} onClick={acknowledge}>
           Acknowledge
         </button>
       )}
@@ -115,8 +131,8 @@ export function Alerts() {
       )}
       <Count />
       <SteadyList class="alarms" label="Alerts">
-        {alerts.value.slice(0, MOST_ROWS).map((alert) => (
-          <Row key={alert.alert} alert={alert} />
+        {alerts.value.slice(0, MOST_ROWS).map((alert, index) => (
+          <Row key={alert.alert} alert={alert} index={index} />
         ))}
       </SteadyList>
       {opened.value && <AlertLog seen={opened.value} onClose={() => (opened.value = undefined)} />}

@@ -7,6 +7,8 @@ const DEAF_MS = 700;
 export function SteadyList(props: { class?: string; label: string; children: ComponentChildren }) {
   const deafUntilMs = useRef(0);
   const ignoreSecondClick = (event: MouseEvent) => {
+    // A key presses the button that has the focus, wherever that has moved.
+    if (event.detail === 0) return;
     if (event.detail > 1 || event.timeStamp < deafUntilMs.current) event.stopPropagation();
     else if ((event.target as Element).matches('[data-settles]')) deafUntilMs.current = event.timeStamp + DEAF_MS;
   };

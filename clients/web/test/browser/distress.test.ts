@@ -1,5 +1,4 @@
 /** An alarm reaches the officer, or the page says that it may not. */
-import { setTimeout as delay } from 'node:timers/promises';
 import { expect, test } from 'vitest';
 import type { AlertList } from '../../src/server/shapes';
 import { acknowledge, raisedOf, rowOf, wordsOf } from '../rig/alerts';
@@ -8,8 +7,6 @@ import { Tunnel } from '../rig/tunnel';
 
 const desk = new Desk(1);
 const VIEW = 'at=39,23,12';
-/** The list ignores a click that comes just after another. */
-const DEAF_MS = 800;
 
 const alertsOf = async ({ identity }: { identity: string }) =>
   (await desk.cluster.read<AlertList>('/v1/alerts')).alerts.filter((alert) => alert.identity === identity);
@@ -60,7 +57,6 @@ test('a new call is raised though the page missed the end of the last, and one t
   const tunnel = new Tunnel();
   const page = await desk.open(VIEW, await desk.profile(await tunnel.start()));
   await acknowledge(page, 240000550);
-  await delay(DEAF_MS);
   await acknowledge(page, 240000551);
 
   tunnel.allow(() => false);

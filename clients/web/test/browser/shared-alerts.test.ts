@@ -84,6 +84,28 @@ test('a text that only mentions distress is a lesser alert, whose words and note
   }
 });
 
+test('a click that was meant for an alert which a colleague has just acknowledged does not take the next', async () => {
+  const [east, west] = [await officer('east-desk', 1), await officer('pier-desk', 2)];
+  for (const mmsi of [970000411, 970000412]) {
+    await desk.report({ identity: `mmsi:${mmsi}`, lat: 45, lon: mmsi % 100 });
+    await soon(raisedOf(east, mmsi)).toEqual([true]);
+  }
+  await east.locator('.alarms').evaluate((list) => {
+    const clickFirst = () =>
+      list.querySelector('[data-settles]')?.dispatchEvent(new MouseEvent('click', { bubbles: true, detail: 1 }));
+    const watcher = new MutationObserver(() => (watcher.disconnect(), clickFirst()));
+    watcher.observe(list, { childList: true });
+  });
+  await acknowledge(west, 970000411);
+  await soon(raisedOf(east, 970000411)).toEqual([false]);
+  await close(west, 970000411);
+  expect(await raisedOf(west, 970000412)()).toEqual([true]);
+
+  await rowOf(east, 970000412).getByRole('button', { name: 'Acknowledge' }).click({ delay: 800 });
+  await soon(wordsOf(west, 970000412)).toContain('acknowledged by east-desk');
+  await close(west, 970000412);
+});
+
 test('two browsers on different nodes share an acknowledgement while the node of one is killed', async () => {
   const [north, south] = [await officer('north-desk', 3), await officer('south-desk', 2)];
   await soon(textOf(north, '.link .node')).toBe('node 3');
@@ -106,7 +128,7 @@ test('two browsers on different nodes share an acknowledgement while the node of
 
   desk.cluster.signal(2, 'SIGKILL');
   await soon(textOf(south, '.unheard')).toContain('may be out of date');
-  await rowOf(south, 972000406).getByRole('button', { name: 'Acknowledge' }).click();
+  await rowOf(south, 972000406).getByRole('button', { name: 'Acknowledge' }).press('Enter');
   await soon(wordsOf(south, 972000406)).toContain('may not be saved');
   expect(await sounds(south)()).toBe(true);
 }, 240_000);

@@ -11,7 +11,8 @@ export const raisedOf = (page: Page, mmsi: number) => () =>
   rowOf(page, mmsi).evaluateAll((rows) => rows.map(({ role }) => role === 'alert'));
 
 export async function acknowledge(page: Page, mmsi: number): Promise<void> {
-  await rowOf(page, mmsi).getByRole('button', { name: 'Acknowledge' }).click();
+  // The list ignores a click that comes just after another, or after its rows have moved.
+  await rowOf(page, mmsi).getByRole('button', { name: 'Acknowledge' }).press('Enter');
   await soon(raisedOf(page, mmsi)).not.toContain(true);
 }
 
