@@ -198,6 +198,19 @@ class HistoryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"mmsi:240000123", "7f3a01c2"})
+    void theNewestUpdateSaysWhatItsTrackProbablyContinues(String former) {
+        boolean isIdentity = former.contains(":");
+        long key = isIdentity ? Identity.keyOf(former) : TrackRows.parseId(former);
+        run(30, now -> node.shards.get(0).updates.setFormerly(sail(0, 7, now), key, isIdentity));
+
+        for (int wait : new int[] {0, 120}) {
+            run(wait, _ -> {});
+            assertThat(trail(7).orElseThrow().track().last().formerly(0)).isEqualTo(former);
+        }
+    }
+
     @Test
     void everyReadHasTheSameSpacedPointsThroughHandoffsSilencesLateReportsAndARestore() {
         var random = new Random(1);

@@ -121,6 +121,7 @@ public final class TrackRows {
         int row = add(source.id(sourceRow));
         System.arraycopy(source.words, sourceRow * WORDS, words, row * WORDS, SURVIVOR);
         words[row * WORDS + MARKS] = source.words[sourceRow * WORDS + MARKS] & Sources.BITS;
+        setFormerly(row, source.formerKey(sourceRow), source.isFormerKeyAnIdentity(sourceRow));
         identityText[row] = source.identityText[sourceRow];
         setMergedInto(row, source.status(sourceRow) == Status.MERGED ? source.mergedInto(sourceRow) : 0);
         return row;
