@@ -14,6 +14,7 @@ import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.UnknownFormatException;
+import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Fleet;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.commit.Arrival;
@@ -298,14 +299,17 @@ final class Composer {
     private Watch watch() {
         if (watch == null) {
             watch = new Watch(
-                    shard,
-                    tables,
-                    state.logTime,
-                    context.directory()::shardCount,
-                    this::newTrackId,
-                    alert -> log.warn("closed-alert-dropped shard={} alert={}", shard, alert));
+                    shard, tables, state.logTime, context.directory()::shardCount, this::newTrackId, this::logDropped);
         }
         return watch;
+    }
+
+    /** A caller's words or a note must not begin a line of the log. */
+    private void logDropped(Alert alert) {
+        log.warn(
+                "closed-alert-dropped shard={} alert={}",
+                shard,
+                alert.toString().replaceAll("\\p{Cntrl}", " "));
     }
 
     private long newTrackId() {
