@@ -188,8 +188,16 @@ final class Case {
         return out.toBytes();
     }
 
+    static boolean isHeld(byte[] encoded) {
+        return sectionsOf(encoded).has(HELD);
+    }
+
+    private static Sections sectionsOf(byte[] encoded) {
+        return Sections.read("a case of distress", new ByteReader(encoded), HELD);
+    }
+
     static Case decode(byte[] bytes, @Nullable Alert published) {
-        Sections sections = Sections.read("a case of distress", new ByteReader(bytes), HELD);
+        Sections sections = sectionsOf(bytes);
         ByteReader held = sections.reader(HELD);
         long heldUntilMs = published == null ? held.getLong() : 0;
         var found = new Case((published == null ? AlertCodec.decode(held.getBlob()) : published).draft());

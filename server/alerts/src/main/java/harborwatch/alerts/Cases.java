@@ -39,6 +39,11 @@ final class Cases {
         this.tables = tables;
     }
 
+    /** False for a row of {@link Table#CASES} whose alert has left ahead of it. */
+    boolean isWhole(TableRow row) {
+        return tables.get(AlertRows.keyOf(row.key().id())) != null || Case.isHeld(row.payload());
+    }
+
     /** Takes in a row of {@link Table#CASES} that is new here, or has a new anchor. */
     Case load(TableRow.Key key) {
         TableRow row = Objects.requireNonNull(tables.get(key));
@@ -145,8 +150,10 @@ final class Cases {
         }
     }
 
+    /** Rows that are sent to a shard leave in the order of their keys, and a full record may take the alert alone. */
     private boolean isHere(Case one) {
-        return byId.get(one.alert.id) == one && (changed.contains(one) || tables.get(keyOf(one)) != null);
+        TableRow.Key first = one.published == null ? keyOf(one) : AlertRows.keyOf(one.alert.id);
+        return byId.get(one.alert.id) == one && (changed.contains(one) || tables.get(first) != null);
     }
 
     private static TableRow.Key keyOf(Case one) {

@@ -89,7 +89,7 @@ public final class Watch {
         calls = new Calls(cases, cancellations, raiser);
         casualties = new Casualties(cases, raiser);
         queries = new Queries(cases, calls, canceller);
-        tables.rows(Table.CASES).forEach(row -> cases.load(row.key()));
+        tables.rows(Table.CASES).stream().filter(cases::isWhole).forEach(row -> cases.load(row.key()));
     }
 
     /** For a new tracker: all the tracks that it has been given. */

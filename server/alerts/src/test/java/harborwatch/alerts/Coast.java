@@ -47,6 +47,9 @@ final class Coast {
 
     long versionSkip;
 
+    /** If not, records are too full for more than the alerts themselves. */
+    boolean sendsCases = true;
+
     private final List<Shard> shards =
             IntStream.range(0, SHARDS).mapToObj(Shard::new).toList();
     private final Map<Long, Ship> ships = new TreeMap<>();
@@ -211,11 +214,13 @@ final class Coast {
             tables.follow(changes, successions);
             findings =
                     watch.step(new Turn(++sequence, nowMs, changes, applied, successions, queries, versionSkip), this);
-            for (TableRow row : List.copyOf(tables.changed())) {
-                if (row.shard() >= 0 && row.shard() != number) {
-                    tables.release(row.key());
-                    shards.get(row.shard()).inbox.add(row);
-                }
+            List<TableRow> leaving = tables.rows().stream()
+                    .filter(row -> row.shard() >= 0 && row.shard() != number)
+                    .filter(row -> sendsCases || row.key().table() != Table.CASES)
+                    .toList();
+            for (TableRow row : leaving) {
+                tables.release(row.key());
+                shards.get(row.shard()).inbox.add(row);
             }
             AlertRows.in(tables.takeChanges().puts()).forEach(this::check);
             changes.clear();

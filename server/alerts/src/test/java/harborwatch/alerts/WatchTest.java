@@ -125,6 +125,21 @@ final class WatchTest {
     }
 
     @Test
+    void anAlertThatLeavesAheadOfItsOtherRowIsOnOneShardThroughout() {
+        coast.tell(0, call("dsc", 0));
+        coast.sendsCases = false;
+        Ship ship = coast.ship(1, SHIP, 0);
+
+        coast.pass(20 * MINUTE_MS);
+        assertThat(coast.storedAlerts()).isOne();
+        assertThat(coast.only().version()).isOne();
+
+        coast.sendsCases = true;
+        coast.pass(1_000);
+        assertThat(coast.only().track()).isEqualTo(ship.id);
+    }
+
+    @Test
     void anAlertKeepsItsIdThroughHandoffsNewIdsAndMerges() {
         Ship ship = coast.ship(0, SHIP, 0);
         ship.reports("ais", DISTRESS);

@@ -27,8 +27,8 @@ class PlantedBugTest {
             new Bug(
                     "a new worker forgets its alerts",
                     "alerts/Watch.java",
-                    "tables.rows(Table.CASES).forEach(row -> cases.load(row.key()));",
-                    "",
+                    ".filter(cases::isWhole)",
+                    ".filter(_ -> false)",
                     "ONE_ALERT|TRUE_ANSWERS",
                     "runWithDistress"),
             new Bug(
