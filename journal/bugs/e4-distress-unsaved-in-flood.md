@@ -22,3 +22,6 @@ request of its own is confirmed more surely.
 **Since the [gateway takes turns](c4-json-swamps-event-loops.md),** `--times 95` on one core left 0, 0 and 2 of about 560 unconfirmed, and `--times 45` left 14 and 0. Three runs of `--times 12` on two cores left none.
 [The runs](../overload.md#the-gateway-takes-turns) have the builds that did worse. The losses come in a flood's first seconds. In the run that lost 14, hardly any request got a verdict for five seconds, and then the harbor's shard changed worker.
 We guess that its step was that long, and that every shed body waited for it to tell its repeats. That was not traced. Past the rate at which a node can receive the bytes, distress inside large bodies cannot be found at all.
+
+**With [one window for each sender](../one-queue-one-deadline.md#real-floods),** `--times 45` and the floods of objects left none unconfirmed, in five runs, and so did the old gateway beside them. `--times 95` left 0 and 0 while the machine was quick, and 18 and 70 of about 330 while it was slow; the old gateway left 1, 0, 63 and 68.
+The loops then receive about 200 of the 270 bodies that come each second. No queue can mend that. It would take cheaper receiving, or a reply that may leave some lines in doubt.

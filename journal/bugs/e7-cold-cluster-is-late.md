@@ -22,3 +22,6 @@ The views and the sending of streams are still not rehearsed. A node that is sta
 At an ordinary 6,000 reports a second, three such nodes took 84% of their core, much of it for the fixed cost of 240 commits a second. Crowded nodes now commit every 100 ms (`NodeFileTest.aCrowdedNodeCommitsLessOften`), which adds about 50 ms
 to p99 on two cores. With 50 ms, floods on one core did much worse. In six runs on a core of their own, the first ten seconds then refused nothing, at a p99 of 0.35 s at worst. But those nodes had more cores until they were ready,
 and 0.8.0 also refused nothing on a core of its own. A busy core was not tried again, so this stays open.
+
+A new cluster now also heeds the lag of its other nodes (`ShortOfTimeTest.aNewClusterAcceptsNoMoreThanAColdNodeCanPublishAndAllOnceThatIsWarm`). That is our guess at why twelve new nodes on 32 cores had a p99 of 7.4 and 3.8 s in their first minute, which was not run again.
+Of four [smaller cold starts](../one-queue-one-deadline.md#a-cold-cluster), three kept the promise, and one on a very busy machine did not.

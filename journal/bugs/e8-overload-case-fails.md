@@ -23,3 +23,6 @@ loses nothing while the flood takes 55% of it, and 19% of its rows at 60%.
 
 On six cores of its own, `harbor-watch faults overload` then passed with seeds 1, 2 and 3, and refused nothing of the first coast. The [gateway had changed](c4-json-swamps-event-loops.md), but 0.8.0 was not run there,
 so the quiet cores may be the whole reason. The model still fails, and no run has confirmed its cause. `overload-both` [still fails](e3-accepted-reports-late-in-flood.md).
+
+**The model now passes** (`ShortOfTimeTest.aSenderWithinItsShareLosesNothingThoughTheFloodSlowsTheWorker`). Its cause was the flood's [births](../one-queue-one-deadline.md#births), and not the shares.
+The case itself was run once since, on four cores that its checker shared with the nodes. It failed, with 1.5% refused and a p99 of 20 s. The checker could send only a fifth of its flood there, and we guess that its readers were what lagged. It needs a run on more cores.

@@ -11,3 +11,6 @@ The test is a model of that guess: a successor that is three times slower at fir
 
 The real case, `harbor-watch faults whole-brief`, was run on ten cores of a machine that was otherwise full. It left 0.9 and 4.3% unsaved, and 0.8.0 left 5.9% there. The last two fail its bound of 1%.
 Those cores seemed much slower than usual. No fix was tried, and the model's cause is not confirmed.
+
+**The model now passes** (`ShortOfTimeTest.aTakeoverAsAStormBeginsCostsNoReport`), and refuses nothing with six seeds. The successor had begun to refuse while its queue was already draining. A new worker now goes by how fast its wait grows,
+and its slow start opens quickly when few tracks are born. The real case was not run again.

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.http.Limits;
+import harborwatch.model.ObservationFormat;
 import harborwatch.stream.gateway.Outcome;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -42,6 +43,27 @@ class FloodedGatewayTest {
             assertThat(server.submitted)
                     .singleElement()
                     .matches(rows -> rows.size() == 10 && rows.sensor[0].equals("known"));
+        }
+    }
+
+    /** No answer comes to the flood, so its window stays full. */
+    @Test
+    void whatIsResentIsReadWhileItsSendersFloodIsShed() throws Exception {
+        try (var server = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30))) {
+            var held = new CompletableFuture<Outcome>();
+            server.workers = rows ->
+                    rows.sensor[0].equals("flood") ? held : CompletableFuture.completedFuture(new Outcome(List.of()));
+            var isShedding = new CompletableFuture<Void>();
+            for (int body = 0; body < 100; body++) {
+                var _ = server.sendAsync(server.post(PATH, ADMIN, lines("flood", 0, 3_000)))
+                        .thenAccept(_ -> isShedding.complete(null));
+            }
+            isShedding.get();
+
+            assertThat(server.send(server.post(PATH, ADMIN, lines("resent", 0, 3_000))
+                                    .header(ObservationFormat.RESENT_HEADER, "1"))
+                            .body())
+                    .startsWith("{\"saved\":3000,");
         }
     }
 
