@@ -13,11 +13,12 @@ from audit import links
 from audit.clients.archivist import Archivist
 from audit.clients.flood import flood
 from audit.clients.lookout import Lookout
+from audit.clients.watchkeeper import Watchkeeper
 from audit.geo import s2_token
 from audit.local_cluster import LocalCluster
 from audit.log import Log
 from audit.release import COMMAND, Release
-from audit.scenes import SCENES
+from audit.scenes import CASUALTIES, SCENES
 
 CALM_S = 6
 RECOVERY_S = 15
@@ -130,6 +131,7 @@ class Faults:
         """Moves cells from under the traffic, and freezes nodes meanwhile."""
         scenes = [SCENES[-1], *self._random.sample(SCENES, 5)]
         cells = [s2_token(scene.centre.moved(100, -100), self._random.choice((9, 12, 14))) for scene in scenes]
+        cells.append(s2_token(CASUALTIES.moved(3000, 0), 9))
         shards = [str(self._random.randrange(2 * len(self._cluster.nodes))) for _ in cells]
         with ThreadPoolExecutor(3) as pool:
             moves = pool.map(lambda cell, shard: self._cluster.command("move-cell", cell, shard), cells, shards)
@@ -229,6 +231,7 @@ class Faults:
             Archivist(api, self._log).by_index(self._began, saved_by=self._backed_up)
             self._archivist.trails(api)
             Lookout(api, self._log, 0, as_of=self._backed_up).last_look(self._began)
+            Watchkeeper(api, self._log, 0).last_look(as_of=self._backed_up)
         finally:
             new.stop()
 

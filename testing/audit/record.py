@@ -149,6 +149,7 @@ class Call(NamedTuple):
     asked: float
     answered: float
     outcome: str | None
+    dated: bool = False
 
 
 class Listing(NamedTuple):
@@ -157,6 +158,39 @@ class Listing(NamedTuple):
     asked: float
     answered: float
     reply: Json
+
+
+class AlertList(NamedTuple):
+    asked: float
+    answered: float
+    reply: Json
+    closed_too: bool = False
+    restored: bool = False
+    """It was made on a restored cluster, and `asked` is when the backup began."""
+
+
+@dataclass
+class AlertStream:
+    """A list, and all that one reader got from its cursor on."""
+
+    reader: str
+    started: float
+    listed: list[Json]
+    alerts: list[tuple[float, Json]] = field(default_factory=list)
+    whole_at: float = 0
+    """When a cursor last named no shard as missing."""
+
+
+class AlertAction(NamedTuple):
+    alert: str
+    order: Json
+    asked: float
+    answered: float
+    status: int
+    after: Json | None
+
+    def closes(self, alert: str) -> bool:
+        return self.alert == alert and self.order["action"] == "close"
 
 
 class Naming(NamedTuple):
@@ -222,6 +256,9 @@ class Record:
     """Each update that a view had, with the view's form."""
     calls: list[Call] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
+    alert_lists: list[AlertList] = field(default_factory=list)
+    alert_streams: list[AlertStream] = field(default_factory=list)
+    alert_actions: list[AlertAction] = field(default_factory=list)
     namings: list[Naming] = field(default_factory=list)
     labels: set[Label] = field(default_factory=set)
     searches: list[Search] = field(default_factory=list)
@@ -271,9 +308,22 @@ def load(folder: Path) -> Record:
                 add_view(record, event)
                 _add_labels(record, event, event["lines"])
             case "call":
-                record.calls.append(Call(event["identity"], event["emergency"], event["asked"], event["at"], event["outcome"]))
+                answer = event["at"], event["outcome"], event.get("dated", False)
+                record.calls.append(Call(event["identity"], event["emergency"], event["asked"], *answer))
             case "emergencies":
                 record.listings.append(Listing(event["asked"], event["at"], event["lines"][0]))
+            case "alerts":
+                kind = event["closed_too"], event["restored"]
+                record.alert_lists.append(AlertList(event["asked"], event["at"], event["lines"][0], *kind))
+            case "alerts-start":
+                record.alert_streams.append(AlertStream(name, event["at"], event["lines"]))
+            case "alerts-batch":
+                record.alert_streams[-1].alerts += [(event["at"], line) for line in event["lines"]]
+                if event["whole"]:
+                    record.alert_streams[-1].whole_at = event["at"]
+            case "alert-action":
+                result = event["at"], event["status"], next(iter(event["lines"]), None)
+                record.alert_actions.append(AlertAction(event["alert"], event["order"], event["asked"], *result))
             case "naming":
                 record.namings.append(Naming(event["identity"], event["parts"], event["asked"], event["at"], event["saved"]))
             case "search":

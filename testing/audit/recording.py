@@ -20,6 +20,7 @@ from audit.clients.sampler import Sampler
 from audit.clients.sender import Sender
 from audit.clients.supervisor import Supervisor
 from audit.clients.warden import Warden
+from audit.clients.watchkeeper import AlertReader, Watchkeeper
 from audit.log import Log
 from audit.release import FORK, Release
 
@@ -46,6 +47,11 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
         readers.append(start("pinned", Reader(api, Log(folder, f"stream-node-{node + 1}")).pinned, stop_reading, node))
         askers.append(start("officer", Officer(api, Log(folder, f"officer-{node + 1}"), node).run, stop_asking))
         askers.append(start("lookout", Lookout(api, Log(folder, f"lookout-{node + 1}"), node).run, stop_asking, release))
+        keeper = Watchkeeper(api, Log(folder, f"watchkeeper-{node + 1}"), node)
+        askers.append(start("watchkeeper", keeper.run, stop_asking, release))
+    for home in (None, *range(len(api.urls))):
+        reader = AlertReader(api, Log(folder, "alerts-roaming" if home is None else f"alerts-node-{home + 1}"))
+        readers.append(start("alert reader", reader.run, stop_reading, release, home))
     readers.append(start("sampler", Sampler(api, Log(folder, "stream-binary")).run, stop_reading))
     readers.append(start("warden", Warden(api, Log(folder, "warden")).run, stop_reading))
     archivist, began = Archivist(api, Log(folder, "archivist")), time.time()
@@ -69,6 +75,7 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     sender.join()
     caller.join()
     Lookout(api, Log(folder, "lookout-last"), 0).last_look(began)
+    Watchkeeper(api, Log(folder, "watchkeeper-last"), 0).last_look()
     time.sleep(DRAIN_S)
     # The streams outlast the reads that are held against them.
     stop_asking.set()

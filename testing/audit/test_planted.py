@@ -8,6 +8,7 @@ from audit.binary_view import BinaryView
 from audit.clients.reader import is_kept
 from audit.geo import Box
 from audit.judges.evidence import Evidence
+from audit.record import AlertAction, AlertList, AlertStream
 from audit.record import Call, Correction, Fed, Flood, Json, Label, Listing, Lookup, Marks, Naming, Picture, Playback, Post
 from audit.record import ReadBack, Record, Reuse, Row, Search, Stream, Update, add_view
 from audit.verdict import PROMISES
@@ -154,6 +155,36 @@ def call(record: Record, at: float, listed: bool, **reply: object) -> None:
     list_emergencies(record, at, listed, **reply)
 
 
+def alert(number: int, **changes: object) -> Json:
+    """It is raised, then acknowledged with a note, and then changes once more."""
+    fields: Json = {"alert": "x", "version": number, "priority": "emergency", "identity": SHIP, "active": True}
+    fields |= {"notes": [], "closed": False}
+    if number > 1:
+        fields |= {"acknowledged": {"by": "desk", "time": 3000}, "notes": [{"text": "seen"}]}
+    return fields | changes
+
+
+def alerted(record: Record, *streamed: Json, listed: list[Json] | None = None, status: int = 200, delay_s: float = 0) -> None:
+    """A call at 1 s is acknowledged at 3 s, and listed at 10 s."""
+    record.calls.append(Call(SHIP, "distress", 1, 1.1, "listed"))
+    lines = [(delay_s + 2 + k, line) for k, line in enumerate(streamed or (alert(1), alert(2), alert(3)))]
+    record.alert_streams.append(AlertStream("roaming", 0, [], lines, whole_at=30))
+    record.alert_lists.append(AlertList(0, 0.1, {"alerts": [], "missing_shards": []}))
+    record.alert_lists.append(AlertList(10, 10.1, {"alerts": [lines[-1][1]] if listed is None else listed, "missing_shards": []}))
+    order = {"action": "acknowledge", "version": 1, "note": "seen"}
+    record.alert_actions.append(AlertAction("x", order, delay_s + 2.5, delay_s + 3, status, alert(2) if status == 200 else None))
+
+
+def ignore_an_action(record: Record) -> None:
+    alerted(record)
+    record.alert_actions.append(AlertAction("x", {"action": "note", "version": 3, "note": "more"}, 11, 11.1, 200, alert(3)))
+
+
+def lose_a_call(record: Record) -> None:
+    alerted(record)
+    record.calls.append(Call("mmsi:240000002", "distress", 1, 1.1, "listed"))
+
+
 def rename(record: Record, name: str | None, callsign: str | None = "SVQ", at: float = 20, saved: bool = True) -> None:
     """The ship is named at 1 s and renamed at 10 s, and then a read shows this."""
     record.namings.append(Naming(SHIP, {"name": "ARGO", "callsign": "SVQ"}, 1, 1.1, saved=True))
@@ -277,6 +308,26 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "alarm dropped": lambda r: alarm(r, range(10, 25)),
     "alarm dropped, with its track": lambda r: rewrite(alarm(r), 29, update(29)._replace(status="ended")),
     "false alarm": lambda r: r.marks.update({("a", 5): Marks(SHIP, "sart")}),
+    "alarm not listed, after a quarter of an hour": lambda r: list_emergencies(alarm(r), 1200, listed=False),
+    "two alerts share a version": lambda r: alerted(r, listed=[alert(3, track="b")]),
+    "alert's version did not rise": lambda r: alerted(r, alert(1), alert(2), alert(2)),
+    "alert's version skipped": lambda r: alerted(r, alert(1), alert(3)),
+    "alert's version skipped, the last": lambda r: alerted(r, listed=[alert(4)]),
+    "alert listed twice": lambda r: alerted(r, listed=[alert(3), alert(3)]),
+    "stale alert read": lambda r: alerted(r, listed=[alert(2)]),
+    "alert vanished": lambda r: alerted(r, listed=[]),
+    "action refused for no reason": lambda r: alerted(r, status=404),
+    "action not shown": ignore_an_action,
+    "closed alert changed": lambda r: alerted(r, alert(1), alert(2), alert(3, closed=True), alert(4)),
+    "acknowledgement lost": lambda r: alerted(r, alert(1), alert(2), alert(3, acknowledged={"by": "other", "time": 4000})),
+    "note lost": lambda r: alerted(r, alert(1), alert(2), alert(3, notes=[])),
+    "note added twice": lambda r: alerted(r, alert(1), alert(2), alert(3, notes=[{"text": "seen"}] * 2)),
+    "alert closed by nobody": lambda r: alerted(r, alert(1), alert(2), alert(3, closed=True)),
+    "alert inactive with no cancellation": lambda r: alerted(r, alert(1), alert(2), alert(3, active=False)),
+    "false alert": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y", identity="mmsi:240000002")]),
+    "two alerts for one call": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y")]),
+    "call with no alert": lose_a_call,
+    "alert late": lambda r: alerted(r, delay_s=3),
     "old name shown": lambda r: rename(r, "ARGO"),
     "name lost": lambda r: rename(r, "THETIS", callsign=None),
     "name invented": lambda r: rename(r, "THETIS", at=5),
@@ -329,6 +380,7 @@ SOUND: dict[str, Callable[[Record], object]] = {
     "a hidden track after an ended one": lambda r: search(
         r, SHIP, {}, {"track": "b", "status": "ended"}, {"track": "c", "status": "tentative"}
     ),
+    "an acknowledged alert": alerted,
     "a playback": lambda r: play_back(r, {}),
     "a playback of empty water": lambda r: play_back(r, box=Box(2, 2, 3, 3)),
     "a playback of an alarm": lambda r: play_back_an_alarm(r, 10_000),

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-from audit.judges import access, corrections, distress, duplicates, exactly_once, fencing, lookups, names
+from audit.judges import access, alerts, corrections, distress, duplicates, exactly_once, fencing, lookups, names
 from audit.judges import overload, playback, reads, search, sensors, stored, timeliness, versions, views
 from audit.judges.evidence import Breach, Evidence, verdicts
 from audit.record import Flood, Record
@@ -29,6 +29,7 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "4. one track an object": duplicates.judge,
     "5. a replaced worker is silent": fencing.judge,
     "distress is raised, and lasts": distress.judge,
+    "one alert a call, and it keeps what was done": alerts.judge,
     "names are shown as saved": names.judge,
     "search finds what matches": search.judge,
     "playback is what was shown": playback.judge,
@@ -86,6 +87,7 @@ def _print_counts(evidence: Evidence) -> None:
         "binary": f"{sum(len(s.updates) for s in record.streams if s.reader == 'stream-binary')} updates",
         "viewed": dict(Counter(form for form, _, _ in record.viewed)),
         "distress": f"{len(record.listings)} lists, and calls {dict(Counter(call.outcome for call in record.calls))}",
+        "alerts": _alerts(record),
         "names": f"{sum(one.saved for one in record.namings)} saved, read in {dict(Counter(one.read for one in record.labels))}",
         "searches": f"{len(record.searches)}, with {sum(len(one.reply['tracks']) for one in record.searches)} tracks",
         "playbacks": f"{len(record.playbacks)}, with {sum(len(one.reply['tracks']) for one in record.playbacks)} tracks",
@@ -99,6 +101,14 @@ def _print_counts(evidence: Evidence) -> None:
     }
     for name, count in counts.items():
         print(f"{name:14}{count}")
+
+
+def _alerts(record: Record) -> str:
+    seen = alerts.Sightings(record)
+    merged = sum("into" in seen.history(id)[-1] for id in seen.versions)
+    actions = dict(Counter(f"{one.order['action']} {one.status}" for one in record.alert_actions))
+    read = f"{len(record.alert_lists)} lists, {sum(len(one.alerts) for one in record.alert_streams)} versions on streams"
+    return f"{len(seen.versions)} ({merged} merged) in {len(seen.first)} versions, {read}, and {actions}"
 
 
 def _moving(record: Record) -> str:

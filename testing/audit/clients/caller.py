@@ -13,13 +13,16 @@ from audit.release import Release
 from audit.scenes import CALL_SENSOR, CASUALTIES
 from audit.traffic import SENSOR_PREFIX, Fields, Report
 
-MANNERS = ("once", "late", "rough", "second-receiver", "call", "unplaced-call")
+MANNERS = ("once", "late", "rough", "second-receiver", "call", "unplaced-call", "dated-call", "located-call", "late-call")
+DATED = {"dated-call": 0, "located-call": 0, "late-call": 20 * 60}
+"""These calls say how many seconds ago they were made, so they can be sent again."""
 PERIOD_S = 3
 LATE_S = 20
 CANCEL_AFTER_S = 12
 SPACING_M = 3000
 ROW = 20
 PATIENCE_S = 5
+TRIES = 20
 
 
 class Caller:
@@ -50,24 +53,40 @@ class Caller:
             self._log.write("reports", [json.dumps(fields).encode()])
             self._sender.deliver([Report(fields, f"casualty/{number}")])
 
-        if manner in ("second-receiver", "call"):
+        if manner in ("second-receiver", "call", "dated-call"):
             for _ in range(4):
                 send(0)
                 time.sleep(1)
-        if manner.endswith("call"):
-            self._call(identity, "distress")
+        if manner in DATED:
+            details: Fields = {"time": round((time.time() - DATED[manner]) * 1000)}
+            if manner != "dated-call":
+                details |= {"lat": place.lat, "lon": place.lon}
+            self._insist(identity, "distress", details)
+        elif manner.endswith("call"):
+            self._call(identity, "distress", {})
         else:
             age_s = {"late": LATE_S, "second-receiver": 3}.get(manner, 0)
             send(1, age_s, emergency="distress", err_m=900 if manner == "rough" else 8)
         # The others stay silent, and must be listed through every fault that follows.
         if number // len(MANNERS) % 2 and not stop.wait(CANCEL_AFTER_S):
-            if manner.endswith("call"):
-                self._call(identity, "cancelled")
+            if manner in DATED:
+                self._insist(identity, "cancelled", {"time": round(time.time() * 1000)})
+                self._insist(identity, "distress", details)  # A repeat of the old call raises nothing.
+            elif manner.endswith("call"):
+                self._call(identity, "cancelled", {})
             else:
                 send(0, nav_status="distress_cancelled")
 
-    def _call(self, identity: str, emergency: str) -> None:
-        asked, calls = time.time(), [{"sensor": CALL_SENSOR, "identity": identity, "emergency": emergency}]
+    def _insist(self, identity: str, emergency: str, details: Fields) -> None:
+        for _ in range(TRIES):
+            if self._call(identity, emergency, details):
+                return
+            time.sleep(1)
+
+    def _call(self, identity: str, emergency: str, details: Fields) -> bool:
+        call: Fields = {"sensor": CALL_SENSOR, "identity": identity, "emergency": emergency}
+        asked, calls = time.time(), [call | details]
         status, reply = self._api.ask(next(self._nodes), "/v1/calls", PATIENCE_S, json.dumps({"calls": calls}).encode())
         outcome = json.loads(reply)["outcomes"][0] if status == 200 else None
-        self._log.write("call", identity=identity, emergency=emergency, asked=asked, outcome=outcome)
+        self._log.write("call", identity=identity, emergency=emergency, asked=asked, outcome=outcome, dated=bool(details))
+        return outcome is not None

@@ -10,7 +10,9 @@ from audit.judges.timeliness import DEADLINE_S
 
 LIST_LAG_S = DEADLINE_S + 2
 LASTS_S = 14 * 60
-"""An alarm's 15 minutes count from the time of its report, which may have been late."""
+"""A track's 15 minutes of `emergency` count from the time of its report, which may have been late."""
+LISTED_S = 29 * 60
+"""An alert does not lapse, but it is inactive once its silent track has ended."""
 MOST_LISTED = 1000
 
 
@@ -25,16 +27,16 @@ class Casualty:
     doubted: bool = False
     """A signal without an answer may have arrived after the cancellation."""
 
-    def note(self, cancels: bool, sent: float, confirmed: float) -> None:
+    def note(self, cancels: bool, sent: float, confirmed: float, dated: bool = False) -> None:
         if cancels:
             self.cancelling, self.cancelled = min(self.cancelling, sent), min(self.cancelled, confirmed)
         else:
             self.signalled, self.raised = min(self.signalled, sent), min(self.raised, confirmed)
-            self.doubted |= confirmed == math.inf
+            self.doubted |= confirmed == math.inf and not dated
 
 
 def judge(evidence: Evidence) -> Iterator[Breach]:
-    casualties = _casualties(evidence)
+    casualties = casualties_in(evidence)
     for listing in evidence.record.listings:
         reply = listing.reply
         listed = {entry.get("identity") for entry in reply["emergencies"] + reply["unplaced"]}
@@ -44,14 +46,14 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
         for identity, casualty in casualties.items():
             due = casualty.raised + LIST_LAG_S < listing.asked
             if identity not in listed:
-                if complete and due and listing.answered < min(casualty.cancelling, casualty.signalled + LASTS_S):
+                if complete and due and listing.answered < min(casualty.cancelling, casualty.signalled + LISTED_S):
                     yield Breach("alarm not listed", f"{identity} at {listing.asked:.3f}: {casualty}")
             elif casualty.cancelled + LIST_LAG_S < listing.asked and complete and not casualty.doubted:
                 yield Breach("alarm outlived its cancellation", f"{identity} at {listing.asked:.3f}: {casualty}")
     yield from _judge_streams(evidence, casualties)
 
 
-def _casualties(evidence: Evidence) -> dict[str, Casualty]:
+def casualties_in(evidence: Evidence) -> dict[str, Casualty]:
     casualties: dict[str, Casualty] = defaultdict(Casualty)
     for id, fate in evidence.fates.items():
         report = evidence.record.reports.get(id, {})
@@ -59,7 +61,8 @@ def _casualties(evidence: Evidence) -> dict[str, Casualty]:
         if "identity" in report and (cancels or "emergency" in report):
             casualties[report["identity"]].note(cancels, fate.first_sent, fate.saved_at)
     for call in evidence.record.calls:
-        casualties[call.identity].note(call.emergency == "cancelled", call.asked, call.answered if call.outcome else math.inf)
+        confirmed = call.answered if call.outcome else math.inf
+        casualties[call.identity].note(call.emergency == "cancelled", call.asked, confirmed, call.dated)
     return dict(casualties)
 
 
