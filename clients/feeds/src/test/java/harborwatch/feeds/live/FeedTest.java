@@ -12,6 +12,7 @@ import harborwatch.feeds.recording.Recording;
 import harborwatch.feeds.recording.Timeline;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
+import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import java.io.ByteArrayInputStream;
@@ -232,6 +233,23 @@ final class FeedTest {
                     assertThat(call.required("time").asLong()).isEqualTo(saidMs);
                     assertThat(call.required("age_ms").asLong()).isLessThan(60_000);
                 });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LATE", "FUTURE", "INVALID"})
+    void soIsACancellationUnderItsOwnTime(Verdict verdict) throws Exception {
+        long saidMs = (System.currentTimeMillis() - 16 * 60_000) / 1000 * 1000;
+        var rows = new Observations();
+        int row = rows.add("ais", 0, saidMs, 39 * DEGREE, 23 * DEGREE);
+        rows.setIdentity(row, "mmsi:240000001");
+        rows.condition[row] = Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
+        node.verdictByLatitude = _ -> verdict;
+        runToEnd(feed -> feed.submit(rows, false));
+
+        assertThat(node.calls()).singleElement().satisfies(call -> {
+            assertThat(call.toString()).contains("mmsi:240000001", "cancelled", "\"lat\":39.0");
+            assertThat(call.required("time").asLong()).isEqualTo(saidMs);
+        });
     }
 
     @Test
