@@ -3,6 +3,7 @@ package harborwatch.tracking.identity;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
+import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.identity.Transponder.Credit;
 import harborwatch.tracking.sensor.Report;
@@ -308,10 +309,14 @@ public final class Rivalry {
         Transponder to = successor.transponder;
         Course last = from.fix;
         Course next = to.opening;
-        if (last == null || next == null) {
+        Course newest = to.fix;
+        if (last == null || next == null || newest == null) {
             return false;
         }
-        if (!from.isParted && Dissent.leadsTo(last, next)) {
+        // A false velocity, or an antenna far from the echo, also keeps fixes from their track.
+        boolean isAboard = Course.of(held).distanceTo(newest.timeMs(), newest.latE7(), newest.lonE7())
+                < SIGMAS * (held.errM + newest.errM()) + (held.isFlying() ? held.speedMps() : Hull.reachM(held));
+        if (!from.isParted && (isAboard || Dissent.leadsTo(last, next))) {
             return false;
         }
         if (from.isParted
