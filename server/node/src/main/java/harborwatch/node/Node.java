@@ -13,6 +13,7 @@ import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.Levels;
+import harborwatch.model.StrainedAreas;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
 import harborwatch.node.gossip.Contact;
@@ -305,6 +306,9 @@ public final class Node implements Closeable {
                     workers.offer(report, Timers.monotonicMs());
                     ShardReport.Load load = report.load();
                     gossip.pace().onWorkerBusy(load == null ? 0 : load.busyFraction());
+                    if (load != null && !load.strained().equals(StrainedAreas.NONE)) {
+                        gossip.pace().onWorkerStrained();
+                    }
                 }));
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
         timers.every(RECONCILE_EVERY_MS, "reconcile-due", reconcileSoon);

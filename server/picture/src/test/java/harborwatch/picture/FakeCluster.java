@@ -231,7 +231,7 @@ final class FakeCluster implements Directory {
         public CompletableFuture<ByteBuffer> request(int to, String channel, ByteBuffer request, long timeoutMs) {
             askedAbout.add((int) request.get(2));
             var result = new CompletableFuture<ByteBuffer>();
-            var _ = result.thenAccept(reply -> answeredBytes += reply.remaining());
+            var _ = result.thenAccept(reply -> answeredBytes += to == id ? 0 : reply.remaining());
             after(timeoutMs, () -> result.completeExceptionally(new TimeoutException()));
             if (to == id || !(isCutOff || node(to).isCutOff)) {
                 after(random.nextInt(5), () -> {

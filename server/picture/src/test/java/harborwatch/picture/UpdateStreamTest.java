@@ -557,6 +557,23 @@ class UpdateStreamTest {
     }
 
     @Test
+    void aStreamThatResumesAtALateNodeReadsThatNodesOwnLog() {
+        cluster.world.handsOver = false;
+        long from = openAndClose();
+        cluster.run(6_000);
+        cluster.node(1).isFed = true;
+        List.of(0, 1, 2, 3).forEach(shard -> cluster.node(1).lags.put(shard, 60));
+        cluster.run(3_000);
+        cluster.node(1).answeredBytes = 0;
+
+        client.open(cluster.node(1));
+        cluster.run(2_000);
+
+        assertThat(client.applied.length()).isGreaterThan((int) from + 1_000);
+        assertThat(cluster.node(1).answeredBytes).as("only empty answers").isLessThan(1_000);
+    }
+
+    @Test
     void aNodeWithoutReplicasFetchesEachCommitOnceForItsStreamsAndItsViews() {
         client.open(cluster.node(4));
         cluster.run(1_000);

@@ -126,6 +126,11 @@ public final class FollowerPace {
         }
     }
 
+    /** A worker here is refusing reports. If that is for its links, the follower that it waits for only looks the slower. */
+    public synchronized void onWorkerStrained() {
+        strainedAtMs = reviewedAtMs;
+    }
+
     /** The nodes whose round trips it needs. */
     synchronized List<Integer> followers() {
         return List.copyOf(followers.keySet());

@@ -130,6 +130,16 @@ final class GossipTest {
         assertThat(node(3).isSlow()).isFalse();
     }
 
+    @Test
+    void norDoNodesThatHaveLatelyRefusedReports() {
+        NODES.forEach(this::start);
+        for (int round = 0; round < 4; round++) {
+            NODES.forEach(node -> node(node).pace().onWorkerStrained());
+            replicate(5, 2, 2, 300);
+            assertThat(node(3).isSlow()).isFalse();
+        }
+    }
+
     /** Each node leads a log, and an append takes as long as the slower of its two ends. */
     private void replicate(int seconds, double... msByNode) {
         for (long passed = 0; passed < seconds * 1000L; passed += Gossip.BEAT_EVERY_MS) {

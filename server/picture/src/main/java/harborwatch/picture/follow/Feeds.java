@@ -152,7 +152,7 @@ public final class Feeds {
         long worstMs = 0;
         for (int shard = 0; shard < feeds.size(); shard++) {
             Feed feed = feeds.get(shard);
-            worstMs = Math.max(worstMs, now - feed.newsAtMs < FED_LAG_MS ? feed.newsAgeMs : 0);
+            worstMs = Math.max(worstMs, latenessMs(feed, now));
             if (now - feed.wantedAtMs >= WANTED_FOR_MS) {
                 continue;
             }
@@ -165,6 +165,16 @@ public final class Feeds {
             }
         }
         latenessMs = worstMs;
+    }
+
+    /** A shard that is silent here is late only if its leader is still sending. */
+    private static long latenessMs(Feed feed, long nowMs) {
+        long silentMs = nowMs - feed.newsAtMs;
+        if (silentMs < FED_LAG_MS) {
+            return feed.newsAgeMs;
+        }
+        boolean isAwaited = feed.newsAtMs != LONG_AGO && nowMs - feed.fedAtMs < LOCAL_LAG_MS;
+        return isAwaited ? feed.newsAgeMs + silentMs - FED_LAG_MS : 0;
     }
 
     /** Each attempt goes to another replica. */
@@ -209,7 +219,9 @@ public final class Feeds {
     List<Integer> sources(int shard) {
         Directory directory = loop.context().directory();
         int self = loop.context().peers().self();
-        int best = isLocalCurrent(feed(shard)) ? self : directory.leader(shard).node();
+        // What a late replica has already need not cross its link again.
+        boolean isHere = isLocalCurrent(feed(shard)) || loop.context().local().isFed(shard);
+        int best = isHere ? self : directory.leader(shard).node();
         // A commit can name a new shard before the directory has it.
         List<Integer> replicas = shard < directory.shardCount() ? directory.replicas(shard) : List.of();
         return replicas.isEmpty()
@@ -258,7 +270,7 @@ public final class Feeds {
                 .filter(shard -> loop.context().directory().leader(shard).node() == node)
                 .mapToObj(feeds::get)
                 .filter(feed -> feed.localAtMs != LONG_AGO)
-                .allMatch(feed -> feed.localAgeMs < ROOMY_LINK_MS && ageMs(feed.localLogTime) < FED_LAG_MS);
+                .allMatch(feed -> feed.localAgeMs < ROOMY_LINK_MS && !isOld(feed.localLogTime));
     }
 
     private CompletableFuture<ByteBuffer> ask(int node, Question question) {

@@ -147,6 +147,39 @@ class ShardReplicaTest {
     }
 
     @Test
+    void aTransferIsSentAgainOnlyIfItsReceiverSaysThatItIsMissing() {
+        rig.submit(1, rig.reports("radar", 0, 1, 0));
+        rig.verdicts(5, 1, 1);
+        rig.replica.moveCells(CellSet.of(Cells.parent(Cells.leafAt(0, 0), 9)), 1);
+        for (int tick = 0; tick < 100; tick++) {
+            rig.tick();
+            rig.commitAppended(5);
+        }
+        assertThat(rig.sent).filteredOn(Message.Delivery.class::isInstance).hasSize(1);
+        assertThat(rig.sent).filteredOn(Message.Reminder.class::isInstance).hasSizeGreaterThan(3);
+
+        rig.replica.receive(new Message.Missing(0, 1));
+        rig.tick();
+
+        assertThat(rig.sent).filteredOn(Message.Delivery.class::isInstance).hasSize(2);
+    }
+
+    @Test
+    void aReminderIsAnsweredWithAReceiptOrWithWordOfWhatIsMissing() {
+        rig.replica.receive(new Message.Delivery(1, 0, new Transfer(0, 7, new Cargo.Ids(new IdSet()).encode())));
+        rig.submit(1, rig.reports("radar", 0, 1, 0));
+        rig.verdicts(5, 1, 1);
+        rig.sent.clear();
+
+        rig.replica.receive(new Message.Reminder(0, 1, 7));
+        rig.replica.receive(new Message.Reminder(0, 1, 8));
+        rig.submit(2, rig.reports("radar", 1, 1, 0));
+        rig.verdicts(5, 2, 1);
+
+        assertThat(rig.sent).containsOnlyOnce(new Message.Receipt(1, 0, 7), new Message.Missing(1, 0));
+    }
+
+    @Test
     void transfersThatOvertookOthersAreTakenInOrderWithoutBeingSentAgain() {
         byte[] cargo = new Cargo.Ids(new IdSet()).encode();
         for (long number : new long[] {3, 5, 2, 1}) {

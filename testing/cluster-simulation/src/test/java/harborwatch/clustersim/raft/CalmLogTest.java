@@ -128,6 +128,19 @@ class CalmLogTest {
     }
 
     @Test
+    void aLeaderStaysWhileItsBytesArriveHoweverSlowly() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.network.bytesPerMs = 25;
+        int commits = log.invariants.commits();
+
+        log.server(1).tell(raft -> raft.propose(raft.status().term(), 0, ByteBuffer.allocate(200_000)));
+
+        assertThat(log.runUntil(() -> log.invariants.commits() > commits, 8_500))
+                .isTrue();
+        assertThat(log.invariants.elections()).isOne();
+    }
+
+    @Test
     void aQuickLinkIsSoonFilled() {
         RaftSimulation log = lagging(8_000_000);
         log.network.bytesPerMs = 100_000;

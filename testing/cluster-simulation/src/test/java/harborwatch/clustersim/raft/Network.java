@@ -60,6 +60,11 @@ final class Network {
         scheduler.after(lanes[lane] - scheduler.nowMs(), arrival);
     }
 
+    /** Whether a large message is part way across a narrow link. */
+    boolean isCarrying(int from, int to) {
+        return bytesPerMs != Integer.MAX_VALUE && lastArrivalMs[from][to][1] > scheduler.nowMs();
+    }
+
     private boolean isTroubled() {
         return troubleShare > 0 && random.nextDouble() < troubleShare;
     }

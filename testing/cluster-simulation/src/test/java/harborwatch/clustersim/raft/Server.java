@@ -154,6 +154,11 @@ final class Server implements Driver.Surroundings {
     }
 
     @Override
+    public boolean isReceivingFrom(int peer) {
+        return simulation.network.isCarrying(peer, node);
+    }
+
+    @Override
     public long writeMs() {
         return Math.max(0, stalledUntilMs - simulation.scheduler.nowMs()) + simulation.random.nextInt(slowestWriteMs);
     }

@@ -1,0 +1,65 @@
+# Links that are too narrow
+
+**The problem.** With less bandwidth between the nodes than the load needed, 0.9.0 saved about 40% of it, at a p99 of 30 s. Its leaders resigned 49 times in 30 s. Packet loss under Reno did the same.
+Four things fed each other. Steps grew when commits were slow. Readers fetched again what their replica lacked. Transfers were resent every 400 ms. And a leader took a long append for a dead link.
+
+**The method.** Three nodes of one core, each in a network namespace, 20 ms apart, with a shaper and a queue of 100 packets on each link, and BBR unless stated. The Java client sends `tessaly`.
+*p99* is from first send to seen, in the worst 10 s, for a reader that may change node. The machine was shared and mostly overloaded, so each row is one noisy run.
+`NarrowLinkTest` does the like in the simulation, and `faults narrow-links` on real processes.
+
+## What each step gained
+
+With 30,000 objects and 74,000 reports a second, which need about 16 Mbit/s. Each row has the steps above it too.
+
+| step | Mbit/s | seen a second | p99, s | what then filled the links |
+| --- | --- | --- | --- | --- |
+| 0.9.0 | 10 | 31,000 | 29.8 | |
+| A window of bytes, no fetching of what is fed, no resigning while bytes arrive. Appends in a lane of their own. | 10 | 28,000 | 15.2 | No election, but the balancer moved cells off every worker that refused. |
+| Reminders in place of resent transfers | 10 | 20,000 | 30.2 | Reports passed on between nodes, 40% of all bytes |
+| Those in their own lane, and appends back with ghosts and transfers. A worker that waits for links is not busy. | 10 | 36,000 | 16.8 | Followers that fell behind, and their readers |
+| No summaries on full links; the best round trip is not learnt from a busy link | 12 | 39,000 | 19.2 | The same |
+| All followers are waited for on full links; no fetching from a third node with a full link | 12 | 56,000 | 3.7 | Cell moves, in records of 2 MB |
+| [Slow nodes](slow-nodes.md), as first written, and moves in small chunks | 12 | 31,000 | 29.6 | 17 handovers, and the ids sent to each new worker |
+| No verdicts on full links; those ids in the bulk lane, and paced | 77% of need | 40,000 | 21.8 | The client's detours. A build ran beside this one. |
+| A detour is tried with one request; a sender ignores lagging readers | 77% of need | 47,000 | 3.9 | One follower on a slightly fuller link. The nodes were short of CPU. |
+
+In the last two, memos had for a while grown from 4 to 25 bytes a report, which thinning does not shrink. The second step made its run worse and the next better, so single runs cannot show what it gains.
+In the simulation, leaving summaries out, together with the change beside it, took the saved share from 73% to 82%.
+
+`faults narrow-links` then found two more causes, since it also has views and readers that change node. Those read a late node's log from its leader, though the node had it: p99 was 13 s, and 1.9 s once they read it locally.
+And the follower that a leader waits for has the only queue, so it was taken for slow.
+
+## The result
+
+With 20,000 objects and 47,000 reports a second, and each link at 77% of what the links had just needed on average, for 20 s.
+
+| build | seen, of what was sent | p99, s | p99 in the next 10 s | resignations |
+| --- | --- | --- | --- | --- |
+| Before the last two causes were mended | 86% | 1.5 | 0.6 | 0 |
+
+## The design
+
+**A window, and not a rate.** Each confirmation shows how many bytes the path carries in its best round trip and 200 ms more, as in FAST TCP. A rate would need the capacity, which shows only while the link is full.
+The window grows fourfold at most, since a shaper lets a first burst through. A second window, of 800 ms, covers what is uncommitted, and so the disks. Entries are cut at 256 KiB, not 2 MiB, so that the window has something to meter.
+
+**The best round trip.** At first it crept up whenever a small append was slow. Logs then took each other's queue for distance, and all reached the cap of 400 ms. A follower now says in each answer whether a
+message is part way in. A link that is mostly found so is busy, and teaches nothing about its length. The same flag keeps a leader in office, and keeps a request from timing out behind its own answer.
+
+**Who is waited for.** Admitting by the majority alone lets every node fall behind in some log. Waiting for all lets one bad link throttle the cluster. We first waited for followers whose windows were like the majority's,
+but windows are noisy, and a follower that escaped once never returned. Now the others are waited for while the majority's own link is full, or is busy while theirs is full. One that is over 1.5 s behind gets
+450 ms of each 2 s instead, or it would never catch up.
+
+**Lanes.** Giving appends a connection of their own was a wrong guess. Ghosts and transfers follow from what was admitted, and in one queue with the appends they slow admission until all fits. In another, their queue grew unseen.
+What needs to be apart is what was not admitted: reports on their way to a worker.
+
+**Moves.** Pacing them by their receipts would also have slowed the relief of a worker that is short of CPU, so they go by whether the links are full.
+
+## What is left
+
+- A gateway bounds what it passes on by sender, and not by link. A client that sends to any node was not measured on narrow links.
+- Ghosts are about 12% of the bytes, and fall little with the load.
+- Under Reno, one connection to each peer limits what a lossy link carries. With 0.4% of loss, one run saw 37,000 a second at a p99 of 2.4 s, with the large memos and no election. 0.9.0 saw 63,000 at 27 s, and 25,000 afterwards.
+  Several connections would carry more, but a log's appends would have to be put back in order.
+- Cubic was not measured, since the test machine does not allow it.
+- A worker still gives up after 5 s without a commit, even if bytes arrive.
+- A checkpoint's copy takes its share of a link as TCP gives it. That was not run on a narrow link.
