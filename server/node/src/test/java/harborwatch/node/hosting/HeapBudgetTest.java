@@ -83,13 +83,15 @@ class HeapBudgetTest {
         heap.review(copies);
     }
 
-    /** How many of so many new ships get a track that lasts. */
+    /** How many of so many new ships get a track that lasts. As a worker does, it asks the tracker before it hands them over. */
     private long tracksFor(int count, Emergency emergency) {
+        var _ = tracker.finishStep(nowMs);
         var fixes = new Observations();
         for (int end = ships + count; ships < end; ships++) {
             int row = fixes.add("ais", ships, nowMs, 390_000_000 + 100_000 * ships, 230_000_000);
             fixes.setIdentity(row, "mmsi:" + (240_000_000 + ships));
             fixes.condition[row] = Condition.with(Condition.NONE, emergency);
+            fixes.resize(tracker.hasRoomFor(fixes, row) ? row + 1 : row);
         }
         tracker.observe(fixes, nowMs);
         TrackRows rows = tracker.finishStep(nowMs).changes();
