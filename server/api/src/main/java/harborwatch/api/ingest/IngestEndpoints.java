@@ -61,6 +61,7 @@ public final class IngestEndpoints implements Endpoints {
     /** Most shards own some of a body that lies in more areas. Asking them all costs less than placing its other lines. */
     private static final int AREAS_A_SHARD = 4;
 
+    private static final int JSON_OVER_BINARY = 3;
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
     private static final String TURN = "turn";
@@ -135,7 +136,7 @@ public final class IngestEndpoints implements Endpoints {
     }
 
     private void awaitUpload(RoutingContext request, long bytes, BooleanSupplier isOver, Runnable receive) {
-        queuesOf(request).add(laneOf(request).of(Senders.idOf(request)), bytes, isOver, turn -> {
+        queuesOf(request).add(laneOf(request).of(Senders.idOf(request)), bytes * weightOf(request), isOver, turn -> {
             request.put(TURN, turn);
             request.addEndHandler(_ -> turn.release());
             receive.run();
@@ -145,6 +146,16 @@ public final class IngestEndpoints implements Endpoints {
     private SenderQueues queuesOf(RoutingContext request) {
         return queuesByLoop.computeIfAbsent(
                 Thread.currentThread(), _ -> new SenderQueues(windows, Routes.loopOf(request)));
+    }
+
+    /** Windows stand for the workers' work, and a row takes a third of the bytes in binary. */
+    private static int weightOf(RoutingContext request) {
+        return isBinary(request) ? JSON_OVER_BINARY : 1;
+    }
+
+    private static boolean isBinary(RoutingContext request) {
+        String type = request.request().getHeader(HttpHeaders.CONTENT_TYPE);
+        return type != null && type.startsWith(ObservationFormat.BINARY_TYPE);
     }
 
     private static Lane laneOf(RoutingContext request) {
@@ -180,10 +191,9 @@ public final class IngestEndpoints implements Endpoints {
             this.request = request;
             eventLoop = request.vertx().getOrCreateContext();
             sender = Senders.idOf(request);
-            String type = request.request().getHeader(HttpHeaders.CONTENT_TYPE);
             byte[] bytes = Params.takeBody(request);
             bodyBytes = bytes.length;
-            body = type != null && type.startsWith(ObservationFormat.BINARY_TYPE)
+            body = isBinary(request)
                     ? new BinaryBody(bytes)
                     : new JsonBody(bytes);
             memory = budget.claim(sender, bodyBytes);
@@ -214,7 +224,7 @@ public final class IngestEndpoints implements Endpoints {
         /** It comes even if the sender has gone, whose distress is still saved. */
         private CompletableFuture<Turn> awaitTurn(Lane lane, long bytes) {
             var turn = new CompletableFuture<Turn>();
-            queuesOf(request).add(lane.of(sender), bytes, () -> false, turn::complete);
+            queuesOf(request).add(lane.of(sender), bytes * weightOf(request), () -> false, turn::complete);
             return turn;
         }
 
@@ -222,7 +232,7 @@ public final class IngestEndpoints implements Endpoints {
             arrivedAtMs = windows.nowMs() - turn.waitedMs();
             Windows.Pass pass = turn.pass();
             if (pass != null && !ended.isDone() && !memory.isOverBudget()) {
-                return submit(pass.renew(bodyBytes), () -> takeBody().read());
+                return submit(pass.renew((long) bodyBytes * weightOf(request)), () -> takeBody().read());
             }
             turn.release();
             return shed(turn.waitedMs() <= Windows.DEADLINE_MS);
