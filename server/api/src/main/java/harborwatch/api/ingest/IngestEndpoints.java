@@ -193,9 +193,7 @@ public final class IngestEndpoints implements Endpoints {
             sender = Senders.idOf(request);
             byte[] bytes = Params.takeBody(request);
             bodyBytes = bytes.length;
-            body = isBinary(request)
-                    ? new BinaryBody(bytes)
-                    : new JsonBody(bytes);
+            body = isBinary(request) ? new BinaryBody(bytes) : new JsonBody(bytes);
             memory = budget.claim(sender, bodyBytes);
         }
 
@@ -232,7 +230,9 @@ public final class IngestEndpoints implements Endpoints {
             arrivedAtMs = windows.nowMs() - turn.waitedMs();
             Windows.Pass pass = turn.pass();
             if (pass != null && !ended.isDone() && !memory.isOverBudget()) {
-                return submit(pass.renew((long) bodyBytes * weightOf(request)), () -> takeBody().read());
+                return submit(
+                        pass.renew((long) bodyBytes * weightOf(request)),
+                        () -> takeBody().read());
             }
             turn.release();
             return shed(turn.waitedMs() <= Windows.DEADLINE_MS);

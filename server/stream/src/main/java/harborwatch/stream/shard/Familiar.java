@@ -44,6 +44,10 @@ final class Familiar {
         return namelessByArea.getOrDefault(area, namedByArea.get(area));
     }
 
+    boolean hasKnownWater() {
+        return !tracksByArea.keySet().intStream().allMatch(this::isYoung);
+    }
+
     boolean isYoung(int area) {
         return standing(area) < KNOWN_VERSION;
     }

@@ -97,6 +97,9 @@ final class Intake {
     private long plannedAtMs;
     private boolean isStrained;
     private long strainedAtMs;
+    /** As the strain began. With none, there is nothing that births could take time from, and they are not rationed. */
+    private boolean hasKnownWater;
+
     /** The queue that strain began with is given time to drain. */
     private long firstLongestMs;
 
@@ -208,7 +211,7 @@ final class Intake {
         wasAsked = true;
         stepWork = 0;
         takenRows = 0;
-        freshRows.beginStep(nowMs);
+        freshRows.beginStep(nowMs < warmAtMs, nowMs);
         long longestWaitMs = !hasRoom
                 ? -1
                 : Math.min(longestMs - pathMs, slowStepMs == 0 ? Long.MAX_VALUE : LONGEST_MS - 2 * slowStepMs);
@@ -254,7 +257,7 @@ final class Intake {
         lastStepMs = tookMs;
         long gapMs = Math.min(nowMs - steppedAtMs, LONGEST_GAP_MS);
         double fading = StrictMath.exp(-gapMs / CAPACITY_MEMORY_MS);
-        ration.onStepDone(tracksBorn, tookMs, gapMs);
+        ration.onStepDone(tracksBorn, tookMs, gapMs, sharedCapacity);
         servedRows = servedRows * fading + takenRows;
         births = births * fading + Math.clamp(tracksBorn, 0, takenRows);
         workedMs = workedMs * fading + (backloggedMs > 0 ? gapMs : Math.min(tookMs, LONGEST_GAP_MS));
@@ -307,7 +310,6 @@ final class Intake {
                 steadyCapacity,
                 bestCapacity * StrictMath.exp((double) (plannedAtMs - nowMs) / BEST_CAPACITY_MEMORY_MS));
         sharedCapacity = Math.max(steadyCapacity, sharedCapacity * keptOfShares(nowMs));
-        ration.setLoad(perSecond * (servedRows - births), sharedCapacity);
         // Turns are counted in rows, so they give nearly all the time to a sender whose rows start tracks.
         boolean areTurnsUnfair = backloggedMs > 0
                 && senders.size() > 1
@@ -316,6 +318,9 @@ final class Intake {
             if (familiar.equals(Familiar.NOTHING) || nowMs - familiarAtMs >= FAMILIAR_FOR_MS) {
                 familiar = new Familiar(committedTracks.get());
                 familiarAtMs = nowMs;
+            }
+            if (isStrained && strainedAtMs >= plannedAtMs) {
+                hasKnownWater = familiar.hasKnownWater();
             }
             var load = new Triage.Load(
                     demand.flows(nowMs),
@@ -363,6 +368,7 @@ final class Intake {
 
     private void beginStrain(long delayMs, long nowMs) {
         isStrained = true;
+        hasKnownWater = false;
         strainedAtMs = nowMs;
         firstLongestMs = Math.min(delayMs + LONGEST_GAP_MS, LONGEST_MS);
         refusedAtMs = nowMs;
@@ -390,7 +396,7 @@ final class Intake {
                 : thinning.isEmpty()
                         && leftMs >= (isStrained ? FORESIGHT_MS : Math.min(2 * foreseenMs(), FORESIGHT_MS));
         boolean isRationed = isStrained
-                && !familiar.equals(Familiar.NOTHING)
+                && hasKnownWater
                 && !batch.submit.isResent()
                 && !plan.spared().contains(batch.submit.sender());
         int from = batch.next;

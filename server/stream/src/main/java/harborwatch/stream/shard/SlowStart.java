@@ -21,9 +21,11 @@ final class SlowStart {
     private int rows;
     private long reachedAtMs;
 
-    void beginStep(long nowMs) {
+    /** A cold worker's steps are slow whatever they hold. */
+    void beginStep(boolean isCold, long nowMs) {
         rows = 0;
         mostRows = nowMs - reachedAtMs > FORGET_AFTER_MS ? FIRST_ROWS : mostRows;
+        mostRows = isCold ? Math.max(mostRows, USEFUL_ROWS) : mostRows;
     }
 
     /** Counts a row. True if no more should follow it. */

@@ -49,6 +49,20 @@ class ShortOfTimeTest {
         assertThat(rig.refused()).isLessThan(rig.saved() / 1_000);
     }
 
+    /** Finding the ships takes the worker some seconds, and its code is three times slower at first. */
+    @ParameterizedTest
+    @ValueSource(ints = {800, 1_500})
+    void aColdWorkerFindsANewCoastAsFastAsItCan(int ships) {
+        Feed coast = rig.feed(ships, 0, 10).at(2.0 * ships);
+        for (int tenth = 0; tenth < 150; tenth++) {
+            rig.slowness = Math.max(1, 3 - tenth / 50.0);
+            rig.run(100);
+        }
+
+        assertThat(coast.shown()).isGreaterThan(0.99);
+        assertThat(coast.savedLate).isLessThan(coast.saved / 100);
+    }
+
     /** Their gateway sheds most of the newcomers' reports at random, so each that it passes on starts a track. */
     @ParameterizedTest
     @ValueSource(doubles = {2, 3, 5})
