@@ -1,6 +1,7 @@
 package harborwatch.model;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -15,6 +16,8 @@ public final class SpareTime {
     private static final int REST_OVER_WAIT = 6;
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int WAITING_TASKS = 16_384;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private SpareTime() {}
 
@@ -41,7 +44,7 @@ public final class SpareTime {
 
     /** A clock that runs only while the calling thread does not. */
     public static long waitedNanos() {
-        return System.nanoTime() - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return System.nanoTime() - THREADS.getCurrentThreadCpuTime();
     }
 
     public static long restNanos(long waitedNanos) {

@@ -7,6 +7,7 @@ import harborwatch.model.UpdateFrame;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
 import harborwatch.stream.commit.Commit;
+import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
@@ -18,6 +19,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -95,6 +97,22 @@ class LostShardStreamTest {
 
         assertThat(epochs).containsKey(2);
         assertThat(Objects.requireNonNull(cursor).joinTimes()).isEmpty();
+    }
+
+    @Test
+    @KnownBug("lost-shard-after-many-handoffs-holds-back-streams")
+    void aShardThatIsLostWithManyHandoffsHoldsUpNoOther() {
+        cluster = new FakeCluster(1, 3);
+        cluster.world.tracksPerShard = 1_500;
+        hopTo(1);
+        cluster.run(400);
+        lose(List.of(2));
+        cluster.run(1_500);
+        long due = cluster.world.observations();
+
+        cluster.run(1_000);
+
+        assertThat(applied.length()).isGreaterThan((int) due);
     }
 
     private void lose(List<Integer> shards) {

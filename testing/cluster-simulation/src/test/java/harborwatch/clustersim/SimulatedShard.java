@@ -19,9 +19,10 @@ final class SimulatedShard implements SimulatedReplica.Driven {
 
     private record State(byte[] machine, SortedMap<byte[], byte[]> store, List<LogReader.Entry> entries) {}
 
-    private record Log(SimulatedReplica replica) implements ReplicatedLog {
+    private record Log(SimulatedReplica replica, WrongClocks clocks) implements ReplicatedLog {
         @Override
         public void append(long term, ByteBuffer entry) {
+            clocks.onAppend(entry);
             replica.append(term, entry);
         }
 
@@ -51,7 +52,7 @@ final class SimulatedShard implements SimulatedReplica.Driven {
     SimulatedShard(NodeProcess process, int shard, SimulatedReplica replica) {
         this.replica = replica;
         ShardHistory history = process.history.open(shard, store, Runnable::run);
-        machine = process.newShard(shard, new Log(replica), history);
+        machine = process.newShard(shard, new Log(replica, process.cluster.clocks), history);
         withHistory = history.around(machine, machine::offer);
     }
 
