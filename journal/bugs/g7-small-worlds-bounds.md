@@ -13,3 +13,5 @@ as a [passing boat](passing-boat-hidden-as-part-of-anchored-ship.md) would, and 
 The test still allows 2 and 3 of 40 to differ when moved or clustered, because other tiles and steps tip close calls. None of those 40 does now, but 4 of the first 200 do in a cluster.
 
 0.9.0 breaks 18 of the 300, and the bound stays at 19. Nothing was tried for the worlds that differ in a cluster.
+
+In 0.10.0 a ghost and a handoff carry [all of the memo](../memo.md). At least one of the four still differs, and they were not traced.

@@ -1,9 +1,9 @@
-# A slow nameless aircraft that turns near another under a coarse radar can be found late, and a slow radar can still lose one
+# Nameless aircraft under slow radars were found late, lost over ships, and led off by false plots
 
 - State: fixed
 - Kind: picture
 - Found by: an independent simulator
-- Test: `BrokenWorldsTest.slowNamelessAircraftThatTurnCloseTogetherAreFound`
+- Test: `SkiesTest.namelessAircraftAreLiveOnceFromTheirFifthPlot`
 
 As first found, nameless aircraft under slow, coarse radars were live for only 60% of the time, and 6 of 300 were live twice for over 10 s. Most of that is mended (`FlightsTest`).
 
@@ -27,3 +27,5 @@ What is left: one missed scan of a slow radar makes a flight unconfirmed, by des
 that were tuned on. And `Run` takes errors for round, so it is slow to part two flights whose plots are 9 m by 180 m. The test shows that.
 
 That last guess was tried, with a `Run` that filters along each axis of the plots' errors. The test still failed, and of 3,000 small worlds one was mended. It was not kept, and the cause is not known.
+
+In 0.10.0 the search for flights and their gate were rebuilt, which mended the test and the rest of the above. [Flights](../flights.md) has the figures, and what is left over a dense coast.

@@ -1,9 +1,9 @@
-# Far past its capacity, a cluster can give a lost ship's id to a neighbour, which counts as two live tracks for some seconds
+# Far past its capacity, a cluster could give a lost ship's id to a neighbour, which counted as two live tracks for some seconds
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: the fault suite
-- Test: `ThinnedWaterTest.aShipThatComesToTheVeryPlaceOfALostOneDoesNotGetItsId`
+- Test: `ThinnedWaterTest.norDoesItIfTheirWorkerChangesAsTheAreaOpens`
 
 One run of `faults overload-both` refused 71% of its reports and had 11 such ships. Each had a nameless second track, and one of the two 300 to 630 m off.
 
@@ -35,3 +35,6 @@ and change every nameless ship's id in every storm. `faults overload-both` was n
 
 That is now done [after an outage](b10-name-passes-between-ships.md), which no backlog follows. At the first plot after a gap, the tracker cannot tell a closed area from a storm's silence, which a backlog will bridge.
 It would have to be told which areas were refused. That was not tried.
+
+It is now told, and gives such a ship a new id. A takeover forgot those areas, until 0.10.0 put them in the tracker's snapshot. That is up to 5 s old, and a cell that moves does not
+take them along. A merge with a newcomer far away is now refused [too](trails-jump-after-outage.md). `faults overload-both` has still not been run again.

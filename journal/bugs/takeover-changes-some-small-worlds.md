@@ -1,12 +1,15 @@
-# A takeover still changes how some craft is shown, for over 24 s, in about one small world in fifty
+# A takeover still changes how some craft is shown, for over 24 s, in about one small world in seventy
 
 - State: open
 - Kind: picture
 - Found by: small worlds, played with and without a takeover
-- Test: `TakeoverWorldsTest.aWorldLooksTheSameAfterATakeover`
+- Test: `TakeoverWorldsTest.soDoesOneInWhichACallIsClose`
 
 `harbor-watch worlds --seed 5001 --worlds 2000 --variant takeover` finds 44 that differ. Of the first 600, 9 differ, as under 0.7.0, and 17 have a long double, against 11 with no takeover.
 The doubles that were looked at are long hulls that give two plots.
 
 A row has no room for a track's scans, its trail or its tie to a whole, so those are learnt again. [Presuming](passing-boats-drop-from-live-after-takeover.md) what they said of live tracks
 mended the common case, but not these, which were not traced one by one. A longer row would most likely be needed, and was not tried.
+
+0.10.0 has [that row](../memo.md). Of 1,000 worlds from seed 5001, 22 differed before and 14 after. In 12 of those 14, a craft is live in one run and unconfirmed in the other.
+What a takeover still forgets is the trail, the three models apart from their mixture, each sensor's delay and progress, the strays of a run, and the census.

@@ -105,6 +105,7 @@ public final class Tracker implements Tracking {
         TrackerSnapshot snapshot = TrackerSnapshot.of(sensorModels);
         SensorSnapshot.read(snapshot.sensors(), sensors, clock.awakeMs());
         tracks.radarCover.read(snapshot.cover());
+ lifecycle.closures.read(snapshot.closed());
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = snapshot.outage();
         Long2ObjectMap<Patch> watched = sensors.radarPatches();
@@ -204,7 +205,7 @@ public final class Tracker implements Tracking {
 
     @Override
     public void noteClosed(IntSet areas) {
-        lifecycle.noteClosed(areas);
+        lifecycle.closures.note(areas);
     }
 
     @Override
@@ -227,7 +228,7 @@ public final class Tracker implements Tracking {
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = clock.outage();
         return new TrackerSnapshot(
-                        snapshotOutage, SensorSnapshot.write(sensors, clock.awakeMs()), tracks.radarCover.write())
+                        snapshotOutage, SensorSnapshot.write(sensors, clock.awakeMs()), tracks.radarCover.write(), lifecycle.closures.write())
                 .toBytes();
     }
 

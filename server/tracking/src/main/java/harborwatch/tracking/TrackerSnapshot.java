@@ -7,29 +7,29 @@ import harborwatch.tracking.sensor.SensorSnapshot;
 import harborwatch.tracking.state.Outage;
 
 /**
- * What a tracker leaves for its successor, besides its rows: the last outage, a {@link SensorSnapshot}, and its {@link
- * RadarCover}.
+ * What a tracker leaves for its successor, besides its rows: the last outage, a {@link SensorSnapshot}, its {@link
+ * RadarCover}, and the areas that overload has lately closed.
  */
-record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover) {
-    /** Format 1 is a {@link SensorSnapshot} alone. It serves while there is nothing else to say. */
-    private static final int FORMAT = 2;
+record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] closed) {
+    /** Format 1 is a {@link SensorSnapshot} alone. It serves while there is nothing else to say. Format 2 lacks the areas. */
+ private static final int FORMAT = 3;
 
     byte[] toBytes() {
-        return outage.equals(Outage.NONE) && cover.length == 0
+        return outage.equals(Outage.NONE) && cover.length + closed.length == 0
                 ? sensors
                 : new ByteWriter()
                         .putByte(FORMAT)
                         .putLong(outage.fromMs())
                         .putLong(outage.untilMs())
                         .putBlob(sensors)
-                        .putLastBlob(cover)
+                        .putBlob(cover).putLastBlob(closed)
                         .toBytes();
     }
 
     static TrackerSnapshot of(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return bytes.length > 0 && in.getVersion("what was learnt about sensors", FORMAT) == FORMAT
-                ? new TrackerSnapshot(new Outage(in.getLong(), in.getLong()), in.getBlob(), in.getLastBlob())
-                : new TrackerSnapshot(Outage.NONE, bytes, new byte[0]);
+        return bytes.length > 0 && in.getVersion("what was learnt about sensors", FORMAT) > 1
+                ? new TrackerSnapshot(new Outage(in.getLong(), in.getLong()), in.getBlob(), in.getLastBlob(), in.getLastBlob())
+                : new TrackerSnapshot(Outage.NONE, bytes, new byte[0], new byte[0]);
     }
 }

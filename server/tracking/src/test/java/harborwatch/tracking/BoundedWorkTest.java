@@ -32,7 +32,8 @@ class BoundedWorkTest {
         var rows = new IntArrayList();
         desk.onlooker = step -> rows.add(step.changes().size());
 
-        for (int step = 0; step < 24; step++) {
+        // No scan misses them, so they end after 75 s of silence, as they would with no takeover.
+        for (int step = 0; step < 18; step++) {
             desk.nowMs += 4_500;
             desk.step();
         }

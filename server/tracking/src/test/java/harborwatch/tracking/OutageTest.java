@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction;
@@ -95,6 +96,32 @@ class OutageTest {
                         .allMatch(row -> desk.picture.rows().time(row) > desk.nowMs - 10_000);
             }
         }));
+
+        assertThat(desk.liveRows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {250, 350, 450})
+    void aLostShipIsNotMergedWithANeighbourThatWasElsewhere(double apartM) {
+        var desk = new Desk();
+        var random = new SplittableRandom(1);
+        desk.play(0, 130, second -> {
+            // Three radars, so that scans can tell. The first ship is lost, and the other later crosses its course.
+            for (int radar = 0; radar < 3 && second % 2 == 0; radar++) {
+                if (second < 70) {
+                    desk.report("radar-" + radar, 8 * second + 6 * random.nextGaussian(), 6 * random.nextGaussian());
+                }
+                if (second < 70 || second >= 92) {
+                    double northM = apartM * Math.max(0, Math.min(1, (110 - second) / 40.0));
+                    desk.report("radar-" + radar, 8 * second + 6 * random.nextGaussian(), northM + 6 * random.nextGaussian());
+                }
+            }
+            if (second == 69) {
+                desk.onlooker = step -> assertThat(IntStream.range(0, step.changes().size()))
+                        .as("the lost ship's track goes on with no other")
+                        .noneMatch(row -> step.changes().id(row) == 1 && step.changes().time(row) > Desk.START_MS + 70_000);
+            }
+        });
 
         assertThat(desk.liveRows()).hasSize(1);
     }

@@ -40,7 +40,7 @@ class ThinnedWaterTest {
         assertTwoShipsDoNotSwap(_ -> desk.close(320, 0));
     }
 
-    @KnownBug("ships-doubled-in-deep-overload")
+    
     @Test
     void norDoesItIfTheirWorkerChangesAsTheAreaOpens() {
         assertTwoShipsDoNotSwap(second -> {

@@ -1,5 +1,6 @@
 package harborwatch.tracking.edges;
 
+import java.util.Arrays;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellSet;
@@ -132,6 +133,11 @@ public final class Edges {
             }
         }
         return true;
+    }
+
+    /** True if some of a track's reports may fall in the cells of a neighbour that is down. */
+    public boolean isBesideOneThatIsDown(Track track) {
+        return Arrays.stream(borders.neighboursOf(track)).anyMatch(neighbour -> !territory.isReachable(neighbour));
     }
 
     /** True if cells have changed owner since the last call. */

@@ -1,5 +1,6 @@
 package harborwatch.tracking.edges;
 
+import harborwatch.tracking.existence.Lifecycle;
 import static harborwatch.tracking.Tuning.REVIEW_MS;
 
 import com.google.common.primitives.Ints;
@@ -231,7 +232,9 @@ public final class Ghosts {
             tellOfSurvivor(ghost, ghost.removal);
         }
         if (ghost.isLive() && !wasLive) {
-            alertTracksNear(ghost);
+            alertTracksNear(ghost, ghost.timeMs);
+        } else if (ghost.isSuppressed() && ghost.downtimeMs > Lifecycle.OUTAGE_MS) {
+            alertTracksNear(ghost, clock.nowMs());
         }
         if (tracks.detections.hasAny(ghost)) {
             tracks.radarCover.notePlotted(ghost);
@@ -272,8 +275,8 @@ public final class Ghosts {
     }
 
     /** The ghost's owner may have shown it without knowing of ours. */
-    private void alertTracksNear(Track ghost) {
-        IntArrayList slots = tracks.index.near(place.set(ghost.latE7, ghost.lonE7), ghost.timeMs, alertReach, 1);
+    private void alertTracksNear(Track ghost, long timeMs) {
+ IntArrayList slots = tracks.index.near(ghost.positionAt(timeMs, place), timeMs, alertReach, 1);
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
             if (track != null) {

@@ -1,5 +1,7 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.model.ByteWriter;
+import harborwatch.model.ByteReader;
 import harborwatch.model.Cells;
 import harborwatch.model.Thinning;
 import harborwatch.tracking.state.AwakeClock;
@@ -8,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
 /** When each area was last closed by overload. Unlike a sensor's silence, that leaves a gap which no backlog will bridge. */
-final class Closures {
+public final class Closures {
     private final Int2LongOpenHashMap closedAwakeMs = new Int2LongOpenHashMap(0);
     private final AwakeClock clock;
     private long latestAwakeMs;
@@ -18,7 +20,7 @@ final class Closures {
         closedAwakeMs.defaultReturnValue(Long.MIN_VALUE);
     }
 
-    void note(IntSet areas) {
+    public void note(IntSet areas) {
         if (clock.awakeMs() - latestAwakeMs > Lifecycle.QUIET_TO_END_MS) {
             closedAwakeMs.clear();
         }
@@ -30,5 +32,23 @@ final class Closures {
     boolean hid(Track track, int latE7, int lonE7) {
         return !closedAwakeMs.isEmpty()
                 && closedAwakeMs.get(Thinning.areaOf(Cells.leafAt(latE7, lonE7))) > track.heardAwakeMs;
+    }
+
+    /** Each area, and how long ago it was closed. Empty once none can matter. */
+    public byte[] write() {
+        var out = new ByteWriter();
+        closedAwakeMs.forEach((area, awakeMs) -> {
+            if (clock.awakeMs() - awakeMs < Lifecycle.QUIET_TO_END_MS) {
+                out.putInt(area).putVarint(clock.awakeMs() - awakeMs);
+            }
+        });
+        return out.toBytes();
+    }
+
+    public void read(byte[] closed) {
+        latestAwakeMs = clock.awakeMs();
+        for (var in = new ByteReader(closed); in.remaining() > 0; ) {
+            closedAwakeMs.put(in.getInt(), latestAwakeMs - in.getVarint());
+        }
     }
 }

@@ -31,7 +31,8 @@ public final class Corrections {
     /** Another shard answers each ghost of a suppressed track with one of the survivor. */
     private static final long SURVIVOR_UNHEARD_MS = 6_000;
 
-    private static final double PARTED_M = 400;
+    private static final long FOUND_AGAIN_MS = 15_000;
+ private static final double PARTED_M = 400;
 
     private final Tracks tracks;
     private final ScanQueue queue;
@@ -61,8 +62,11 @@ public final class Corrections {
         if (removal == null) {
             return;
         }
-        if (hasRunOut(track)) {
-            var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
+        if (edges.isBesideOneThatIsDown(track) || Dormancy.holds(track)) {
+ removal.patientUntilAwakeMs = clock.awakeMs() + FOUND_AGAIN_MS;
+ }
+ if (hasRunOut(track)) {
+ var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
             lift(track);
             changes.touch(track);
         } else if (removal.survivorId != 0 && isLost(track)) {
@@ -139,21 +143,43 @@ public final class Corrections {
                 seekSurvivor(track, removal);
             }
         } else if (isSilent(survivor) && track.timeMs > survivor.timeMs) {
-            outlive(track, removal, survivor);
+            if (!mayBeFoundAgain(track, removal, survivor)) {
+                outlive(track, removal, survivor);
+            }
         } else if (partedM(track, removal, survivor) > PARTED_M) {
             restore(track, survivor);
         }
     }
 
-    private void seekSurvivor(Track track, Removal removal) {
-        Track heir = counterparts.survivorOf(track, removal);
-        if (heir == null) {
-            restore(track, null);
-        } else {
-            removal.survivorId = heir.id;
-            removal.survivorShard = heir.isGhost() ? heir.ghostOf : edges.self();
-            changes.touch(track);
+    /** A fault silences a survivor too. It must not then carry on as the other, while its own object is found beside that. */
+    private boolean mayBeFoundAgain(Track track, Removal removal, Track survivor) {
+        if (removal.patientUntilAwakeMs == 0 && clock.downtimeOf(survivor) > Lifecycle.OUTAGE_MS) {
+            removal.patientUntilAwakeMs = clock.awakeMs() + FOUND_AGAIN_MS;
         }
+        return clock.awakeMs() < removal.patientUntilAwakeMs
+                || (removal.patientUntilAwakeMs != 0 && passesTo(heirOf(survivor, track, removal), track, removal));
+    }
+
+    private void seekSurvivor(Track track, Removal removal) {
+        if (!passesTo(counterparts.survivorOf(track, removal), track, removal)) {
+            restore(track, null);
+        }
+    }
+
+    private @Nullable Track heirOf(Track survivor, Track track, Removal removal) {
+        Track namesake = tracks.holders.namesake(survivor);
+        boolean carriesItOn = namesake != null && namesake.isLive() && namesake.birthMs > survivor.timeMs;
+        return carriesItOn ? namesake : counterparts.survivorOf(track, removal);
+    }
+
+    private boolean passesTo(@Nullable Track heir, Track track, Removal removal) {
+        if (heir == null || heir.id == removal.survivorId) {
+            return false;
+        }
+        removal.survivorId = heir.id;
+        removal.survivorShard = heir.isGhost() ? heir.ghostOf : edges.self();
+        changes.touch(track);
+        return true;
     }
 
     private double partedM(Track track, Removal removal, Track survivor) {

@@ -25,6 +25,8 @@ public final class Dormancy {
 
     /** From a boat's last plot before an outage to its first after, less the outage. */
     private static final long SOON_AFTER_MS = 15_000;
+
+ private static final long NEW_MS = 90_000;
     /** Fewer plots do not tell an echo from a boat that happens to be passing its place. */
     static final int HITS_TO_RESUME = 7;
 
@@ -70,14 +72,22 @@ public final class Dormancy {
         double reachM = Math.min(Blindness.reachM(dormant, track.timeMs), WIDEST_REACH_M) + ERRORS * track.errM;
         double partingSquared = square(track.eastMps - dormant.eastMps) + square(track.northMps - dormant.northMps);
         double errMps = Math.hypot(track.errMps, dormant.speedMps() < Tuning.AT_REST_MPS ? 0 : dormant.errMps);
-        return !track.wasEverLive
-                && !track.hasIdentity()
-                && dormant.bars(track)
+        return (!track.wasEverLive || beganWhileDown(track, dormant))
+ && !track.hasIdentity() && dormant.bars(track)
                 && !track.differsInNatureFrom(dormant)
                 && !Identities.awaitsFix(dormant, track.timeMs)
                 && ((missM(track, dormant) < reachM
                                 && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps))
                         || mayHaveTurned(track, dormant));
+    }
+
+    /** A neighbour that comes back from an outage sooner has no ghost of the dormant track, and shows its object. */
+    private static boolean beganWhileDown(Track track, Track dormant) {
+        return dormant.downtimeMs > Lifecycle.OUTAGE_MS
+                && track.birthMs > dormant.timeMs
+                && track.birthMs - dormant.timeMs < dormant.downtimeMs + SOON_AFTER_MS
+                && track.spanMs() < NEW_MS
+                && track.label == null;
     }
 
     /** True for a boat that is there as an outage ends, where a lone one at its speed can have got to by turning. */

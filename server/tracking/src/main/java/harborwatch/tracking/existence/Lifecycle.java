@@ -90,7 +90,7 @@ public final class Lifecycle {
     private final Suspicion suspicion;
     private final WildFixes wildFixes;
     private final Swaps swaps;
-    private final Closures closures;
+    public final Closures closures;
     private final Tracing tracing;
     private final Forerunners forerunners;
     private final Company company;
@@ -393,21 +393,16 @@ public final class Lifecycle {
             if (!track.isGhost() && !track.isCandidate() && tracing.hasLost(track)) {
                 lost.add(track);
             }
-            track.mayHaveDrifted = tracing.mayHaveDrifted(track);
+            track.downtimeMs = clock.downtimeOf(track);
+ track.mayHaveDrifted = tracing.mayHaveDrifted(track);
             track.distinctUntilMs = tracing.distinctUntilMs(track);
         });
         tracing.inDoubt().forEach(changes::doubtId);
-        for (Track ended : tracing.endedAndAlone()) {
-            ended.wasAloneInOutage = true;
-            ended.downtimeMs = clock.downtimeOf(ended);
-            lost.add(ended);
-        }
+        tracing.endedAndAlone().forEach(ended -> ended.wasAloneInOutage = true);
         lost.forEach(this::giveUp);
     }
 
-    public void noteClosed(IntSet areas) {
-        closures.note(areas);
-    }
+
 
     /** Call it before a report is listed on one of our tracks. */
     public void doubtIfSwapped(Track track, Report report) {

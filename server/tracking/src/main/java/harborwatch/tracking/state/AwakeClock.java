@@ -10,27 +10,28 @@ public final class AwakeClock {
     private Outage outage = Outage.NONE;
     /** The last, however short. */
     private Outage downtime = Outage.NONE;
-    /** One that an earlier tracker came back from. Its ships may not all have been found again. */
-    private Outage inherited = Outage.NONE;
+    /** The outage before that. Its ships may not all have been found again. */
+    private Outage before = Outage.NONE;
 
     public void advanceTo(long timeMs) {
-        long beforeMs = nowMs;
+        long lastMs = nowMs;
         nowMs = timeMs;
-        awakeMs += Math.clamp(timeMs - beforeMs, 0, LONGEST_TICK_MS);
-        if (timeMs - beforeMs > LONGEST_TICK_MS) {
-            noteDowntime(beforeMs);
+        awakeMs += Math.clamp(timeMs - lastMs, 0, LONGEST_TICK_MS);
+        if (timeMs - lastMs > LONGEST_TICK_MS) {
+            noteDowntime(lastMs);
         }
     }
 
     /** Carries on from a tracker that last ran at {@code stoppedMs}, or zero if none has, and that knew of an outage. */
     public void resume(long stoppedMs, Outage earlier) {
-        outage = inherited = earlier;
+        outage = earlier;
         noteDowntime(stoppedMs);
     }
 
     private void noteDowntime(long sinceMs) {
         if (sinceMs != 0) {
-            downtime = new Outage(Math.min(sinceMs, nowMs), nowMs);
+            before = outage;
+ downtime = new Outage(Math.min(sinceMs, nowMs), nowMs);
             resumedAwakeMs = awakeMs;
             outage = downtime.lengthMs() > LONGEST_TICK_MS ? downtime : outage;
         }
@@ -45,7 +46,7 @@ public final class AwakeClock {
     public long downtimeSince(long thenAwakeMs) {
         return Math.max(
                 thenAwakeMs <= resumedAwakeMs ? downtime.lengthMs() : 0,
-                thenAwakeMs <= awakeAt(inherited.untilMs()) ? inherited.lengthMs() : 0);
+                thenAwakeMs <= awakeAt(before.untilMs()) ? before.lengthMs() : 0);
     }
 
     /** For how long no tracker watched a track since it was last heard, here or wherever it was then. */
@@ -60,7 +61,7 @@ public final class AwakeClock {
 
     /** What this clock would have said at an earlier time, had it been running. */
     public long awakeAt(long timeMs) {
-        return awakeMs - Math.max(0, nowMs - timeMs - downtime.lostMs(timeMs, nowMs) - inherited.lostMs(timeMs, nowMs));
+        return awakeMs - Math.max(0, nowMs - timeMs - downtime.lostMs(timeMs, nowMs) - before.lostMs(timeMs, nowMs));
     }
 
     public long nowMs() {

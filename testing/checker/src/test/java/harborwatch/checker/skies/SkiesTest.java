@@ -1,0 +1,30 @@
+package harborwatch.checker.skies;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code harbor-watch skies} plays more of them. */
+class SkiesTest {
+    private static final int THREADS = 2;
+
+    @ParameterizedTest(name = "{0} trackers, takeover: {1}")
+    @CsvSource({"1,false,12", "1,true,6", "6,true,4"})
+    void namelessAircraftAreLiveOnceFromTheirFifthPlot(int trackers, boolean hasTakeover, int skies) {
+        SkyScore score = new SkyRun(trackers, hasTakeover, false).play(1, skies, THREADS);
+
+        assertThat(score.liveTwice()).isEmpty();
+        assertThat(score.liveShare()).as("%s", score).isGreaterThan(0.97);
+        assertThat(score.strayLiveShare()).as("%s", score).isLessThan(0.005);
+    }
+
+    @Test
+    void shipsBelowTakeNeitherTheirPlotsNorTheirTracks() {
+        SkyScore score = new SkyRun(1, false, true).play(1, 2, THREADS);
+
+        assertThat(score.liveTwice()).isEmpty();
+        assertThat(score.liveShare()).as("%s", score).isGreaterThan(0.9);
+    }
+}
