@@ -1,7 +1,7 @@
 # `score` printed NaN, and no reason, for a truth file whose times were in seconds
 
 - State: fixed
-- Kind: input
+- Kind: tests
 - Found by: a trial of the command
 - Test: `RecordedSceneTest.saysSoIfTheTruthsTimesCannotBeCompared`
 
