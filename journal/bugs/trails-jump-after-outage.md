@@ -13,3 +13,5 @@ was once sharp, and the neighbour had then been 300 to 400 m away. `Pasts` now c
 All three searches for a merge ask it.
 
 With stops of 36 s, one ship in four runs still jumped 318 m in 14 s, with no merge. It was not traced.
+
+A neighbour that moves in the outage until it is nearer the lost ship's course than its own can still get the lost one's id. The test shows that if its outage is 28 s.

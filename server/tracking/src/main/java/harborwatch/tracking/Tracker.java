@@ -105,7 +105,7 @@ public final class Tracker implements Tracking {
         TrackerSnapshot snapshot = TrackerSnapshot.of(sensorModels);
         SensorSnapshot.read(snapshot.sensors(), sensors, clock.awakeMs());
         tracks.radarCover.read(snapshot.cover());
- lifecycle.closures.read(snapshot.closed());
+        lifecycle.closures.read(snapshot.closed());
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = snapshot.outage();
         Long2ObjectMap<Patch> watched = sensors.radarPatches();
@@ -228,7 +228,10 @@ public final class Tracker implements Tracking {
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = clock.outage();
         return new TrackerSnapshot(
-                        snapshotOutage, SensorSnapshot.write(sensors, clock.awakeMs()), tracks.radarCover.write(), lifecycle.closures.write())
+                        snapshotOutage,
+                        SensorSnapshot.write(sensors, clock.awakeMs()),
+                        tracks.radarCover.write(),
+                        lifecycle.closures.write())
                 .toBytes();
     }
 

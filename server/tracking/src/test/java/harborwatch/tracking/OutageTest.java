@@ -1,6 +1,5 @@
 package harborwatch.tracking;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction;
@@ -17,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleFunction;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -101,27 +101,28 @@ class OutageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {250, 350, 450})
-    void aLostShipIsNotMergedWithANeighbourThatWasElsewhere(double apartM) {
+    @CsvSource({"4,250,1", "9,250,3", "14,250,3", "14,350,3"})
+    void aLostShipIsNotMergedWithANeighbourThatWasElsewhere(double speedMps, double apartM, int radars) {
         var desk = new Desk();
         var random = new SplittableRandom(1);
-        desk.play(0, 130, second -> {
-            // Three radars, so that scans can tell. The first ship is lost, and the other later crosses its course.
-            for (int radar = 0; radar < 3 && second % 2 == 0; radar++) {
+        desk.onlooker = step -> assertThat(IntStream.range(0, step.changes().size()))
+                .filteredOn(row -> step.changes().id(row) == 1)
+                .as("the lost ship's track goes on with no other")
+                .noneMatch(row ->
+                        step.changes().mergedInto(row) != 0 || step.changes().time(row) > Desk.START_MS + 70_000);
+        IntConsumer traffic = second -> {
+            // The neighbour is seen throughout. It closes in on the lost ship's course, but stays 100 m off.
+            double northM = Math.clamp(apartM - 5 * (second - 70), 100, apartM);
+            for (int radar = 0; radar < radars && second % 2 == 0; radar++) {
                 if (second < 70) {
-                    desk.report("radar-" + radar, 8 * second + 6 * random.nextGaussian(), 6 * random.nextGaussian());
+                    desk.report("radar-" + radar, speedMps * second + 6 * random.nextGaussian(), 0);
                 }
-                if (second < 70 || second >= 92) {
-                    double northM = apartM * Math.max(0, Math.min(1, (110 - second) / 40.0));
-                    desk.report("radar-" + radar, 8 * second + 6 * random.nextGaussian(), northM + 6 * random.nextGaussian());
-                }
+                desk.report("radar-" + radar, speedMps * second + 6 * random.nextGaussian(), northM);
             }
-            if (second == 69) {
-                desk.onlooker = step -> assertThat(IntStream.range(0, step.changes().size()))
-                        .as("the lost ship's track goes on with no other")
-                        .noneMatch(row -> step.changes().id(row) == 1 && step.changes().time(row) > Desk.START_MS + 70_000);
-            }
-        });
+        };
+        desk.play(0, 70, traffic);
+        desk.failOver(16_000);
+        desk.play(86, 200, traffic);
 
         assertThat(desk.liveRows()).hasSize(1);
     }

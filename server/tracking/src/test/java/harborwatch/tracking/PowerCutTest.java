@@ -1,14 +1,14 @@
 package harborwatch.tracking;
 
-import org.junit.jupiter.api.Test;
-import harborwatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction.Action;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,7 +53,11 @@ class PowerCutTest {
             }
         });
         desk.play(0, 35, traffic);
-        desk.correct(action, idAt(desk, fromM + speedMps * 34, 0), action == Action.MERGE ? idAt(desk, fromM + speedMps * 34, APART_M) : 0, null);
+        desk.correct(
+                action,
+                idAt(desk, fromM + speedMps * 34, 0),
+                action == Action.MERGE ? idAt(desk, fromM + speedMps * 34, APART_M) : 0,
+                null);
         desk.play(35, CUT_S, traffic);
 
         desk.down = lateShard;

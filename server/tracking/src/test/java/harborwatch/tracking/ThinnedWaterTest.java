@@ -3,7 +3,6 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction.Action;
-import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -40,7 +39,6 @@ class ThinnedWaterTest {
         assertTwoShipsDoNotSwap(_ -> desk.close(320, 0));
     }
 
-    
     @Test
     void norDoesItIfTheirWorkerChangesAsTheAreaOpens() {
         assertTwoShipsDoNotSwap(second -> {

@@ -1,6 +1,5 @@
 package harborwatch.tracking.edges;
 
-import java.util.Arrays;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellSet;
@@ -24,6 +23,7 @@ import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
 

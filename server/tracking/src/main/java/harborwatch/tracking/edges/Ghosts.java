@@ -1,6 +1,5 @@
 package harborwatch.tracking.edges;
 
-import harborwatch.tracking.existence.Lifecycle;
 import static harborwatch.tracking.Tuning.REVIEW_MS;
 
 import com.google.common.primitives.Ints;
@@ -10,6 +9,7 @@ import harborwatch.model.Correction.Target;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.Counterparts;
+import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.geometry.Measurement;
@@ -276,7 +276,7 @@ public final class Ghosts {
 
     /** The ghost's owner may have shown it without knowing of ours. */
     private void alertTracksNear(Track ghost, long timeMs) {
- IntArrayList slots = tracks.index.near(ghost.positionAt(timeMs, place), timeMs, alertReach, 1);
+        IntArrayList slots = tracks.index.near(ghost.positionAt(timeMs, place), timeMs, alertReach, 1);
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
             if (track != null) {

@@ -1,7 +1,7 @@
 package harborwatch.tracking.existence;
 
-import harborwatch.model.ByteWriter;
 import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.Thinning;
 import harborwatch.tracking.state.AwakeClock;

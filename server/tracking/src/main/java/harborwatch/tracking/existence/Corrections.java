@@ -32,7 +32,7 @@ public final class Corrections {
     private static final long SURVIVOR_UNHEARD_MS = 6_000;
 
     private static final long FOUND_AGAIN_MS = 15_000;
- private static final double PARTED_M = 400;
+    private static final double PARTED_M = 400;
 
     private final Tracks tracks;
     private final ScanQueue queue;
@@ -63,10 +63,10 @@ public final class Corrections {
             return;
         }
         if (edges.isBesideOneThatIsDown(track) || Dormancy.holds(track)) {
- removal.patientUntilAwakeMs = clock.awakeMs() + FOUND_AGAIN_MS;
- }
- if (hasRunOut(track)) {
- var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
+            removal.patientUntilAwakeMs = clock.awakeMs() + FOUND_AGAIN_MS;
+        }
+        if (hasRunOut(track)) {
+            var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
             lift(track);
             changes.touch(track);
         } else if (removal.survivorId != 0 && isLost(track)) {

@@ -26,7 +26,7 @@ public final class Dormancy {
     /** From a boat's last plot before an outage to its first after, less the outage. */
     private static final long SOON_AFTER_MS = 15_000;
 
- private static final long NEW_MS = 90_000;
+    private static final long NEW_MS = 90_000;
     /** Fewer plots do not tell an echo from a boat that happens to be passing its place. */
     static final int HITS_TO_RESUME = 7;
 
@@ -73,7 +73,8 @@ public final class Dormancy {
         double partingSquared = square(track.eastMps - dormant.eastMps) + square(track.northMps - dormant.northMps);
         double errMps = Math.hypot(track.errMps, dormant.speedMps() < Tuning.AT_REST_MPS ? 0 : dormant.errMps);
         return (!track.wasEverLive || beganWhileDown(track, dormant))
- && !track.hasIdentity() && dormant.bars(track)
+                && !track.hasIdentity()
+                && dormant.bars(track)
                 && !track.differsInNatureFrom(dormant)
                 && !Identities.awaitsFix(dormant, track.timeMs)
                 && ((missM(track, dormant) < reachM

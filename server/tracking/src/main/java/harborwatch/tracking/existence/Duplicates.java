@@ -124,8 +124,8 @@ final class Duplicates {
     /** True if a new track has been merged into a dormant one, or must wait for that to be decided. */
     private boolean resumesDormant(Track track, IntArrayList around) {
         Track dormant = Dormancy.predecessorOf(track, around, tracks);
- if (track.hits < Dormancy.HITS_TO_RESUME) {
- return dormant != null;
+        if (track.hits < Dormancy.HITS_TO_RESUME) {
+            return dormant != null;
         }
         if (dormant != null && dormant.isGhost()) {
             edges.sendToMerge(track, dormant);
@@ -195,9 +195,9 @@ final class Duplicates {
         boolean waiting = false;
         IntArrayList around = overdue ? neighbours(track, LOST_SEARCH_M / 2) : within(track, aroundNow, reachM(track));
         if (resumesDormant(track, aroundNow) || parts.joinsEcho(track, around) || turns.join(track, around)) {
- return true;
- }
- for (int i = 0; i < around.size(); i++) {
+            return true;
+        }
+        for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other == null || !isLiveRival(track, other)) {
                 continue;

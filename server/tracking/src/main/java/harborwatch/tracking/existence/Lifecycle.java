@@ -23,7 +23,6 @@ import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Queue;
@@ -394,15 +393,13 @@ public final class Lifecycle {
                 lost.add(track);
             }
             track.downtimeMs = clock.downtimeOf(track);
- track.mayHaveDrifted = tracing.mayHaveDrifted(track);
+            track.mayHaveDrifted = tracing.mayHaveDrifted(track);
             track.distinctUntilMs = tracing.distinctUntilMs(track);
         });
         tracing.inDoubt().forEach(changes::doubtId);
         tracing.endedAndAlone().forEach(ended -> ended.wasAloneInOutage = true);
         lost.forEach(this::giveUp);
     }
-
-
 
     /** Call it before a report is listed on one of our tracks. */
     public void doubtIfSwapped(Track track, Report report) {

@@ -23,8 +23,8 @@ public final class Removal {
     public long checkedAwakeMs = Long.MIN_VALUE;
 
     /** Until when a silent survivor is waited for, since a fault may have hidden it. Zero if none has. */
- public long patientUntilAwakeMs;
- /** The first gap between the two, which a row keeps only to a multiple of {@link #GAP_WRAP_M}. NaN if unknown. */
+    public long patientUntilAwakeMs;
+    /** The first gap between the two, which a row keeps only to a multiple of {@link #GAP_WRAP_M}. NaN if unknown. */
     public double eastM = Double.NaN;
 
     public double northM;

@@ -103,10 +103,10 @@ final class Tracing {
             return false;
         }
         // A removed ship is known again by a new track, which may begin in another shard.
- if (wasDown && track.isSuppressed() && !isAtRest(track)) {
- return true;
- }
- // No search reaches as far as another flight can have come in a downtime.
+        if (wasDown && track.isSuppressed() && !isAtRest(track)) {
+            return true;
+        }
+        // No search reaches as far as another flight can have come in a downtime.
         if (!track.wasEverLive || (wasDown && track.isFlying() && !track.isSuppressed())) {
             return wasDown;
         }

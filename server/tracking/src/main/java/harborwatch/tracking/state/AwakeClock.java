@@ -31,7 +31,7 @@ public final class AwakeClock {
     private void noteDowntime(long sinceMs) {
         if (sinceMs != 0) {
             before = outage;
- downtime = new Outage(Math.min(sinceMs, nowMs), nowMs);
+            downtime = new Outage(Math.min(sinceMs, nowMs), nowMs);
             resumedAwakeMs = awakeMs;
             outage = downtime.lengthMs() > LONGEST_TICK_MS ? downtime : outage;
         }
