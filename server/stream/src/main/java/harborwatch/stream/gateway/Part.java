@@ -26,6 +26,7 @@ record Part(
     }
 
     Part doubtedUntil(long epoch) {
+        request.wasInDoubt = true;
         return new Part(request, shard, observations, leaves, requestRows, Math.max(doubtedUntil, epoch));
     }
 

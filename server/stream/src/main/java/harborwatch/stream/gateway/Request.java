@@ -22,6 +22,9 @@ final class Request {
     final long deadlineMs;
     final ObservationIds sought;
 
+    /** Whether the outcome of any attempt has been unknown. */
+    volatile boolean wasInDoubt;
+
     private final List<Refusal> refusals = new ArrayList<>();
     private final Map<Integer, Thinning> thinning = new HashMap<>(0);
     private int openParts;

@@ -34,7 +34,7 @@ import java.util.function.LongSupplier;
  * removes an attempt from the table decides what happens to it next.
  *
  * <p>A refusal must be true. Once an attempt's outcome is unknown, its rows end as saved or as unavailable, unless a
- * later worker answers. That one knows what the attempt saved, and the attempt can save no more.
+ * later worker answers. That one knows what the attempt saved, if its clock is still within the window for repeats, and the attempt can save no more.
  * Futures fail with {@link UnavailableException}, and complete on the thread of {@link #receive} or {@link #poll}.
  */
 public final class Router {
@@ -263,14 +263,17 @@ public final class Router {
 
     private void settle(Part part, Answered answered) {
         var refusals = new ArrayList<Refusal>();
+        boolean mayBeForgotten = false;
         for (int i = 0; i < answered.rows().length; i++) {
             int answer = answered.answers()[i];
             if (!Answered.isRedirect(answer)) {
                 int row = part.requestRows()[answered.rows()[i]];
                 refusals.add(new Refusal(row, Verdict.of(answer), answered.logTime()));
+                long ageMs = answered.logTime() - part.observations().time[answered.rows()[i]];
+                mayBeForgotten |= part.request().wasInDoubt && ageMs >= Verdict.REPEAT_WINDOW_MS;
             }
         }
-        if (part.doubtedUntil() != Part.NO_DOUBT && !refusals.isEmpty()) {
+        if (mayBeForgotten || (part.doubtedUntil() != Part.NO_DOUBT && !refusals.isEmpty())) {
             part.request().fail("shard " + part.shard() + " may have saved these observations in an earlier attempt");
             return;
         }

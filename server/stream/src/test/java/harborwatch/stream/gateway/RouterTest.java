@@ -69,6 +69,17 @@ class RouterTest {
     }
 
     @Test
+    void butNotIfThatWorkersClockHasLeaptPastWhatItRemembers() {
+        leader = new Leader(2, 6);
+        router.poll();
+        long logTime = sent.getLast().observations().time[0] + 3_600_000;
+        int[] late = {Verdict.LATE.code()};
+        router.receive(new Answered(sent.getLast().requestId(), 1, logTime, Thinning.NONE, new int[] {0}, late, new ObservationIds()));
+
+        assertThat(outcome.exceptionNow()).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
     void aDoubtThatLeavesItsShardIsNotEndedByAnothersEpoch() {
         router.receive(new Dropped(sent.getLast().requestId(), true));
         nowMs += 50;
