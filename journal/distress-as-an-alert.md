@@ -53,6 +53,9 @@ clock can be. Only if both leave it open is an alert raised, with the doubt. [On
 A further 120 seeds, with aircraft in place of ships, failed twice. A cancellation reached two alerts of one call before they had met, so both stayed; now those merge too. And a cluster clock that was 20 s slow
 made a cancellation seem wrongly dated, but not its call.
 
+One more seed failed when other changes had shifted its timing. An alert was in transit while the clock leapt ahead, and was moved back with the rest when that was undone, so it went stale. The same seed showed
+[an old fault of the router](bugs/saved-report-refused-after-clock-leap.md).
+
 Because of wrong clocks, nothing here expires by time. Closed alerts were to last 30 days, but a clock that is wrong by a month would have deleted them.
 
 ## On real nodes

@@ -102,7 +102,7 @@ public final class Watch {
     public List<Finding> step(Turn turn, Fleet fleet) {
         long nowMs = turn.nowMs();
         if (Math.abs(nowMs - steppedMs) > LEAP_MS) {
-            skipTime(nowMs - steppedMs);
+            skipTime(nowMs - steppedMs, nowMs);
         }
         steppedMs = nowMs;
         List<Case> arrivals = takeArrivals(fleet, nowMs);
@@ -134,9 +134,10 @@ public final class Watch {
     }
 
     /** An outage or a wrong clock is no silence of the casualties. */
-    private void skipTime(long leapMs) {
+    private void skipTime(long leapMs, long nowMs) {
         for (Case one : cases.all()) {
-            if (one.stands()) {
+            // One that came from another shard may have missed the leap that is now undone.
+            if (one.stands() && (leapMs > 0 || Case.isAhead(one.heardMs, nowMs))) {
                 one.heardMs += leapMs;
                 cases.touch(one);
             }

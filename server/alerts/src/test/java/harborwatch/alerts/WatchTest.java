@@ -451,6 +451,22 @@ final class WatchTest {
     }
 
     @Test
+    void norIsOneThatAnAlertMissedOnItsWayBetweenShards() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        ship.reports("ais", DISTRESS);
+        coast.step();
+        ship.crossesTo(1);
+
+        coast.nowMs += 60 * MINUTE_MS;
+        coast.pass(1_000);
+        coast.nowMs -= 60 * MINUTE_MS;
+        coast.forgets = true;
+        coast.pass(1_000);
+
+        assertThat(coast.only().isStale()).isFalse();
+    }
+
+    @Test
     void aMentionIsALesserAlertWithItsWordsWhichACallEscalates() {
         Ship ship = coast.ship(0, SHIP, 0);
         var signal =

@@ -74,7 +74,8 @@ class RouterTest {
         router.poll();
         long logTime = sent.getLast().observations().time[0] + 3_600_000;
         int[] late = {Verdict.LATE.code()};
-        router.receive(new Answered(sent.getLast().requestId(), 1, logTime, Thinning.NONE, new int[] {0}, late, new ObservationIds()));
+        router.receive(new Answered(
+                sent.getLast().requestId(), 1, logTime, Thinning.NONE, new int[] {0}, late, new ObservationIds()));
 
         assertThat(outcome.exceptionNow()).isInstanceOf(UnavailableException.class);
     }
