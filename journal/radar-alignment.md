@@ -27,8 +27,10 @@ Each row adds to the one above. The figures are for `quality --scenario misalign
 - I took the plots with the fewest ships in reach for the best guesses. They are the likeliest to be of no named ship, and one radar stayed unaligned for a minute.
 - Aligning sooner made the harbor worse. An early turn, fitted to a part of the cover, was 0.3° off and made up for that with a shift of 50 m. Biases in range and bearing cannot undo a shift.
 - I blamed that on the trackers' sharing, and mended it first. That was needed, but gained little.
+- I checked for false turns only on small coasts. At full size, one storm in two had 21 long doubles. A tracker with five plots at a radar's rim had found 6° by chance, twice running, on ships at rest.
+  The others adopted it, since sharing had wiped their own evidence. The bar now rises with the number of ships, evidence is kept, and a weak turn yields to plots that fit unturned.
 
-**Checks.** In 360 small random coasts, of 4 to 600 ships and 0.7 to 5°, one had a double for over 10 s (27 s; six ships, 1.5°). No radar was turned in two seeds each of `real-coast` and
+**Checks.** Before that last change, in 360 small random coasts, of 4 to 600 ships and 0.7 to 5°, one had a double for over 10 s (27 s; six ships, 1.5°). No radar was turned in two seeds each of `real-coast` and
 `tessaly-storm` with 6,000 objects, `convoys`, `harbor` and `fickle-echoes`. The scores on real radar are unchanged.
 
 **Limits.** Each tracker tests only its own ships and ghosts. A few ships that lie close together, or on several shards, show no turn.

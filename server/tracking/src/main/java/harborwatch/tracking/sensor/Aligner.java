@@ -48,6 +48,8 @@ public final class Aligner {
     /** As log odds: what two tests in a row must show, and what one must. */
     private static final double LIKELY = 4;
 
+    private static final double CHANCE_PER_E_FOLD = 1.5;
+    private static final double FEW_SHIPS = 12;
     private static final double CONVINCING = 25;
     /** A mere shift is more likely the transponders' doing, as when their satellites' signals are spoofed. */
     private static final double LEAST_SIGMAS = 3;
@@ -72,6 +74,7 @@ public final class Aligner {
     private final LongArrayList tiles = new LongArrayList();
     private final Offset offset = new Offset();
     private long listedUntilAwakeMs;
+    private int listed;
 
     public Aligner(Tracks tracks, Changes changes) {
         this.tracks = tracks;
@@ -123,6 +126,7 @@ public final class Aligner {
             listedUntilAwakeMs = clock.awakeMs() + LISTED_MS;
             ships.clear();
             counts.clear();
+            listed = 0;
             tracks.forEach(this::list);
         }
     }
@@ -135,6 +139,7 @@ public final class Aligner {
                 && clock.nowMs() - course.timeMs() < (course.speedMps() < AT_REST_MPS ? FRESH_AT_REST_MS : FRESH_MS)) {
             ships.computeIfAbsent(SEARCHED.tileAt(course.latE7(), course.lonE7()), _ -> new ArrayList<>())
                     .add(new Heard(track.id, course));
+            listed++;
             counts.addTo(COUNTED.tileAt(course.latE7(), course.lonE7()), 1);
         }
     }
@@ -160,7 +165,7 @@ public final class Aligner {
         double gain = found != null && isATurn(found, site) ? found.evidence() - unturned : 0;
         double suspectedRad = bearings.suspectedRad;
         bearings.suspectedRad = 0;
-        if (found == null || gain < (bearings.isTested ? 2 : 1) * LIKELY) {
+        if (found == null || gain < (bearings.isTested ? 2 : 1) * LIKELY + byChance()) {
             boolean fits = unturned > 2 * LIKELY && (found == null || found.evidence() < unturned);
             bearings.isTested |= fits;
             bearings.evidence = Math.max(bearings.evidence, unturned);
@@ -193,6 +198,11 @@ public final class Aligner {
                         > LEAST_SIGMAS * track.lastErrorM) {
             changes.finish(track, Status.ENDED, 0);
         }
+    }
+
+    /** On a busy coast hundreds of tests are made, and one in some hundreds finds a likely turn among a few plots. */
+    private double byChance() {
+        return CHANCE_PER_E_FOLD * Math.log(Math.max(1, listed / FEW_SHIPS));
     }
 
     private static boolean isATurn(Found found, @Nullable Measurement site) {

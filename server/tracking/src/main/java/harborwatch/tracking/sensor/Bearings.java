@@ -20,6 +20,9 @@ public final class Bearings {
     private static final int MOST_SAMPLED_ROUTINELY = 48;
     private static final long SHORTEST_SAMPLE_MS = 2_000;
     private static final double SAMPLED_TURN = 0.8;
+    /** Chance can give this much, so a turn that rests on less yields to plots that fit well unturned. */
+    private static final double WEAK = 15;
+
     private static final int IS_TESTED = 1;
     private static final int IS_TURNED = 2;
 
@@ -51,7 +54,7 @@ public final class Bearings {
 
     /** A misaligned radar's plots fit its own tracks, however many they are. So only the ships' word counts. */
     boolean outranks(Bearings other) {
-        return isTurned() && evidence > other.evidence;
+        return isTurned() ? evidence > other.evidence : other.evidence < WEAK && evidence > 2 * WEAK;
     }
 
     void correct(Report plot) {
@@ -113,10 +116,10 @@ public final class Bearings {
 
     /** Takes another tracker's account. */
     void adopt(Bearings theirs, long awakeMs) {
-        turnedAwakeMs = theirs.isTurned() && !isTurned() ? awakeMs : turnedAwakeMs;
+        turnedAwakeMs = theirs.isTurned() != isTurned() ? awakeMs : turnedAwakeMs;
+        evidence = alignment.equals(theirs.alignment) ? Math.max(evidence, theirs.evidence) : theirs.evidence;
         alignment = theirs.alignment;
         isTested |= theirs.isTested;
-        evidence = theirs.evidence;
         if (isTurned()) {
             suspectedRad = 0;
             restUntil(dueAwakeMs);
@@ -124,17 +127,17 @@ public final class Bearings {
     }
 
     void write(ByteWriter out) {
-        out.putByte((isTested ? IS_TESTED : 0) | (isTurned() ? IS_TURNED : 0));
+        out.putByte((isTested ? IS_TESTED : 0) | (isTurned() ? IS_TURNED : 0)).putFloat((float) evidence);
         if (isTurned()) {
-            alignment.write(out.putFloat((float) evidence));
+            alignment.write(out);
         }
     }
 
     Bearings read(ByteReader in) {
         int flags = in.getByte();
         isTested = (flags & IS_TESTED) != 0;
+        evidence = in.getFloat();
         if ((flags & IS_TURNED) != 0) {
-            evidence = in.getFloat();
             alignment = Alignment.read(in);
         }
         return this;
