@@ -12,9 +12,12 @@ export const NODES = [1, 2, 3];
 
 /** Below the ports that the system gives to outgoing connections, and apart from those of test files that run beside. */
 async function freeBasePort(): Promise<number> {
+  const pool = Number(process.env.VITEST_POOL_ID ?? 0);
+  // A node also takes the port 300 above its own, so six files fill 600 ports.
   const basePort =
     Number(process.env.BASE_PORT ?? 23_000) +
-    50 * (Number(process.env.VITEST_POOL_ID ?? 0) % 6) +
+    600 * Math.floor(pool / 6) +
+    50 * (pool % 6) +
     10 * Math.floor(Math.random() * 5);
   const probe = createServer().listen(basePort + 1, '127.0.0.1');
   try {
