@@ -3,7 +3,7 @@
 - State: open
 - Kind: picture
 - Found by: `harbor-watch worlds`
-- Test: `BrokenWorldsTest.norDoesOneThatAlsoRounds`
+- Test: `BrokenWorldsTest.norDoesOneWhoseMessagesCannotBeKnownAgain`
 
 `Relays` knows a repeat by the fix that was heard directly. Three ways past that are closed, and `aLateRelayDoesNotMoveAShipBack` has them:
 
@@ -17,5 +17,6 @@ Two more are closed, each with a test of its own in `BrokenWorldsTest`:
 - A fix whose stated velocity was false was remembered without it, and looked up with it.
 
 Of 5,000 small worlds, five then still had a relay's double. Knowing rounded nameless repeats cured at least one. The others lose direct fixes or round them, and most also have a false velocity or no identity.
-A repeat of a message that was never heard can only be known by the repeats around it, and that needs a true velocity and a name. This was not run on real processes.
+A repeat of a message that was never heard is now also known by lying on [the transponder's route](../transponder-record.md), which cured one of the three worlds in the test. That needs a name, and fixes that lead to each other.
+The two that are left are a boat that circles with no velocity behind a feed that rounds, and a ship with no identity. This was not run on real processes.
 A ship that only the relay hears is shown where the relay says, since nothing tells how old that is. One on a long and uneven delay takes a minute to become live.

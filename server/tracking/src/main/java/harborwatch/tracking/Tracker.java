@@ -17,6 +17,7 @@ import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Updater;
 import harborwatch.tracking.identity.Anchors;
+import harborwatch.tracking.identity.Partings;
 import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Patch;
@@ -59,6 +60,7 @@ public final class Tracker implements Tracking {
     private final Lifecycle lifecycle;
     private final Rivalry rivalry;
     private final Anchors anchors;
+    private final Partings partings;
     private final LateReports lateReports;
     private final Budget budget;
     private final Room room;
@@ -89,6 +91,7 @@ public final class Tracker implements Tracking {
         budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, queue, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, vigilance, doubleOdds, clock);
+        partings = new Partings(tracks, changes);
         anchors = new Anchors(tracks, changes);
         rivalry = new Rivalry(tracks, changes);
         lateReports = new LateReports(tracks, changes, clock);
@@ -282,6 +285,7 @@ public final class Tracker implements Tracking {
         }
         lateReports.review(track);
         anchors.review(track);
+        partings.review(track);
         rivalry.review(track);
         if (tracks.holds(track)) {
             lifecycle.review(track);

@@ -8,6 +8,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Sources;
 import harborwatch.model.TrackRows;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
@@ -128,6 +129,27 @@ class TransponderTest {
         assertShown(id, NAME, speedMps * 400);
         assertSources(periodS, false);
         assertThat(desk.everLive).containsExactly(id);
+    }
+
+    @ParameterizedTest(name = "at {0} m/s, led off at {1} m/s")
+    @CsvSource({"6,2.5", "9,4", "0,5"})
+    void aShipWhoseFixesAreLedSlowlyAwayEndsUpAtItsEcho(float speedMps, double driftMps) {
+        play(0, 300, 2, second -> {
+            scan(second, speedMps * second, 0);
+            if (second % 6 == 0) {
+                double northMps = second > 60 ? driftMps : 0;
+                float courseDeg = (float) Math.toDegrees(Math.atan2(speedMps, northMps));
+                ship(
+                        NAME,
+                        speedMps * second,
+                        northMps * (second - 60),
+                        (float) Math.hypot(speedMps, northMps),
+                        courseDeg);
+            }
+        });
+
+        assertShown(Collections.min(desk.everLive), NAME, speedMps * 300);
+        assertSources(6, true);
     }
 
     @Test

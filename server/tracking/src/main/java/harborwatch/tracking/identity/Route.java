@@ -5,6 +5,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
 import java.util.Arrays;
 
 /** Where a transponder's fixes have put it, as a few straight legs. A fix that lies on one tells how late it is. */
@@ -73,6 +74,19 @@ final class Route {
             }
         }
         return Double.NaN;
+    }
+
+    /** True if a track lies on a leg that had begun by a time, and that the fixes have since turned away from. */
+    boolean wasKeptOnlyBy(Track track, long timeMs) {
+        for (int index = legs.length - 2; index >= 0; index--) {
+            Course leg = legs[index];
+            double runM = leg.speedMps() * (track.timeMs - legs[index + 1].timeMs()) * 1e-3;
+            double allowedM = toleranceM(leg, leg.errM()) + 2 * track.errM + SPEED_SHARE / 5 * runM;
+            if (leg.timeMs() < timeMs && leg.distanceTo(track) < allowedM) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static double toleranceM(Course leg, double errorM) {

@@ -133,6 +133,16 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
+    @KnownBug("false-fixes-still-double-some-craft")
+    @ParameterizedTest
+    @CsvSource({
+        "541038,antenna-offset craft-2 drifting-fixes misses on-a-boat radar-1 receiver-0 stragglers whole-seconds",
+        "541041,far-coast far-craft-1 far-radar far-receiver-0 frozen-fixes"
+    })
+    void aCraftWhoseFixesLeaveItByDegreesIsLiveOnce(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @KnownBug("g7-small-worlds-bounds")
     @Test
     void aWorldLooksTheSameInACluster() {
