@@ -37,6 +37,9 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [checkpoints](checkpoints.md) | What does a checkpoint hold? | The state, but not the store | Yes |
 | [reused-ids](reused-ids.md) | Is it a repeat? | A fingerprint says, for 4 bytes an id | Yes |
 | [rewound-shards](rewound-shards.md) | What if a shard loses records? | Every outage is treated as if it had | Yes; failed transfers are now salvaged |
+| [growing-record](growing-record.md) | How does the record grow, and a release roll? | Tagged sections, tables and one level | Yes |
+| [narrow-links](narrow-links.md) | What if a link is the limit? | Append only what it confirms in time | Yes |
+| [slow-nodes](slow-nodes.md) | When is a node slow? | Against its own best | Yes |
 | [rare-seeds](rare-seeds.md) | What do thousands of seeds find? | Six faults were mended, and the rest are listed | Yes |
 | [clocks](clocks.md) | What if clocks are wrong? | The median of live ones, and a jump can be undone | Yes |
 | [controller](controller.md) | Who places replicas? | A small log of goals, off the data path | Yes |
@@ -60,6 +63,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [figures-of-0.6.0](figures-of-0.6.0.md) | What do 0.6.0's changes add up to? | A third or more off p99, and the same CPU | Yes |
 | [wire](wire.md) | Can requests and JSON be cheaper? | About 2% of all CPU | Yes |
 | [overload-earlier](overload-earlier.md) | Where is the queue? | At the worker; close whole areas | No, and its used cluster was a mistake |
+| [one-queue-one-deadline](one-queue-one-deadline.md) | How does a gateway refuse? | A queue for each sender, and one deadline | Yes |
 | [overload](overload.md) | What is refused, and when? | By the whole path's delay; scans before areas | Yes |
 
 ## The picture, history and the console
@@ -71,16 +75,29 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [history](history.md) | How are trails stored? | In blocks of 128 neighbours a minute | Yes |
 | [stored-observations](stored-observations.md) | How is every observation kept? | Encoded once, in about 13 bytes | Yes |
 | [console](console.md) | How are 60,000 tracks drawn? | In a worker, and on the graphics card | Yes |
+| [crossings-and-stalls](crossings-and-stalls.md) | What does playback show between reports, and of outages? | Crossings, and that the picture was frozen | Yes |
 | [sensor-health](sensor-health.md) | When is a sensor silent? | By its own rhythm | Yes |
 | [who-may-name](who-may-name.md) | Who may name an object? | The first token to do so | Yes |
 | [feed-spool](feed-spool.md) | Who numbers a sensor's reports? | The feed, from a random start | Yes |
 | [reading-real-formats](reading-real-formats.md), [checking-frames-and-clocks](checking-frames-and-clocks.md) | What does a decoder believe? | Only what the source bears out | Yes |
+
+## Alerts
+
+| entry | question | answer, and gain | stands? |
+| --- | --- | --- | --- |
+| [distress-as-an-alert](distress-as-an-alert.md) | Who decides distress? | One module, on rows of the shard's record | Yes |
+| [alert-stream](alert-stream.md) | How do alerts reach every node? | By a stream that carries no tracks | Yes |
+| [alerts-in-the-console](alerts-in-the-console.md) | How do all screens show one list? | They keep each alert's highest version | Yes |
+| [safety-texts](safety-texts.md) | When is a text a call? | Only in the form of one; a person judges the rest | Yes |
 
 ## The tracker
 
 | entry | question | answer, and gain | stands? |
 | --- | --- | --- | --- |
 | [sensor-models](sensor-models.md) | How is a sensor learnt with no set-up? | In range and bearing about its site | Yes, and now revocably |
+| [radar-alignment](radar-alignment.md) | What if a radar starts degrees off? | Its picture is turned onto the transponders | Yes |
+| [flights](flights.md) | How is a fast nameless aircraft found? | From all radars' strays together | Yes |
+| [memo](memo.md) | What does a row remember? | One list of fields, written when a track's standing changes | Yes |
 | [local-learning-and-size](local-learning-and-size.md) | Why were moved radars and long ships doubled? | Learning was global, and objects were points | Yes |
 | [steady-reports](steady-reports.md) | Why were real objects hidden or frozen? | Rules had the last word; two invariants now have it | Yes |
 | [tracker-existence](tracker-existence.md), [doubles](doubles.md) | Which tracks are real? | Scores from scans, and fitted odds of a double | Yes, under the invariants |
