@@ -67,6 +67,21 @@ class FloodedGatewayTest {
         }
     }
 
+    /** Together they are many windows. */
+    @Test
+    void manySlowUploadsAtOnceAreAllSaved() throws Exception {
+        try (var server = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30));
+                var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            String body = line("r", 1) + " ".repeat(15_000).concat("\n").repeat(30);
+            List<Future<String>> statuses = IntStream.range(0, 16)
+                    .mapToObj(_ -> senders.submit(
+                            () -> post(new Socket(InetAddress.getLoopbackAddress(), server.port), body, 3_000)))
+                    .toList();
+
+            assertThat(statuses).map(Future::get).containsOnly("200");
+        }
+    }
+
     /** Each body holds up its loop for 50 ms, as on a starved core. All take 6 s. */
     @Test
     void theDistressInLargeBodiesIsSavedHoweverLongTheyWaitAndTheyHoldUpNoSmallOne() throws Exception {
@@ -99,12 +114,20 @@ class FloodedGatewayTest {
         }
     }
 
-    private static String post(Socket socket, String body) throws IOException {
+    private static String post(Socket socket, String body) throws IOException, InterruptedException {
+        return post(socket, body, 0);
+    }
+
+    /** Its last byte comes so much later. */
+    private static String post(Socket socket, String body, long lateMs) throws IOException, InterruptedException {
         try (socket) {
-            socket.getOutputStream()
-                    .write("POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %s\r\n\r\n%s"
-                            .formatted(PATH, ADMIN, body.length(), body)
-                            .getBytes(UTF_8));
+            byte[] request = "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %s\r\n\r\n%s"
+                    .formatted(PATH, ADMIN, body.length(), body)
+                    .getBytes(UTF_8);
+            int heldBack = lateMs == 0 ? 0 : 1;
+            socket.getOutputStream().write(request, 0, request.length - heldBack);
+            Thread.sleep(lateMs);
+            socket.getOutputStream().write(request, request.length - heldBack, heldBack);
             return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
                     .readLine()
                     .substring(9, 12);

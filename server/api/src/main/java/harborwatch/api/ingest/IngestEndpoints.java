@@ -65,6 +65,7 @@ public final class IngestEndpoints implements Endpoints {
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
     private static final String TURN = "turn";
+    private static final String TURN_AT_MS = "turnAtMs";
 
     /** Each of a sender's lanes has a queue and a window of its own, so that its flood holds up neither of the others. */
     private enum Lane {
@@ -137,7 +138,7 @@ public final class IngestEndpoints implements Endpoints {
 
     private void awaitUpload(RoutingContext request, long bytes, BooleanSupplier isOver, Runnable receive) {
         queuesOf(request).add(laneOf(request).of(Senders.idOf(request)), bytes * weightOf(request), isOver, turn -> {
-            request.put(TURN, turn);
+            request.put(TURN, turn).put(TURN_AT_MS, windows.nowMs());
             request.addEndHandler(_ -> turn.release());
             receive.run();
         });
@@ -199,7 +200,7 @@ public final class IngestEndpoints implements Endpoints {
 
         void start() {
             request.addEndHandler(_ -> ended.complete(null));
-            Turn hadInSocket = request.get(TURN);
+            Turn hadInSocket = turnInSocket();
             CompletableFuture<Turn> turn = hadInSocket == null
                     ? CompletableFuture.completedFuture(null).thenCompose(_ -> awaitTurn(lane(), bodyBytes))
                     : CompletableFuture.completedFuture(hadInSocket);
@@ -209,6 +210,15 @@ public final class IngestEndpoints implements Endpoints {
                     .andThen(_ -> memory.release())
                     .onSuccess(all -> reply(all, inSocketMs))
                     .onFailure(request::fail);
+        }
+
+        /** Slow uploads can fill a window with no load on the workers. So one that found no room asks again, now that it has come. */
+        private @Nullable Turn turnInSocket() {
+            Turn turn = request.get(TURN);
+            boolean isOutdated = turn != null
+                    && turn.pass() == null
+                    && windows.nowMs() - request.<Long>get(TURN_AT_MS) > Windows.DEADLINE_MS;
+            return isOutdated ? null : turn;
         }
 
         /** Only a body that would have to wait is searched for distress. */
