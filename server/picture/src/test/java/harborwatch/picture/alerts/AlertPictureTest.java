@@ -9,6 +9,7 @@ import harborwatch.model.alert.Alert;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.picture.updates.Cursor;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -115,6 +116,24 @@ final class AlertPictureTest {
             assertThat(watcher.missingShards).isEmpty();
             assertThat(watcher.versions).isEqualTo(newest(cluster.published));
         }
+    }
+
+    @Test
+    @KnownBug("alert-stream-repeats-after-missing-shard")
+    void aStreamThatBeginsWithoutAShardGivesNoVersionTwice() {
+        var cluster = new AlertCluster(1);
+        cluster.run(5_000);
+        AlertLog dead = cluster.logs.get(1);
+        dead.isDown = true;
+        var watcher = new Watcher(cluster.read(3));
+        watcher.connect(cluster.node(4));
+        cluster.run(4_000);
+        dead.isDown = false;
+        cluster.run(6_000);
+
+        assertThat(watcher.streamed)
+                .extracting(alert -> List.of(alert.id(), alert.version()))
+                .doesNotHaveDuplicates();
     }
 
     @Test
