@@ -45,7 +45,7 @@ final class Runs {
 
     private static final double LEAST_SCORE = -6;
     /** So many of the strays around a plot may be its own object's. */
-    private static final int OWN_STRAYS = 12;
+    private static final int OWN_STRAYS = 6;
 
     private final AwakeClock clock;
     /** Sea clutter would crowd the few strays of a radar that watches the air out of every search, so each tile has two lists. */
