@@ -17,4 +17,4 @@ Letting resent rows wait 2.6 s, and not 1.2 s, was tried and dropped. The test t
 the flood's p99 was 1.9 s on 0.8.0, 1.7 s today and 2.2 s with that change, in one run each. So the test's model is not confirmed on real processes.
 
 With no limit on their wait, the test's rows were all saved, but only after 3.4 s: they start about a thousand tracks. A client could then also make any report late by calling it resent, so that was dropped too.
-The bug did show on real processes, in a [cold cluster](../one-queue-one-deadline.md#a-cold-cluster) that had stalled for 4.4 s: p99 to an answer was 16 s. The deadline in each request is still the thing to try.
+The bug probably showed on real processes, in a [cold cluster](../one-queue-one-deadline.md#a-cold-cluster) that had stalled for 4.4 s: p99 to an answer was 16 s. The deadline in each request is still the thing to try.

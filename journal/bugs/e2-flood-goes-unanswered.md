@@ -25,4 +25,4 @@ To see it alone, run `PYTHONPATH=testing python3 -m audit local DIR --storm 3000
 [Pacing the gateway](c4-json-swamps-event-loops.md) helped, and did not cure it. On one core, 12 to 18% of a flood of 540,000 a second had no answer in 2 s, against 39 and 63% before. Nearly all were sent in its first five
 seconds. The first second's 25,000 to 45,000 rows are accepted before anything has queued. Pacing from the first body was not tried, since it would also refuse storms on busy machines. [The runs](../overload.md#the-gateway-takes-turns) have more.
 
-**Since [births are rationed](../one-queue-one-deadline.md#births),** the model passes (`OverloadTest.soDoesOneWithEvenLessTime`), with a longest wait of 2.3 s. In real floods a quarter to three quarters as many reports wait over 2 s as before. Some still do, nearly all in the first seconds, so this stays open.
+**Since [births are rationed](../one-queue-one-deadline.md#births),** the model passes (`OverloadTest.soDoesOneWithEvenLessTime`). In real floods that the nodes can receive, a quarter to three quarters as many reports wait over 2 s as before. Many still do, so this stays open.

@@ -24,4 +24,4 @@ to p99 on two cores. With 50 ms, floods on one core did much worse. In six runs 
 and 0.8.0 also refused nothing on a core of its own. A busy core was not tried again, so this stays open.
 
 A new cluster now also heeds the lag of its other nodes (`ShortOfTimeTest.aNewClusterAcceptsNoMoreThanAColdNodeCanPublishAndAllOnceThatIsWarm`). That is our guess at why twelve new nodes on 32 cores had a p99 of 7.4 and 3.8 s in their first minute, which was not run again.
-Of four [smaller cold starts](../one-queue-one-deadline.md#a-cold-cluster), three kept the promise, and one on a very busy machine did not.
+Of five [smaller cold starts](../one-queue-one-deadline.md#a-cold-cluster) on a busy machine, two broke the promise, each with a stall of 4 s. So did one of two on 0.9.0.

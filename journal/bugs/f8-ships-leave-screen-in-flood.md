@@ -18,5 +18,5 @@ A gateway now learns each sensor's usual rate, and reads so much out of the bodi
 99.3, 98.3 and 99.6% stayed on the screen, against 88.9% before. On one core, floods of reports left 97.8 to 99.6%. So 99% is still missed in some runs. Giving a flooding sensor its usual rate too was tried and dropped: nearly every
 body then needs a reply that lists its lines. [The runs](../overload.md#the-gateway-takes-turns) have more.
 
-The seeded rig shows it once a gateway sheds the newcomers at random (`ShortOfTimeTest.knownShipsAreStillHeardBesideAFloodOfShipsThatAreNeverFound`). [Rationing births](../one-queue-one-deadline.md#births) took the known ships' refusals there from about 60% to under 5%.
-In a real flood of objects 97.6% stayed on the screen, against 89.6% just after it without. Floods of reports on one core still have a dip, to 91 and 97%, against 95 and 97% before. That was not traced.
+The seeded rig shows it once a gateway sheds the newcomers at random (`ShortOfTimeTest.knownShipsAreStillHeardBesideAFloodOfShipsThatAreNeverFound`). [Rationing births](../one-queue-one-deadline.md#births) took the known ships' refusals there from 50 to 75% down to 2 to 17%.
+In real floods of objects 97.6 and 97.9% stayed on the screen, against 96.8 and 89.6% before. Floods of reports on one core still have a dip, to 91 and 97%, against 95 and 97% before. That was not traced.
