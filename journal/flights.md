@@ -39,3 +39,19 @@ Long live doubles fell from 14 to none. The last few went when flights stopped u
 Over a dense coast the aim of 95% is missed. The strays of flights that are not yet proven count as clutter, which raises the bar for all of them.
 
 Ships and flights share the scale of the score, but not every rule. `Foresight` is still needed, because no missed look is charged while scans are skipped.
+
+## On new seeds
+
+From seed 700001, which nothing was tuned on.
+
+| | 0.9.0 | 0.10.0 |
+| --- | --- | --- |
+| 4,959 aircraft: live from the fifth plot, % | 92.5 | 98.6 |
+| Live twice for over 10 s; with unconfirmed tracks | 14; 122 | 0; 9 |
+| Live tracks that follow none, % | 1.56 | 0.10 |
+| 250 aircraft over a coast: live, % | 45.7 | **82.3** |
+| Real radar: on the screen; live, % | 90.7; 87.3 | **90.4; 86.9** |
+| Real radar: seconds with a boat shown twice; long doubles | 18; 1 | **39**; 1 |
+
+The real radar got slightly worse, by six live seconds in 1,340. `Pasts` accounts for two of those and six of the doubled seconds. Taking the lower suspicion at a merge accounts for eight doubled
+seconds, but without it ships lose their names after an outage (`IdentityTest`). The rest came with the new search, and was not traced. It also found three false flights there, until it allowed for only six of an object's own strays.
