@@ -33,9 +33,17 @@ And the follower that a leader waits for has the only queue, so it was taken for
 
 With 20,000 objects and 47,000 reports a second, and each link at 77% of what the links had just needed on average, for 20 s.
 
-| build | seen, of what was sent | p99, s | p99 in the next 10 s | resignations |
+| build | seen a second | p99, s | p99 in the next 10 s | resignations |
 | --- | --- | --- | --- | --- |
-| Before the last two causes were mended | 86% | 1.5 | 0.6 | 0 |
+| 0.9.0, one run | 46,000, late | 11.8 | 3.7 | 1 |
+| Before the last two causes were mended | 40,000 | 1.5 | 0.6 | 0 |
+| Now, two runs | 43,000; 40,000 | 1.6; 2.0 | 0.4; 0.3 | 0 |
+
+More than 77% is saved because summaries are left out, and because the need was measured soon after the start, while cells still moved. In so short a run 0.9.0 queues nearly everything, and has not yet collapsed.
+The third run of `faults narrow-links`, with both causes mended, passed: 91% was saved at a p99 of 2.3 s, but a reader that stayed with one node had 4.8 s.
+
+In one run each, the p99 through a freeze was 1.0 s in both builds, and through a kill 0.4 s. A second kill of this build had 0.9 s in the second of the takeover. Ten seconds later, as the node
+returned, every reader stalled for 3 s, with no election. That is not explained, and the machine was overloaded.
 
 ## The design
 
