@@ -7,4 +7,4 @@
 
 Seven aircraft had a `shown` that began inside the outage or just after it, 5 to 16 s before the time of the first update that put them in the box. In the two that were looked at,
 it began at a point of the trail that no update had, presumably one from a report that was saved late. So the trail is plausible, but `shown` is not what the screens had.
-Whether 0.9.0 does the same was not tried.
+By a reading of the code it is old: `Presence` dates an entry into the box by its report. Holding that up by the stalls, as `Chunk.heldUpBy` does for phases, should mend it.
