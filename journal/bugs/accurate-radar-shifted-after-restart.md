@@ -9,7 +9,8 @@ The nodes of a 0.9.0 cluster were stopped and started on 0.10.0, and were overlo
 375 m from its plots: one that was sent at -0.00815, -90.00197 was published at -0.01141, -90.00286. Its other plots went to ships at that distance from their own.
 Up to 147 of the 625 ships had two live tracks, and 64 still did two minutes later, when the run ended.
 
-The radar had no error, so a false [alignment](../radar-alignment.md) is the likely cause. The ships lie 70 m apart in rows, which match each other at many shifts.
+The radar had no error, so this is a false [correction](../radar-alignment.md). The ships lie on a grid of 70 m, and 375 m is five steps by two. `Aligner` refuses a pure shift and `BiasJump` makes one,
+so that is the likelier cause. The same reports, replayed through `track` with no overload, give no jump.
 The build did not yet have the rule against chance matches at a radar's rim. Nothing has shown that the rule cures this.
 
 A later run with that rule (`--seed 417004 --faults kill pause move-cells empty-disk partition kill-all`) showed one ship of the harbor twice for over 10 s, in the overload after all nodes restarted. Its cause was not found.
