@@ -96,6 +96,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | --- | --- | --- | --- |
 | [sensor-models](sensor-models.md) | How is a sensor learnt with no set-up? | In range and bearing about its site | Yes, and now revocably |
 | [radar-alignment](radar-alignment.md) | What if a radar starts degrees off? | Its picture is turned onto the transponders | Yes |
+| [transponder-record](transponder-record.md) | What if a transponder lies? | It is a record of its own, which can be disbelieved | Yes |
 | [flights](flights.md) | How is a fast nameless aircraft found? | From all radars' strays together | Yes |
 | [memo](memo.md) | What does a row remember? | One list of fields, written when a track's standing changes | Yes |
 | [local-learning-and-size](local-learning-and-size.md) | Why were moved radars and long ships doubled? | Learning was global, and objects were points | Yes |
