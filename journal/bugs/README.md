@@ -39,7 +39,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [returning-replica-not-set-aside](returning-replica-not-set-aside.md) | After a vouch, a disk that comes back loses the observations that only it holds | fixed |
 | [reused-seq-in-split-cell-after-restart](reused-seq-in-split-cell-after-restart.md) | Just after a worker had restarted, a reused `seq` in a cell that two shards share could be saved twice | fixed |
 | [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | fixed |
+| [rollback-drops-names](rollback-drops-names.md) | An earlier build of 0.9.0 opened a later build's data folder, and showed none of its names | fixed |
 | [saved-name-is-dropped](saved-name-is-dropped.md) | A name was answered as saved, and never written, on a node whose copy was a moment old | fixed |
+| [saved-report-refused-after-clock-leap](saved-report-refused-after-clock-leap.md) | A report that was saved could be refused as late, if its worker changed while most clocks leapt ahead | fixed |
 | [second-vouch-splices-two-histories](second-vouch-splices-two-histories.md) | Two vouches for different disks splice two histories, and lose saved observations unseen | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
 | [two-nodes-under-one-id](two-nodes-under-one-id.md) | `add` in an old copy of the cluster's folder gave out a live node's id, and plain restarts then lost saved observations | fixed |
@@ -59,6 +61,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
 | [backlog-loses-mayday](backlog-loses-mayday.md) | After a link stalls, an older DSC cancellation swallows a newer MAYDAY text | fixed |
 | [beacon-after-cancel-never-listed](beacon-after-cancel-never-listed.md) | For 15 minutes after a cancellation, a feed cancelled the craft's new calls itself | fixed |
+| [call-in-unforeseen-words-unseen](call-in-unforeseen-words-unseen.md) | A safety text that tells of trouble with none of the known words for it, such as "RUDDER GONE IN SURF", reaches no officer | **open** |
 | [call-misses-identified-track](call-misses-identified-track.md) | A call from a ship that a supervisor has identified raises its alarm on a second track | fixed |
 | [call-without-any-position](call-without-any-position.md) | A distress call that had no position was only logged, if its feed had never heard where the craft was | fixed |
 | [call-without-line-end-held](call-without-line-end-held.md) | On TCP, a distress sentence with no line end waits for the next sentence | fixed |
@@ -82,6 +85,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [distress-invented-from-text](distress-invented-from-text.md) | A text about another ship's distress puts its sender in distress | fixed |
 | [distress-lost-in-cluster-outage](distress-lost-in-cluster-outage.md) | A call that a feed heard while the cluster was away for over 30 s never raised an alarm | fixed |
 | [distress-lost-on-second-receiver](distress-lost-on-second-receiver.md) | A squawk that only the slower of two receivers hears is never shown | fixed |
+| [distress-missing-from-cot-and-binary](distress-missing-from-cot-and-binary.md) | TAK got a rescue beacon as an ordinary contact, and the default binary stream had no distress | fixed |
 | [distress-sails-off-with-another-boat](distress-sails-off-with-another-boat.md) | When a ship in distress falls silent, its alarm sails off with another boat | fixed |
 | [distress-saved-but-never-shown](distress-saved-but-never-shown.md) | A distress call with a rough or repeated position is saved and never shown | fixed |
 | [distress-without-new-position](distress-without-new-position.md) | A MAYDAY or a DSC alert is never shown if no position follows it | fixed |
@@ -95,7 +99,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [dsc-expansion-withdraws-another-alert](dsc-expansion-withdraws-another-alert.md) | With two radios on one UDP port, a ship's exact position can wipe out another ship's alert | fixed |
 | [dsc-relay-of-unknown-ship](dsc-relay-of-unknown-ship.md) | A relayed DSC alert is dropped if the ship in distress has no known MMSI | fixed |
 | [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed | **open** |
-| [early-cancellation-forgotten](early-cancellation-forgotten.md) | A cancelled call can still raise an alarm if its boat had no track and the call comes after its cancellation | **open** |
+| [early-cancellation-forgotten](early-cancellation-forgotten.md) | A cancelled call can still raise an alarm if its boat had no track and the call comes after its cancellation | fixed |
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
 | [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
 | [frozen-node-delays-call](frozen-node-delays-call.md) | A frozen node can delay a call without a position by 15 s | fixed |
@@ -104,6 +108,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [identify-lets-stranger-cancel](identify-lets-stranger-cancel.md) | After a supervisor has identified a ship, another craft's cancellation ends its alarm | fixed |
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
 | [large-body-refused-with-its-distress](large-body-refused-with-its-distress.md) | In a flood, a body of over 32 KiB gets 503 unread, and the distress in it is lost | fixed |
+| [late-beacon-raises-nothing](late-beacon-raises-nothing.md) | A beacon that reached a feed 16 minutes late raised nothing | fixed |
 | [late-distress-not-renewed](late-distress-not-renewed.md) | Of several nameless casualties in a backlog only one was raised, and BaseStation lines over 7.5 minutes old were misdated | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
 | [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
@@ -121,9 +126,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
 | [old-cancellation-of-one-feed-ends-new-call](old-cancellation-of-one-feed-ends-new-call.md) | One feed's old cancellation ends a newer call that another feed heard | fixed |
 | [placed-cancellation-misses-its-call](placed-cancellation-misses-its-call.md) | An alarm can stay if its cancellation has a position and finds no track | fixed |
+| [question-read-as-distress](question-read-as-distress.md) | A question or advice about distress raised an alarm for its sender | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
 | [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
-| [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | **open** |
+| [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | fixed |
 | [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
 | [report-does-not-cancel-listed-call](report-does-not-cancel-listed-call.md) | A `distress_cancelled` report does not end a call that is listed without a position | fixed |
 | [rounded-relay-raises-second-alarm](rounded-relay-raises-second-alarm.md) | A late relay that rounds the position of a casualty under way can raise a second alarm | fixed |
@@ -136,10 +142,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [slow-feed-call-answered-over](slow-feed-call-answered-over.md) | A new call from a feed with a slow clock is taken for one that was cancelled, and never shown | fixed |
 | [slow-feed-cannot-cancel](slow-feed-cannot-cancel.md) | An alarm can stay after a feed with a slow clock has passed on its cancellation | fixed |
 | [slow-feed-placed-call-hidden](slow-feed-placed-call-hidden.md) | A new call with a position raises no alarm if its feed's slow clock dates it before the ship's last cancellation | fixed |
-| [slow-source-call-hidden](slow-source-call-hidden.md) | If a source states its own times and its clock is slow, its new call can be taken for a cancelled one, and its cancellation can miss | **open** |
-| [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | **open** |
+| [slow-source-call-hidden](slow-source-call-hidden.md) | If a source states its own times and its clock is slow, its new call can be taken for a cancelled one, and its cancellation can miss | fixed |
+| [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | fixed |
+| [squawk-lands-on-neighbouring-address](squawk-lands-on-neighbouring-address.md) | One wrong bit gave an emergency squawk to another aircraft | fixed |
 | [stalled-link-leaves-false-alarm](stalled-link-leaves-false-alarm.md) | A stalled link leaves or revives the alarm of a ship that has cancelled | fixed |
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
+| [unplaced-call-vanishes](unplaced-call-vanishes.md) | A call with no position that nobody acknowledged vanished after 15 minutes, and left no record | fixed |
 | [unplaced-cancellation-ends-namesakes](unplaced-cancellation-ends-namesakes.md) | A cancellation without a position ends the alarm of every ship with its identity | fixed |
 | [woken-node-cancels-new-call](woken-node-cancels-new-call.md) | A node that wakes from a pause applies an old cancellation as new, and ends a real alarm | fixed |
 
@@ -185,7 +193,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b3-timely-report-refused-as-future](b3-timely-report-refused-as-future.md) | With two nodes up and one wrong clock, a timely report could be refused as `future` | fixed |
 | [b4-no-answer-beside-blocked-link](b4-no-answer-beside-blocked-link.md) | Rarely, a report gets no definite answer within 3 s while one node's links are blocked | fixed |
 | [c1-log-waits-for-node-it-has-left](c1-log-waits-for-node-it-has-left.md) | After a disk is lost during a move, a log can wait for a node that it has left | fixed |
-| [c2-dead-shard-holds-back-streams](c2-dead-shard-holds-back-streams.md) | A shard that loses its majority just after a handoff can hold back other shards in a stream that is already open | **open** |
+| [c2-dead-shard-holds-back-streams](c2-dead-shard-holds-back-streams.md) | A shard that loses its majority just after a handoff can hold back other shards in a stream that is already open | fixed |
 | [c2-new-stream-refused-beside-dead-shard](c2-new-stream-refused-beside-dead-shard.md) | A new update stream gets 503 while any one shard has no majority | fixed |
 | [c3-native-memory-may-grow](c3-native-memory-may-grow.md) | A node's native memory rose in a soak of 48 minutes, and was not known to level off | fixed |
 | [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | On a busy machine, some cases of `harbor-watch faults` refuse more timely reports than they allow | **open** |
@@ -207,6 +215,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | unavoidable |
 | [leader-resigns-during-catch-up](leader-resigns-during-catch-up.md) | With one node dead and another catching up over a slow link, the leader resigns again and again | fixed |
 | [leader-that-cannot-append](leader-that-cannot-append.md) | A node that loses only its large packets takes a shard, and holds it stopped | fixed |
+| [lost-shard-after-many-handoffs-holds-back-streams](lost-shard-after-many-handoffs-holds-back-streams.md) | A shard that is lost just after it gave away over 200 tracks still holds back other shards in an open stream | **open** |
 | [names-jam-controller](names-jam-controller.md) | With a coast's worth of names, the feeds jammed the controller, and revoking a token failed | fixed |
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
 | [platform-assumptions](platform-assumptions.md) | A node assumed a large machine, an English locale, a `/tmp` that allows programs, a trustworthy `/dev/shm` and no suspension | fixed |
@@ -218,6 +227,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
+| [starved-node-keeps-its-workers](starved-node-keeps-its-workers.md) | A starved node keeps its workers if it is far away, and a healthy far node loses them | fixed |
 | [stopping-node-halts-with-70](stopping-node-halts-with-70.md) | A node that was told to stop could halt with 70, if an officer had a view open | fixed |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
 
@@ -226,13 +236,17 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [a7-tracker-failure-ends-sound-tracks](a7-tracker-failure-ends-sound-tracks.md) | If a bug makes the tracker fail, sound tracks end and saved observations go to throw-away tracks | fixed |
+| [accurate-radar-shifted-after-restart](accurate-radar-shifted-after-restart.md) | After a restart under overload, an accurate radar's plots were moved by 375 m, and a quarter of a harbor was shown twice | **open** |
+| [anchored-ship-doubted-when-echo-fades](anchored-ship-doubted-when-echo-fades.md) | A ship at anchor turned unconfirmed whenever its echo faded | fixed |
 | [b1-wrong-ship-after-outage](b1-wrong-ship-after-outage.md) | After an outage, a track's id, name and trail carry on with a ship that is well off its course | fixed |
 | [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a named ship's track now and then takes a close neighbour's plots | **open** |
 | [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times can show a ship twice, if some of them were not heard directly | **open** |
 | [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | fixed |
+| [bearing-makes-track-at-antenna](bearing-makes-track-at-antenna.md) | A report that is only a bearing makes a live track at the antenna | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
 | [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
-| [correction-lost-when-its-boat-cannot-be-traced](correction-lost-when-its-boat-cannot-be-traced.md) | After an outage of over 30 s, a corrected nameless boat can be shown again if it is off its old course, or if its survivor gets a new id | **open** |
+| [correction-lost-when-its-boat-cannot-be-traced](correction-lost-when-its-boat-cannot-be-traced.md) | After an outage of over 30 s, an ended nameless boat can be shown again if it is off its old course and another ship was near | **open** |
+| [dark-ship-still-at-anchor](dark-ship-still-at-anchor.md) | A ship that switched off her transponder at anchor and sailed was still shown at anchor, with her old heading | fixed |
 | [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
 | [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
@@ -248,33 +262,48 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [f6-real-radar](f6-real-radar.md) | On recordings of a real radar, boats are off the screen for nearly a tenth of the time | **open** |
 | [f7-nameless-drones-off-screen](f7-nameless-drones-off-screen.md) | In a storm, a nameless drone that turns is shown over 50 m from its place for 1 to 3% of the time | **open** |
 | [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd, or under one far radar, are not all shown in their places | **open** |
+| [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft whose fixes are led slowly away, or freeze at its berth, can still be live twice | **open** |
+| [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
+| [frozen-gps-doubles-ship-under-radar](frozen-gps-doubles-ship-under-radar.md) | A ship whose position had frozen was live there and at its echo | fixed |
 | [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
+| [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
 | [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull that every scan splits for over 10 s is shown as two ships | unavoidable |
+| [lagging-receiver-doubles-aircraft](lagging-receiver-doubles-aircraft.md) | A receiver that lagged behind a hub drew a second aircraft | fixed |
+| [lost-track-live-again-after-handoff](lost-track-live-again-after-handoff.md) | After an outage, a lost track became live again when it changed shard | fixed |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
 | [misaligned-radar-doubles-ships](misaligned-radar-doubles-ships.md) | A radar that started degrees off showed every ship twice | fixed |
+| [mmsi-change-leaves-double](mmsi-change-leaves-double.md) | A ship that changed its MMSI was live twice for a minute | fixed |
+| [moored-ship-dragged-by-shore-echoes](moored-ship-dragged-by-shore-echoes.md) | Rough echoes of the shore dragged a moored ship some hundred metres off | fixed |
 | [name-passes-in-a-radar-shadow](name-passes-in-a-radar-shadow.md) | A ship that goes into a radar's shadow loses its name to a boat 200 m away, until its next fixes | fixed |
-| [nameless-aircraft](nameless-aircraft.md) | A slow nameless aircraft that turns near another under a coarse radar can be found late, and a slow radar can still lose one | **open** |
+| [nameless-aircraft](nameless-aircraft.md) | Nameless aircraft under slow radars were found late, lost over ships, and led off by false plots | fixed |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
 | [outage-undoes-end](outage-undoes-end.md) | An outage of over 30 s undoes the end or the merge of a nameless track that has a neighbour | fixed |
 | [passing-boat-hidden-as-part-of-anchored-ship](passing-boat-hidden-as-part-of-anchored-ship.md) | A boat that passes an anchored ship is taken off the screen for up to three minutes | fixed |
 | [passing-boats-drop-from-live-after-takeover](passing-boats-drop-from-live-after-takeover.md) | About 20 s after a takeover, boats that pass ships at anchor are unconfirmed for 3 to 10 s | fixed |
+| [placeholder-uid-hides-drones](placeholder-uid-hides-drones.md) | Hovering drones under one placeholder uid had one track between them | fixed |
 | [quiet-ais-link-dated-a-minute-early](quiet-ais-link-dated-a-minute-early.md) | The first fix for backlogs could date a quiet AIS link a minute early for good | fixed |
 | [radar-heard-twice](radar-heard-twice.md) | A radar that reaches the cluster by two paths puts every boat on the screen twice | fixed |
+| [radar-shadow-erases-name](radar-shadow-erases-name.md) | A dark ship came out of a radar's shadow as a new track, with no trace of her name | fixed |
+| [removed-ship-returns-after-power-cut](removed-ship-returns-after-power-cut.md) | After a power cut, a ship that was ended or merged on a shard's edge could come back, and a survivor could jump to the other ship | fixed |
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
-| [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster can give a lost ship's id to a neighbour, which counts as two live tracks for some seconds | **open** |
+| [shared-mmsi-hides-boats-at-rest](shared-mmsi-hides-boats-at-rest.md) | Boats at rest that shared an MMSI and stated no speed had one track between them | fixed |
+| [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster could give a lost ship's id to a neighbour, which counted as two live tracks for some seconds | fixed |
 | [ships-in-one-resolution-cell](ships-in-one-resolution-cell.md) | Two nameless craft that every sensor sees as one echo are shown as one | unavoidable |
 | [silent-raft-live-beside-its-beacon](silent-raft-live-beside-its-beacon.md) | A raft and its beacon became two live tracks once their sensors had fallen silent | fixed |
+| [spoofed-ais-doubles-ships-under-radar](spoofed-ais-doubles-ships-under-radar.md) | Spoofed ships were live twice: under their names far away, and nameless at their echoes | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
-| [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in fifty | **open** |
+| [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in seventy | **open** |
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
 | [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |
 | [takeover-ends-tracks-of-full-worker](takeover-ends-tracks-of-full-worker.md) | A takeover ends the tracks of anchored ships on a worker that holds over 400,000 | fixed |
-| [takeover-just-after-vouch-undoes-merge](takeover-just-after-vouch-undoes-merge.md) | A takeover within seconds of a vouch can undo a merge across a shard edge | **open** |
+| [takeover-just-after-vouch-undoes-merge](takeover-just-after-vouch-undoes-merge.md) | A takeover within seconds of a vouch could undo a merge across a shard edge | fixed |
 | [takeover-taken-for-an-outage](takeover-taken-for-an-outage.md) | On a quiet shard a takeover is taken for a long outage, and ships at anchor become unconfirmed | fixed |
 | [track-on-two-shards-after-vouch](track-on-two-shards-after-vouch.md) | After a vouch, a track stays on two shards, and its steadily reported ship leaves every screen | fixed |
+| [trails-jump-after-outage](trails-jump-after-outage.md) | After an outage, a lost ship's track could be merged with a neighbour's, and its trail jumped by hundreds of metres | fixed |
+| [undo-loses-identity](undo-loses-identity.md) | A track that a supervisor had identified and then ended or merged came back from an undo without that identity | fixed |
 | [vouch-undoes-merge](vouch-undoes-merge.md) | A vouch undoes a merge across a shard edge | fixed |
 | [wild-first-fix-shown](wild-first-fix-shown.md) | A ship whose very first fix is wild is also shown at that place, unconfirmed, until its next fix | unavoidable |
 
@@ -282,6 +311,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 
 | bug | what went wrong | state |
 | --- | --- | --- |
+| [adding-nodes-under-load-is-late](adding-nodes-under-load-is-late.md) | Adding nodes to a cluster that is short of CPU can delay reports by over 3 s | **open** |
 | [b2-java-client-refuses-a-repeat](b2-java-client-refuses-a-repeat.md) | In overload, the Java client could give `overload` for a report that its caller sent again after it was saved | fixed |
 | [b2-repeat-refused-as-overload](b2-repeat-refused-as-overload.md) | A busy node could refuse a repeat of a saved report as `overload` | fixed |
 | [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | fixed |
@@ -296,11 +326,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, some timely reports are refused: 0.6% on quiet cores, and 4% on a full machine | **open** |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 | [flood-mark-outlasts-flush](flood-mark-outlasts-flush.md) | On a very busy machine, a sender stays refused after its flush has ended | fixed |
+| [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
+| [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
 
 ## Reads and the console
 
 | bug | what went wrong | state |
 | --- | --- | --- |
+| [alert-stream-repeats-after-missing-shard](alert-stream-repeats-after-missing-shard.md) | A stream of alerts that began while a shard was missing gives some versions twice | **open** |
 | [b5-read-misses-moved-cell](b5-read-misses-moved-cell.md) | With over 16 shards, a read lacked a moved cell's tracks until the node learnt of the move | fixed |
 | [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gave an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | fixed |
 | [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a silent track went to another shard, its trail could gain a point, or its last point could move | fixed |
@@ -332,7 +365,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [health-learns-outages](health-learns-outages.md) | Health learnt to ignore a sensor that kept failing | fixed |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
-| [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later give versions from it that a client had already seen elsewhere | **open** |
+| [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | **open** |
 | [new-stream-skips-records-in-flight](new-stream-skips-records-in-flight.md) | A stream that began without a shard never got the reports that were in flight there, though they were saved later | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
@@ -346,6 +379,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [playback-hides-outage](playback-hides-outage.md) | Playback across an outage drew solid doubles, and did not say that the picture was frozen | fixed |
 | [playback-lists-ship-that-left](playback-lists-ship-that-left.md) | Playback listed a ship that had left the box before the span | fixed |
 | [playback-lists-tracks-not-shown](playback-lists-tracks-not-shown.md) | Playback and the console's export listed tracks that were on no screen in the period | fixed |
+| [playback-shown-from-late-reports](playback-shown-from-late-reports.md) | After an outage, playback can say that a craft was shown in a box before any screen had it there | **open** |
+| [playback-shows-first-name-early](playback-shows-first-name-early.md) | Playback gives an identity its first name before that was saved | **open** |
 | [playback-shows-new-track-early](playback-shows-new-track-early.md) | Playback can show a new ship some seconds before it was on any screen, if late reports came for that time | fixed |
 | [playback-shows-new-track-late](playback-shows-new-track-late.md) | Playback lacked a new ship's first seconds, if a late report came from the minute before | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
@@ -364,6 +399,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [silent-ship-lost-after-gap-in-restore](silent-ship-lost-after-gap-in-restore.md) | After a restore with a gap, playback omitted silent ships from a time that it called whole | fixed |
 | [trail-point-too-soon-at-handoff](trail-point-too-soon-at-handoff.md) | Where a track changes shard or falls silent, its trail could have two points under 2 s apart | fixed |
 | [trail-points-under-2s-apart](trail-points-under-2s-apart.md) | A trail had points under 2 s apart at the turn of each minute | fixed |
+| [trail-skips-point-at-handoff](trail-skips-point-at-handoff.md) | A trail skipped a point where its track changed shard | fixed |
 | [twice-restored-playback-shows-ghosts](twice-restored-playback-shows-ghosts.md) | After a second restore, playback showed the first backup's ships as live again | fixed |
 | [view-keeps-old-name](view-keeps-old-name.md) | Views kept a ship's old name until its next report | fixed |
 | [young-cursor-lost-with-replicas](young-cursor-lost-with-replicas.md) | Replacing nodes or disks in turn loses cursors that are 20 s old | fixed |
@@ -373,6 +409,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [a6-feed-gives-up-late-reports](a6-feed-gives-up-late-reports.md) | A feed gives up a report that the cluster could not save within 30 s, and logs it in `refused.jsonl` | unavoidable |
+| [aircraft-table-read-as-ships](aircraft-table-read-as-ships.md) | A table of aircraft was read as nameless ships | fixed |
 | [asterix-corrected-level-doubles-aircraft](asterix-corrected-level-doubles-aircraft.md) | A Mode S plot with a corrected level is put kilometres off, and doubles the aircraft | fixed |
 | [asterix-height-mark-read-as-62-km](asterix-height-mark-read-as-62-km.md) | CAT021's mark for a height off the scale is read as 62 km | fixed |
 | [asterix-system-track-course-turned](asterix-system-track-course-turned.md) | A CAT062 track in x and y gets a course that is some degrees off | fixed |
@@ -432,3 +469,4 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [g7-small-worlds-bounds](g7-small-worlds-bounds.md) | A few small worlds look different in a cluster, and the tests allow for that and for broken worlds | **open** |
 | [g9-outage-test-avoids-neighbours](g9-outage-test-avoids-neighbours.md) | The test of a ten-minute outage had only ships that were 10 km apart | fixed |
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
+| [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
