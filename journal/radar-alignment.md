@@ -29,8 +29,11 @@ Each row adds to the one above. The figures are for `quality --scenario misalign
 - I blamed that on the trackers' sharing, and mended it first. That was needed, but gained little.
 - I checked for false turns only on small coasts. At full size, one storm in two had 21 long doubles. A tracker with five plots at a radar's rim had found 6° by chance, twice running, on ships at rest.
   The others adopted it, since sharing had wiped their own evidence. The bar now rises with the number of ships, evidence is kept, and a weak turn yields to plots that fit unturned.
+- That was not enough. In an audit, a sound radar over a harbor of ships 70 m apart was turned by 6.6° after an overload. I first blamed `BiasJump`, but the recorded displacements were a plain rotation.
+  Where ships are known only in part, a turn puts the other plots among them, and an underestimate of their density counts a little for each. A weak turn now needs 2.5 nats a ship, none may pass 6°,
+  and nothing is tested just after an overload or an outage.
 
-**Checks.** Before that last change, in 360 small random coasts, of 4 to 600 ships and 0.7 to 5°, one had a double for over 10 s (27 s; six ships, 1.5°). No radar was turned in two seeds each of `real-coast` and
+**Checks.** Before those last two changes, in 360 small random coasts, of 4 to 600 ships and 0.7 to 5°, one had a double for over 10 s (27 s; six ships, 1.5°). No radar was turned in two seeds each of `real-coast` and
 `tessaly-storm` with 6,000 objects, `convoys`, `harbor` and `fickle-echoes`. The scores on real radar are unchanged.
 
 **Limits.** Each tracker tests only its own ships and ghosts. A few ships that lie close together, or on several shards, show no turn.

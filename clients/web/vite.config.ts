@@ -11,5 +11,5 @@ export default defineConfig({
   },
   worker: { format: 'es' },
   // Each file of browser tests runs a cluster and a browser.
-  test: { root: '.', maxWorkers: '50%' },
+  test: { root: '.', maxWorkers: '15%' },
 });

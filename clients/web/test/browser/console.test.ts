@@ -381,6 +381,8 @@ test('alarms are counted and named in the title, and a double click takes one', 
   await soon(() => page.title()).toContain('5 DISTRESS');
   const posted: string[] = [];
   page.on('request', (request) => request.url().includes('/v1/alerts/') && posted.push(request.url()));
+  // The list ignores a click on rows that have just moved.
+  await page.waitForTimeout(1000);
   await page.getByRole('button', { name: 'Acknowledge' }).first().dblclick({ delay: 50 });
   await soon(textOf('.alarm-count')).toBe('6 alerts, 4 not acknowledged');
   expect(new Set(posted).size).toBe(1);

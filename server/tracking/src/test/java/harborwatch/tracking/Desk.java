@@ -225,6 +225,13 @@ final class Desk {
         failOver(0);
     }
 
+    List<Float> bearingBiasesDeg() {
+        return trackers.stream()
+                .flatMap(tracker -> tracker.sensorEstimates().stream())
+                .map(SensorEstimate::bearingBiasDeg)
+                .toList();
+    }
+
     List<Integer> liveRows() {
         return IntStream.range(0, picture.rows().size())
                 .filter(row -> picture.rows().status(row) == Status.LIVE)

@@ -101,6 +101,29 @@ final class MisalignedRadarTest {
         assertThat(desk.liveRows()).hasSize(24);
     }
 
+    /** As after an overload, when only a part of a harbor has been heard. A turn puts the other plots among those ships. */
+    @Test
+    void aSoundRadarIsNotTurnedOntoThePartOfACrowdThatIsKnown() {
+        for (int seed = 0; seed < 6; seed++) {
+            launch(seed, 0, 0, 2);
+            int firstKnownRow = 9 - seed;
+            double westM = 2_500 + 2_000 * (seed % 3);
+            ships = IntStream.range(0, 300)
+                    .mapToObj(number -> new Ship(
+                            number, westM + 70 * (number % 25), 70 * (number / 25) - 400, 0, 0, number / 25 >= firstKnownRow))
+                    .toList();
+            List<Ship> all = ships;
+            play(90, () -> {
+                // The known part's own plots are being refused.
+                ships = all.stream().filter(ship -> !ship.isNamed).toList();
+                sweep("radar", 0, true);
+                ships = all;
+            });
+
+            assertThat(desk.bearingBiasesDeg()).as("seed %d", seed).noneMatch(deg -> Math.abs(deg) > 1);
+        }
+    }
+
     /** Of more than a few ships, half have no transponder. */
     private void launch(int seed, int count, double reachKm, int trackers) {
         random = new Random(1_000L * count + seed);

@@ -59,6 +59,10 @@ public final class Aligner {
 
     private static final int SOLE_RUN = 3;
 
+    /** Where ships lie thick, any turn finds some, and an error in their density passes for a little evidence from each. */
+    private static final double SHARP_PER_SHIP = 2.5;
+
+    private static final long SHORT_OUTAGE_MS = 10_000;
     private static final long LISTED_MS = 1_000;
     private static final long RETEST_MS = 60_000;
     private static final int EAGER_TESTS = 8;
@@ -85,7 +89,10 @@ public final class Aligner {
     /** Takes the plots of one scan, or of a piece of one, once they have been applied. */
     public void learn(List<Report> plots) {
         Sensor sensor = plots.getFirst().sensor;
-        if (sensor.bearings.isDue(clock.awakeMs()) || isOffCentre(sensor)) {
+        if (sensor.rhythm.isDoubted() || clock.downtimeSince(clock.awakeMs() - FRESH_MS) > SHORT_OUTAGE_MS) {
+            // After an overload or an outage, plots and ships are each known only in part, and not in the same part.
+            sensor.bearings.restUntil(clock.awakeMs() + FRESH_MS);
+        } else if (sensor.bearings.isDue(clock.awakeMs()) || isOffCentre(sensor)) {
             plots.forEach(sensor.bearings::offer);
             if (sensor.bearings.hasSample(sensor.rhythm.periodMs())) {
                 if (sensor.rhythm.periodMs() == 0 || sensor.rhythm.periodMs() > FASTEST_TURN_MS) {
@@ -209,7 +216,8 @@ public final class Aligner {
         Motion motion = found.motion();
         double rad = Math.abs(motion.rad());
         return rad > LEAST_SIGMAS * found.sigmaRad()
-                && rad < TurnSearch.WIDEST_RAD + LEAST_SIGMAS * found.sigmaRad()
+                && rad < TurnSearch.WIDEST_RAD
+                && found.evidence() > Math.min(CONVINCING, SHARP_PER_SHIP * found.ships())
                 && (site != null
                         || (found.ships() > 2 && Math.hypot(motion.east(), motion.north()) < 2 * FURTHEST_M * rad));
     }

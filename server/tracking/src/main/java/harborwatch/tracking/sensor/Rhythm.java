@@ -85,6 +85,10 @@ public final class Rhythm {
         doubtedForMs = DOUBTED_MS;
     }
 
+    boolean isDoubted() {
+        return doubtedForMs > 0;
+    }
+
     /** What one scan counts for: 1, or less if there are several to a beat. */
     public double scanWeight() {
         return periodMs > 0 && periodMs < BEAT_MS ? periodMs / BEAT_MS : 1;
