@@ -236,7 +236,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [a7-tracker-failure-ends-sound-tracks](a7-tracker-failure-ends-sound-tracks.md) | If a bug makes the tracker fail, sound tracks end and saved observations go to throw-away tracks | fixed |
-| [accurate-radar-shifted-after-restart](accurate-radar-shifted-after-restart.md) | After a restart under overload, an accurate radar's plots were moved by 375 m, and a quarter of a harbor was shown twice | **open** |
+| [accurate-radar-shifted-after-restart](accurate-radar-shifted-after-restart.md) | After a restart under overload, an accurate radar was turned by 6.6°, and a quarter of a harbor was shown twice | fixed |
 | [anchored-ship-doubted-when-echo-fades](anchored-ship-doubted-when-echo-fades.md) | A ship at anchor turned unconfirmed whenever its echo faded | fixed |
 | [b1-wrong-ship-after-outage](b1-wrong-ship-after-outage.md) | After an outage, a track's id, name and trail carry on with a ship that is well off its course | fixed |
 | [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a named ship's track now and then takes a close neighbour's plots | **open** |
@@ -269,6 +269,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
 | [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
+| [harbor-refills-slowly-after-restart](harbor-refills-slowly-after-restart.md) | After all nodes restart under overload, a dense harbor takes about two minutes to fill again, and a ship can be live twice | **open** |
 | [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull that every scan splits for over 10 s is shown as two ships | unavoidable |
 | [lagging-receiver-doubles-aircraft](lagging-receiver-doubles-aircraft.md) | A receiver that lagged behind a hub drew a second aircraft | fixed |
 | [lost-track-live-again-after-handoff](lost-track-live-again-after-handoff.md) | After an outage, a lost track became live again when it changed shard | fixed |

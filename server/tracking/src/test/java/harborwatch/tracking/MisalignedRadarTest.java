@@ -110,7 +110,12 @@ final class MisalignedRadarTest {
             double westM = 2_500 + 2_000 * (seed % 3);
             ships = IntStream.range(0, 300)
                     .mapToObj(number -> new Ship(
-                            number, westM + 70 * (number % 25), 70 * (number / 25) - 400, 0, 0, number / 25 >= firstKnownRow))
+                            number,
+                            westM + 70 * (number % 25),
+                            70 * (number / 25) - 400,
+                            0,
+                            0,
+                            number / 25 >= firstKnownRow))
                     .toList();
             List<Ship> all = ships;
             play(90, () -> {
