@@ -73,6 +73,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [cancellation-undone-by-other-feed](cancellation-undone-by-other-feed.md) | A saved cancellation is undone within seconds by a feed that did not hear it | fixed |
 | [cancelled-alarm-stays](cancelled-alarm-stays.md) | A cancelled alarm stays if the call's position was far off, or the ship's clock is fast | fixed |
 | [cancelled-call-raised-later](cancelled-call-raised-later.md) | A call without a position outlived a cancellation that had one, and was later raised on the ship | fixed |
+| [casualties-miscounted-after-kills-in-upgrade](casualties-miscounted-after-kills-in-upgrade.md) | If a node is killed in its first starts on 0.9.0's data, `/v1/emergencies` may not list that data's casualties rightly | **open** |
 | [console-1-merge-cancels-beacon](console-1-merge-cancels-beacon.md) | A merge into a quiet beacon cancels its alarm | fixed |
 | [console-14-search-error-stays](console-14-search-error-stays.md) | A search made in an outage leaves its error over the distress bar for good | fixed |
 | [console-2-call-lost-while-away](console-2-call-lost-while-away.md) | A single distress call is gone after 15 s, so a console that was away never shows it | fixed |
@@ -317,6 +318,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b2-java-client-refuses-a-repeat](b2-java-client-refuses-a-repeat.md) | In overload, the Java client could give `overload` for a report that its caller sent again after it was saved | fixed |
 | [b2-repeat-refused-as-overload](b2-repeat-refused-as-overload.md) | A busy node could refuse a repeat of a saved report as `overload` | fixed |
 | [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | fixed |
+| [cell-moves-on-narrow-links-are-late](cell-moves-on-narrow-links-are-late.md) | Moving many cells over links that have only 15% to spare delays reports by over 3 s | **open** |
 | [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | fixed |
 | [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | **open** |
 | [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | fixed |

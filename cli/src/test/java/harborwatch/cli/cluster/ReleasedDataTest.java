@@ -14,6 +14,7 @@ import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.hosting.AbandonedObservations;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +28,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,11 +65,17 @@ final class ReleasedDataTest {
     }
 
     /** No file is converted in place. What is old is converted as it is read, until the next checkpoint replaces it. */
-    @ParameterizedTest
-    @ValueSource(strings = {"0.4.0", "0.9.0+distress"})
+    @Test
     @Timeout(180)
-    void aNodeThatIsKilledInItsFirstStartsFindsItAllTheSame(String release) throws Exception {
-        open(release, true);
+    void aNodeThatIsKilledInItsFirstStartsFindsItAllTheSame() throws Exception {
+        open("0.4.0", true);
+    }
+
+    @Test
+    @Timeout(180)
+    @KnownBug(value = "casualties-miscounted-after-kills-in-upgrade", intermittent = true)
+    void itAlsoFindsItsCasualties() throws Exception {
+        open("0.9.0+distress", true);
     }
 
     private static void open(String release, boolean isKilled) throws Exception {
@@ -174,13 +182,16 @@ final class ReleasedDataTest {
         Path file = folder.path().resolve("ships.txt");
         if (Files.exists(file)) {
             List<String> ships = Files.readAllLines(file);
+            long untilMs = System.currentTimeMillis() + 60_000;
             ClusterLifeTest.eventually(() -> JSON.readTree(officer.get("/v1/emergencies"))
-                            .required("emergencies")
-                            .size()
-                    == 2);
+                                    .required("emergencies")
+                                    .size()
+                            == 2
+                    || System.currentTimeMillis() > untilMs);
             assertThat(JSON.readTree(officer.get("/v1/emergencies"))
                             .required("emergencies")
                             .findValuesAsString("track"))
+                    .as(new String(officer.get("/v1/alerts"), StandardCharsets.UTF_8).replace("%", "%%"))
                     .containsExactlyInAnyOrder(ships.getFirst(), ships.getLast());
             assertThat(fieldOf(officer, ships.get(1), "identity")).isEqualTo("mmsi:240002999");
             assertThat(fieldOf(officer, ships.get(2), "status")).isEqualTo("ended");

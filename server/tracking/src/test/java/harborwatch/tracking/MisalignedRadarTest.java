@@ -104,7 +104,19 @@ final class MisalignedRadarTest {
 
     /** As after an overload, when only a part of a harbor has been heard. A turn puts the other plots among those ships. */
     @ParameterizedTest
-    @CsvSource({"0,8,2500", "1,9,2500", "2,10,2500", "1,5,4500", "2,6,6500", "7,11,4500"})
+    @CsvSource({
+        "0,8,2500",
+        "1,9,2500",
+        "2,10,2500",
+        "1,5,4500",
+        "2,6,6500",
+        "7,11,4500",
+        "1,8,4500",
+        "2,7,6500",
+        "3,6,2500",
+        "4,5,4500",
+        "5,4,6500"
+    })
     void aSoundRadarIsNotTurnedOntoThePartOfACrowdThatIsKnown(int seed, int firstKnownRow, double westM) {
         assertThat(biasesBesideAPartlyKnownCrowd(seed, firstKnownRow, westM)).noneMatch(deg -> Math.abs(deg) > 1);
     }

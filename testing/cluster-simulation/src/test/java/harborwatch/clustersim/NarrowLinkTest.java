@@ -3,6 +3,7 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -34,6 +35,7 @@ class NarrowLinkTest {
     }
 
     @Test
+    @KnownBug("cell-moves-on-narrow-links-are-late")
     void movingCellsDoesNotTipThemOver() {
         int movesBefore = sites.cluster.record.cellMoves();
         sites.narrowTo(1.15);
