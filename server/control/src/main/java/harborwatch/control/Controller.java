@@ -10,6 +10,7 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.state.TopologyEdit;
+import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -199,7 +200,9 @@ public final class Controller implements LogMachine {
                 return;
             }
             Topology next = plan(nowMs);
-            if (state.version() == 0 || !next.equals(state.topology())) {
+            if (state.version() == 0) {
+                append(new Change.Resume(Upgrade.founded(next)), new CompletableFuture<>(), nowMs);
+            } else if (!next.equals(state.topology())) {
                 append(new Change.NewTopology(next), new CompletableFuture<>(), nowMs);
             }
             // Barriers take turns with changes, since anyone who sends a wrong token causes one.

@@ -21,16 +21,20 @@ final class Host {
     /** What its disk holds of the controller's state. */
     ClusterState savedState;
 
+    int savedLevel;
+
     private final SimulatedCluster cluster;
     private final Map<Integer, Disk> disks = new TreeMap<>();
     private final Map<Integer, Disk> backup = new HashMap<>();
     private ClusterState backedUpState;
+    private int backedUpLevel;
     private @Nullable NodeProcess process;
 
     Host(SimulatedCluster cluster, int node) {
         this.cluster = cluster;
         this.node = node;
         savedState = ClusterState.initial(cluster.topology);
+        savedLevel = backedUpLevel = cluster.levelKnownTo(node);
         backedUpState = savedState;
     }
 
@@ -111,6 +115,7 @@ final class Host {
     void backUpDisks() {
         backup.clear();
         disks.forEach((group, disk) -> backup.put(group, disk.copy()));
+        backedUpLevel = savedLevel;
         backedUpState = savedState;
     }
 
@@ -118,6 +123,7 @@ final class Host {
         wipeDisks();
         backup.forEach(this::replaceDisk);
         savedState = backedUpState;
+        savedLevel = backedUpLevel;
     }
 
     boolean isCaughtUp() {

@@ -3,6 +3,7 @@ package harborwatch.clustersim;
 import harborwatch.control.state.StateCopy;
 import harborwatch.history.History;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.Names;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
@@ -10,6 +11,7 @@ import harborwatch.node.gossip.Starvation;
 import harborwatch.picture.Picture;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.log.LogReader;
@@ -53,6 +55,7 @@ final class NodeProcess implements Directory, LocalShards {
     final StateCopy copy;
     final NodeReplicas replicas;
 
+    private final ClusterLevel level;
     private final ShardContext context;
     private final Map<Integer, Leader> leaders = new HashMap<>();
     private final List<Runnable> heldByPause = new ArrayList<>();
@@ -70,8 +73,17 @@ final class NodeProcess implements Directory, LocalShards {
         long skewMs = cluster.random.nextInt(-300, 300);
         copy = new StateCopy(host.savedState, peers, Runnable::run);
         Set<Integer> others = cluster.neighboursOf(node);
+        level = new ClusterLevel(Levels.OWN, host.savedLevel, seen -> {
+            host.savedLevel = seen;
+            return true;
+        });
         gossip = new Gossip(
-                peers, () -> others, copy, () -> nowMs() + skewMs + cluster.host(node).clockErrorMs, this::nowMs);
+                peers,
+                () -> others,
+                copy,
+                level,
+                () -> nowMs() + skewMs + cluster.host(node).clockErrorMs,
+                this::nowMs);
         contact = new Contact(gossip, copy, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
         context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new)
                 .keptBy(() -> new CountingKeeper(cluster.shards));
@@ -95,6 +107,7 @@ final class NodeProcess implements Directory, LocalShards {
         replicas.start();
         every(cluster.random.nextInt(300, 2_000), () -> cellHint = cluster.record.cells());
         every(Gossip.BEAT_EVERY_MS, () -> {
+            level.raiseTo(cluster.levelKnownTo(node));
             gossip.describe(replicas.condition());
             gossip.beat();
             contact.review();
@@ -114,6 +127,11 @@ final class NodeProcess implements Directory, LocalShards {
             picture.onCommit(commit);
             itsHistory.onCommit(commit);
         });
+    }
+
+    @Override
+    public ClusterLevel level() {
+        return level;
     }
 
     long nowMs() {

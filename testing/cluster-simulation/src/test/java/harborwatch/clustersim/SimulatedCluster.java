@@ -10,6 +10,7 @@ import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.TrackRows;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
@@ -66,6 +67,7 @@ final class SimulatedCluster {
 
     private final int nodes;
     private final int replicas;
+    private final long finalizedAtMs;
     private final Map<Integer, Invariants> invariants = new TreeMap<>();
 
     /** Its replicas stay where they are. */
@@ -89,6 +91,8 @@ final class SimulatedCluster {
         this.nodes = nodes;
         this.shards = shards;
         random = new SplittableRandom(seed);
+        finalizedAtMs =
+                seed % 3 == 0 ? scheduler.nowMs() + new SplittableRandom(~seed).nextLong(FAULTS_MS + RECOVERY_MS) : 0;
         wires = new Wires(scheduler, random.split());
         replicas = nodes < 5 ? 3 : 5;
         // The last shard starts with no cells, as a new node's does.
@@ -107,6 +111,11 @@ final class SimulatedCluster {
     /** With a real coast's traffic, and few enough edges that its links carry mostly entries, as real ones do. */
     static SimulatedCluster coast(long seed, int nodes, int objects) {
         return new SimulatedCluster(seed, nodes, 2 * nodes + 1, objects, true, List.of("tessaly"), 11);
+    }
+
+    /** A third of the seeds begin at the level before, and finalize amid the run. The nodes hear of that in turn. */
+    int levelKnownTo(int node) {
+        return scheduler.nowMs() >= finalizedAtMs + node % 5 * 300L ? Levels.OWN.highest() : Levels.OWN.lowest();
     }
 
     /** Mostly three nodes; sometimes four, where not every node has every shard, or five. */

@@ -1,6 +1,7 @@
 package harborwatch.control.state;
 
 import harborwatch.control.registry.Tables;
+import harborwatch.control.topology.Topology;
 import harborwatch.model.Levels;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,12 @@ public record Upgrade(ClusterState state) {
             String[] words = text.split(" ", -1);
             return new Program(words[2], new Levels(Integer.parseInt(words[0]), Integer.parseInt(words[1])));
         }
+    }
+
+    /** A new cluster has no release to go back to, so it begins at the highest level. */
+    public static ClusterState founded(Topology topology) {
+        return new ClusterState(
+                1, topology, Map.of(Tables.LEVELS, Map.of(LEVEL, Integer.toString(Levels.OWN.highest()))));
     }
 
     public int level() {

@@ -20,9 +20,9 @@ public final class ClusterLevel {
         level = saved;
     }
 
-    /** For a node that has no disk. */
+    /** For a node that has no disk, and so no release to go back to. */
     public static ClusterLevel unsaved(Levels supported) {
-        return new ClusterLevel(supported, Levels.FIRST, _ -> true);
+        return new ClusterLevel(supported, supported.highest(), _ -> true);
     }
 
     public Levels supported() {
