@@ -9,13 +9,16 @@ import java.util.Map;
  *
  * @param puts rows that are new, changed, anchored anew or adopted from another shard
  * @param released rows that leave for another shard, which has them among the puts of a later record
+ * @param reanchored those of the puts that the shard had already, with the same payload. 0.10.0 lists none.
  */
-public record TableChanges(List<TableRow> puts, List<TableRow.Key> deleted, List<TableRow.Key> released) {
-    public static final TableChanges NONE = new TableChanges(List.of(), List.of(), List.of());
+public record TableChanges(
+        List<TableRow> puts, List<TableRow.Key> deleted, List<TableRow.Key> released, List<TableRow.Key> reanchored) {
+    public static final TableChanges NONE = new TableChanges(List.of(), List.of(), List.of(), List.of());
 
     private static final int PUTS = 1;
     private static final int DELETED = 2;
     private static final int RELEASED = 3;
+    private static final int REANCHORED = Sections.FIRST_OPTIONAL;
 
     public boolean isEmpty() {
         return puts.isEmpty() && deleted.isEmpty() && released.isEmpty();
@@ -32,6 +35,7 @@ public record TableChanges(List<TableRow> puts, List<TableRow.Key> deleted, List
         out.putSection(PUTS, body -> TableRow.write(body, puts));
         out.putSection(DELETED, body -> deleted.forEach(key -> key.write(body)));
         out.putSection(RELEASED, body -> released.forEach(key -> key.write(body)));
+        out.putSection(REANCHORED, body -> reanchored.forEach(key -> key.write(body)));
     }
 
     /** Takes the rest of the input. */
@@ -43,7 +47,8 @@ public record TableChanges(List<TableRow> puts, List<TableRow.Key> deleted, List
         return new TableChanges(
                 TableRow.read(sections.reader(PUTS)),
                 readKeys(sections.reader(DELETED)),
-                readKeys(sections.reader(RELEASED)));
+                readKeys(sections.reader(RELEASED)),
+                readKeys(sections.reader(REANCHORED)));
     }
 
     private static List<TableRow.Key> readKeys(ByteReader in) {

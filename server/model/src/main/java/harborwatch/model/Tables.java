@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Tables {
     // Since the last record.
     private final SortedMap<TableRow.Key, TableRow> puts = new TreeMap<>();
     private final SortedSet<TableRow.Key> deleted = new TreeSet<>();
+    private final SortedSet<TableRow.Key> reanchored = new TreeSet<>();
     private final List<TableRow.Key> released = new ArrayList<>();
     private final List<TableRow> arrived = new ArrayList<>();
     private final List<TableRow> collided = new ArrayList<>();
@@ -65,7 +67,13 @@ public final class Tables {
 
     /** Adds a row, or replaces the one with its key. A track must be this shard's. A row anchored elsewhere is sent there. */
     public void put(TableRow row) {
-        if (!row.equals(store(row))) {
+        TableRow before = store(row);
+        if (!row.equals(before)) {
+            if (before == null || !Arrays.equals(before.payload(), row.payload())) {
+                reanchored.remove(row.key());
+            } else if (!puts.containsKey(row.key())) {
+                reanchored.add(row.key());
+            }
             puts.put(row.key(), row);
             deleted.remove(row.key());
         }
@@ -74,6 +82,7 @@ public final class Tables {
     public void delete(TableRow.Key key) {
         if (remove(key) != null) {
             puts.remove(key);
+            reanchored.remove(key);
             deleted.add(key);
         }
     }
@@ -164,7 +173,9 @@ public final class Tables {
 
     /** Ends the step. */
     public TableChanges takeChanges() {
-        var changes = new TableChanges(List.copyOf(puts.values()), List.copyOf(deleted), List.copyOf(released));
+        var changes = new TableChanges(
+                List.copyOf(puts.values()), List.copyOf(deleted), List.copyOf(released), List.copyOf(reanchored));
+        reanchored.clear();
         puts.clear();
         deleted.clear();
         released.clear();

@@ -1,10 +1,12 @@
 package harborwatch.picture;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.Name;
 import harborwatch.model.StrainedAreas;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.LogReader;
@@ -48,6 +50,8 @@ final class FakeCluster implements Directory {
 
     /** As in a cluster that has more nodes than copies. */
     boolean shardsCanFailAlone;
+
+    int level = Levels.SECOND;
 
     /** Shards of which no replica gives a snapshot. */
     final Set<Integer> slowToLoad = new HashSet<>();
@@ -114,6 +118,11 @@ final class FakeCluster implements Directory {
     @Override
     public List<Integer> nodes() {
         return nodes.stream().map(Node::self).toList();
+    }
+
+    @Override
+    public ClusterLevel level() {
+        return new ClusterLevel(Levels.OWN, level, _ -> true);
     }
 
     @Override
@@ -215,6 +224,14 @@ final class FakeCluster implements Directory {
                                     && entry.index() <= state.position().index())
                             .limit(1 + random.nextInt(30))
                             .toList());
+        }
+
+        /** One whose replica is stuck stands for a worker that has been restarted. */
+        @Override
+        public long ledEpoch(int shard) {
+            return leader(shard).node() == id && !stuck.contains(shard)
+                    ? leader(shard).epoch()
+                    : 0;
         }
 
         @Override

@@ -2,12 +2,12 @@ package harborwatch.picture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Levels;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame;
 import harborwatch.picture.updates.Cursor;
+import harborwatch.picture.updates.CursorText;
 import harborwatch.picture.updates.UpdateQuery;
-import harborwatch.stream.commit.Commit;
-import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An update stream beside shards whose last commits no living node has. */
 class LostShardStreamTest {
@@ -74,20 +75,19 @@ class LostShardStreamTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void aNewStreamGivesNoVersionBelowOneThatADeadWorkerMayHaveShown(long seed) {
+    void aNewStreamGivesNoVersionThatADeadWorkerMayHaveShown(long seed) {
         cluster = new FakeCluster(seed, 4);
         cluster.world.handsOver = false;
         cluster.run(400);
         lose(List.of(2));
         World.Shard dead = cluster.world.shards.get(2);
-        for (int record = 0; record < Commit.MOST_IN_FLIGHT; record++) {
-            dead.overlaps = record > 0;
+        for (int record = 0; record < 3; record++) {
             cluster.world.commit(2, cluster.nowMs);
         }
-        dead.overlaps = false;
+
         TrackRows shown = dead.tracks.rows().copy();
         for (int row = 0; row < shown.size(); row++) {
-            versions.put(shown.id(row), shown.version(row) - 1);
+            versions.put(shown.id(row), shown.version(row));
         }
         hopTo(1);
         cluster.run(5_000);
@@ -96,11 +96,10 @@ class LostShardStreamTest {
         cluster.run(2_000);
 
         assertThat(epochs).containsKey(2);
-        assertThat(Objects.requireNonNull(cursor).joinTimes()).isEmpty();
+        assertThat(Objects.requireNonNull(cursor).joins()).isEmpty();
     }
 
     @Test
-    @KnownBug("lost-shard-after-many-handoffs-holds-back-streams")
     void aShardThatIsLostWithManyHandoffsHoldsUpNoOther() {
         cluster = new FakeCluster(1, 3);
         cluster.world.tracksPerShard = 1_500;
@@ -113,6 +112,52 @@ class LostShardStreamTest {
         cluster.run(1_000);
 
         assertThat(applied.length()).isGreaterThan((int) due);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void aShortCursorResumesAnywhereHoweverManyTracksAreHeld(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        cluster.world.tracksPerShard = 1_000;
+        List<Integer> lost = seed % 2 == 0 ? List.of(2) : List.of(2, 3);
+        hopTo(1);
+        cluster.run(400);
+        long from = cluster.world.observations();
+
+        for (int shard : lost) {
+            lose(List.of(shard));
+            cluster.run(2_500);
+        }
+        hopTo(4);
+        long due = cluster.world.observations();
+        cluster.run(2_500);
+        assertThat(applied.length()).isGreaterThan((int) due);
+        assertThat(Objects.requireNonNull(cursor).adoptions()).isNotEmpty();
+        assertThat(cursor.text()).hasSizeLessThan(3_000);
+
+        for (int shard : lost) {
+            bringBack(shard);
+            cluster.run(30 * seed);
+            hopTo(shard);
+            cluster.run(1_000);
+        }
+        cluster.settle();
+        assertThat(applied.nextClearBit((int) from)).isEqualTo(cluster.world.observations());
+        assertThat(Objects.requireNonNull(cursor).adoptions()).isEmpty();
+    }
+
+    @Test
+    void untilTheClusterIsFinalizedItsCursorsAreOnesThatTheReleaseBeforeCanRead() {
+        cluster = new FakeCluster(1, 3);
+        cluster.level = Levels.FIRST;
+        cluster.world.tracksPerShard = 1_500;
+        hopTo(1);
+        cluster.run(400);
+        lose(List.of(2));
+        cluster.run(2_000);
+
+        assertThat(Objects.requireNonNull(cursor).held()).isNotEmpty();
+        assertThat(CursorText.content(cursor.text()).getByte()).isEqualTo(4);
     }
 
     private void lose(List<Integer> shards) {

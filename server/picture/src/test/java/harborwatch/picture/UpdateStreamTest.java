@@ -13,7 +13,6 @@ import harborwatch.picture.updates.UpdateQuery;
 import harborwatch.picture.view.ViewQuery;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
-import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -409,30 +408,32 @@ class UpdateStreamTest {
     void aShardThatWasDownJoinsANewStreamWithAllThatIsNewAndNothingThatIsOld(long seed) {
         cluster = new FakeCluster(seed, 4);
         cluster.run(400);
-        List.of(1, 2, 3, 4).forEach(node -> cluster.node(node).stuck.add(2));
+        List.of(1, 2, 4).forEach(node -> cluster.node(node).stuck.add(2));
         cluster.run(400);
         World.Shard down = cluster.world.shards.get(2);
-        int inFlight = seed % 2 == 0 ? 1 : Commit.MOST_IN_FLIGHT;
+        int inFlight = seed % 2 == 0 ? 1 : 3;
+        cluster.node(3).lags.put(2, inFlight);
         down.hasQuorum = false;
         cluster.world.handsOver = false;
         long published = cluster.world.observations();
         // These are cut now, and committed when the shard returns.
         for (int record = 0; record < inFlight; record++) {
-            down.overlaps = record > 0;
+
             cluster.world.commit(2, cluster.nowMs);
         }
         long cut = cluster.world.observations();
-        down.overlaps = false;
+        down.epoch++;
         cluster.world.handsOver = true;
         FakeSubscriber first = client.open(cluster.node(1));
         cluster.run(4_000);
         long from = cluster.world.observations();
         cluster.run(1_000);
         assertThat(client.shardsSeen).containsExactly(0, 1, 3);
-        assertThat(Objects.requireNonNull(client.cursor).joinTimes()).containsOnlyKeys(2);
+        assertThat(Objects.requireNonNull(client.cursor).joins()).containsOnlyKeys(2);
 
         first.close();
         FakeSubscriber resumed = client.open(cluster.node(2));
+        cluster.node(3).lags.clear();
         List.of(1, 2, 3, 4).forEach(node -> cluster.node(node).stuck.clear());
         cluster.world.shards.get(2).hasQuorum = true;
         cluster.run(2_000);
@@ -443,11 +444,10 @@ class UpdateStreamTest {
         assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
         assertThat(client.applied.nextClearBit((int) published)).isGreaterThanOrEqualTo((int) cut);
         client.assertHasAll(from, cluster.world.observations());
-        assertThat(Objects.requireNonNull(client.cursor).joinTimes()).isEmpty();
+        assertThat(Objects.requireNonNull(client.cursor).joins()).isEmpty();
     }
 
     @Test
-    @KnownBug("new-stream-repeats-dead-workers-last-record")
     void norDoesItBringTheLastRecordThatADeadWorkerHadCommitted() {
         cluster = new FakeCluster(1, 4);
         cluster.world.handsOver = false;
@@ -465,6 +465,27 @@ class UpdateStreamTest {
         cluster.run(2_000);
         cluster.settle();
 
+        assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
+    }
+
+    @Test
+    void norOneThatALeaderInheritedAndShowedBeforeItDiedToo() {
+        cluster.world.handsOver = false;
+        World.Shard down = cluster.world.shards.get(2);
+        down.hasQuorum = false;
+        cluster.run(400);
+        List.of(1, 2, 3).forEach(node -> cluster.node(node).lags.put(2, 1));
+        cluster.world.commit(2, cluster.nowMs);
+        long published = cluster.world.observations();
+
+        client.open(cluster.node(1));
+        cluster.run(5_000);
+        down.elect();
+        down.elect();
+        List.of(1, 2, 3).forEach(node -> cluster.node(node).lags.clear());
+        down.hasQuorum = true;
+
+        assertHasAllFrom(cluster.world.observations());
         assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
     }
 

@@ -50,7 +50,7 @@ final class World {
         final List<Parcel> inbox = new ArrayList<>();
         ShardCounters dependencies = ShardCounters.ZERO;
         boolean hasQuorum = true;
-        boolean overlaps;
+
         long epoch = 1;
         /** Its own cell map, where that differs from the founding one. */
         @Nullable
@@ -59,6 +59,13 @@ final class World {
         final List<Transfer> transfers = new ArrayList<>();
 
         final List<Arrival> arrivals = new ArrayList<>();
+
+        private long skippedIndexes;
+
+        void elect() {
+            epoch++;
+            skippedIndexes++;
+        }
     }
 
     final List<Shard> shards = new ArrayList<>();
@@ -230,7 +237,7 @@ final class World {
                 new byte[0],
                 null,
                 Relays.NONE,
-                shard.overlaps,
+                false,
                 Levels.FIRST,
                 shard.arrivals);
         return new Commit.Draft(
@@ -249,7 +256,8 @@ final class World {
     }
 
     private static LogReader.Entry append(Shard shard, Commit.Draft draft) {
-        shard.log.add(new LogReader.Entry(2L * shard.log.size(), draft.epoch(), draft.toEntry(new ByteWriter())));
+        shard.log.add(new LogReader.Entry(
+                2L * shard.log.size() + shard.skippedIndexes, draft.epoch(), draft.toEntry(new ByteWriter())));
         return shard.log.getLast();
     }
 }

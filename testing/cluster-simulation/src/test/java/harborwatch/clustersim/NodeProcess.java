@@ -258,6 +258,12 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     @Override
+    public long ledEpoch(int shard) {
+        SimulatedShard hosted = replicas.shards.get(shard);
+        return hosted == null ? 0 : hosted.machine.lastEpochLed();
+    }
+
+    @Override
     public boolean isFed(int shard) {
         return replicas.find(shard).filter(replica -> replica.driver.isFed()).isPresent();
     }

@@ -64,6 +64,12 @@ public final class HostedShards implements Backups.Workers, LocalShards {
     }
 
     @Override
+    public long ledEpoch(int shard) {
+        Hosted hosted = shards.get(shard);
+        return hosted == null ? 0 : hosted.shard.lastEpochLed();
+    }
+
+    @Override
     public boolean isFed(int shard) {
         Hosted hosted = shards.get(shard);
         return hosted != null && hosted.replica.isFed();

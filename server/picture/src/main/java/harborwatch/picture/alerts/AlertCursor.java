@@ -23,6 +23,12 @@ public final class AlertCursor {
     /** By alert, a version that the client got ahead of its turn. None up to that may follow. */
     final Map<Long, Long> floors = new TreeMap<>();
 
+    /** By alert, the count that {@link Unlisted} keeps. */
+    final Map<Long, Integer> moves = new TreeMap<>();
+
+    /** While some shards are still missing, the sequences after which the others of them have joined. */
+    private final Map<Integer, Long> joins = new TreeMap<>();
+
     /** When the stream began, and about when it was at this place. */
     final long beganMs;
 
@@ -49,16 +55,30 @@ public final class AlertCursor {
         return positions.contains(null);
     }
 
-    /** Moves to another place, if that has a shard which this lacks. */
-    boolean moveToIfFuller(AlertCursor other) {
-        boolean isFuller = IntStream.range(0, positions.size())
-                .anyMatch(shard -> position(shard) == null && other.position(shard) != null);
-        if (isFuller) {
-            positions.clear();
-            positions.addAll(other.positions);
-            other.floors.forEach((alert, version) -> floors.merge(alert, version, Math::max));
+    void join(int shard, LogPosition position) {
+        moveTo(shard, position);
+        joins.put(shard, position.sequence());
+        if (!hasMissing()) {
+            joins.clear();
         }
-        return isFuller;
+    }
+
+    /** False for a commit of a missing shard, or from before one joined. */
+    boolean follows(Alert.Origin origin) {
+        return position(origin.shard()) != null && origin.sequence() > joins.getOrDefault(origin.shard(), 0L);
+    }
+
+    /** The client has been given all that its list lacked. */
+    boolean isComplete() {
+        return moves.isEmpty() && !hasMissing();
+    }
+
+    /** In the shards that both have a place in. */
+    boolean coversAllOf(AlertCursor other) {
+        return IntStream.range(0, other.positions.size()).allMatch(shard -> {
+            LogPosition theirs = other.position(shard);
+            return theirs == null || position(shard) == null || covers(shard, theirs.sequence());
+        });
     }
 
     boolean covers(int shard, long sequence) {
@@ -86,6 +106,12 @@ public final class AlertCursor {
         }
         out.putVarint(floors.size());
         floors.forEach((alert, version) -> out.putVarint(alert).putVarint(version));
+        // 0.10.0 reads no further.
+        if (!isComplete()) {
+            out.putVarint(joins.size());
+            joins.forEach((shard, sequence) -> out.putVarint(shard).putVarint(sequence));
+            moves.forEach((alert, count) -> out.putVarint(alert).putSignedVarint(count));
+        }
         return CursorText.of(out);
     }
 
@@ -106,6 +132,12 @@ public final class AlertCursor {
         }
         for (int left = in.getCount(); left > 0; left--) {
             cursor.floors.put(in.getVarint(), in.getVarint());
+        }
+        for (int left = in.remaining() > 0 ? in.getCount() : 0; left > 0; left--) {
+            cursor.joins.put(in.getVarintAsInt(), in.getVarint());
+        }
+        while (in.remaining() > 0) {
+            cursor.moves.put(in.getVarint(), (int) in.getSignedVarint());
         }
         return cursor;
     }

@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One subscriber's stream of alerts. A version waits for nothing but the one before it, which another shard may have
@@ -26,8 +24,6 @@ final class AlertStream {
 
     /** For so long, a replica that is away and may reach back to a cursor is waited for. */
     private static final long CURSOR_LIFE_MS = 5 * 60_000;
-    /** A client may still hold an alert that closed so long before its shard was found missing. */
-    private static final long CLOSED_LATELY_MS = 15 * 60_000;
 
     private final Loop loop;
     private final AlertCursor cursor;
@@ -37,7 +33,7 @@ final class AlertStream {
     private final long cameAtAwakeMs;
     private final List<ChangeReader> readers = new ArrayList<>();
 
-    private @Nullable AlertRead joining;
+    private final Unlisted unlisted;
     private Map<Long, Long> floorsToDrop = Map.of();
     private Barriers afterFloors;
     private boolean hasSent;
@@ -50,6 +46,7 @@ final class AlertStream {
         this.subscriber = subscriber;
         barriers = new Barriers(loop);
         afterFloors = barriers;
+        unlisted = new Unlisted(loop, cursor);
         cameAtAwakeMs = loop.awakeMs();
     }
 
@@ -85,7 +82,7 @@ final class AlertStream {
         }
         var pieces = new ArrayList<byte[]>();
         readers.forEach(reader -> read(reader, pieces));
-        join(shards, pieces);
+        unlisted.poll(shards).forEach(alert -> pieces.add(lines.alert(alert)));
         dropFloors();
         if (!pieces.isEmpty() || loop.nowMs() >= cursorDueAtMs) {
             send(pieces);
@@ -132,9 +129,7 @@ final class AlertStream {
                     }
                 }
                 cursor.moveTo(shard, change.position());
-                if (cursor.hasMissing()) {
-                    giveArrivals(change, published, pieces);
-                }
+                unlisted.count(change, published);
             }
         }
         cursor.moveTo(shard, stretch.end());
@@ -164,41 +159,11 @@ final class AlertStream {
         }
         boolean isPast = true;
         for (int shard = 0; shard < readers.size(); shard++) {
-            isPast &= cursor.position(shard) == null || cursor.covers(shard, afterFloors.sequence(shard));
+            isPast &= cursor.covers(shard, afterFloors.sequence(shard));
         }
         if (isPast) {
             floorsToDrop.forEach(cursor.floors::remove);
             floorsToDrop = Map.of();
-        }
-    }
-
-    /**
-     * The client has nothing sure of a shard that was missing when the stream began, nor of what has moved from or to it. So when
-     * that shard is back, the client gets the whole list again.
-     */
-    private void join(List<ShardAlerts> shards, List<byte[]> pieces) {
-        if (joining == null) {
-            boolean isBack = shards.stream().anyMatch(copy -> cursor.position(copy.shard) == null && !copy.isMissing());
-            long sinceMs = cursor.beganMs - CLOSED_LATELY_MS;
-            joining = isBack ? new AlertRead(loop, alert -> alert.wasOpenIn(sinceMs, Long.MAX_VALUE)) : null;
-        } else if (joining.poll(shards)) {
-            AlertList list = joining.result.state() == Future.State.SUCCESS ? joining.result.resultNow() : null;
-            joining = null;
-            if (list != null
-                    && readers.stream().noneMatch(ChangeReader::isFetching)
-                    && cursor.moveToIfFuller(AlertCursor.parse(list.cursor()))) {
-                list.alerts().forEach(alert -> give(alert, true, pieces));
-            }
-        }
-    }
-
-    /** Until then, an alert that arrives on a shard may be one that the client lacks. */
-    private void giveArrivals(Change change, List<Alert> published, List<byte[]> pieces) {
-        for (Alert alert : change.puts()) {
-            boolean isNewest = readers.stream().noneMatch(reader -> reader.copy.knowsNewer(alert));
-            if (!published.contains(alert) && isNewest) {
-                give(alert, false, pieces);
-            }
         }
     }
 

@@ -9,6 +9,7 @@ import harborwatch.model.alert.AlertRows;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,8 +25,11 @@ record Change(LogPosition position, List<Alert> puts, List<Long> deleted, List<L
             return new Change(commit.position(), List.of(), List.of(), List.of());
         }
         var tables = commit.tables();
-        return new Change(
-                commit.position(), AlertRows.in(tables.puts()), ids(tables.deleted()), ids(tables.released()));
+        Set<Long> asBefore = Set.copyOf(ids(tables.reanchored()));
+        List<Alert> puts = AlertRows.in(tables.puts()).stream()
+                .filter(alert -> !asBefore.contains(alert.id()))
+                .toList();
+        return new Change(commit.position(), puts, ids(tables.deleted()), ids(tables.released()));
     }
 
     boolean isEmpty() {

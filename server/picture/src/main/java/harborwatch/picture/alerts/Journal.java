@@ -2,6 +2,7 @@ package harborwatch.picture.alerts;
 
 import harborwatch.stream.commit.LogPosition;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -47,6 +48,11 @@ final class Journal {
 
     void advanceTo(LogPosition place) {
         end = place.index() > end.index() ? place : end;
+    }
+
+    /** As far back as it has them. */
+    Collection<Change> since(long sequence) {
+        return changes.tailMap(sequence, false).values();
     }
 
     /** Only for a place that it reaches back to. */

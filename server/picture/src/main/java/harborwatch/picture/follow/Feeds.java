@@ -201,18 +201,15 @@ public final class Feeds {
         return ask(node, new Question(Question.Type.KEPT, shard, afterSequence)).thenApply(Page::decode);
     }
 
-    /** The newest commit of a shard that each other node knows, of those that answer in time. It never fails. */
-    public CompletableFuture<List<Commit>> newestElsewhere(int shard) {
-        List<CompletableFuture<List<Commit>>> answers = witnesses(shard).stream()
+    /** That of each other node that answers in time. It never fails. */
+    public CompletableFuture<List<Testimony>> askAround(int shard) {
+        List<CompletableFuture<Testimony>> answers = witnesses(shard).stream()
                 .map(node -> ask(node, new Question(Question.Type.NEWEST, shard, 0))
-                        .thenApply(Page::decode)
-                        .thenApply(page -> page.commits(shard, page.follows()))
-                        .exceptionally(_ -> List.of()))
+                        .thenApply(bytes -> Testimony.decode(shard, bytes))
+                        .exceptionally(_ -> Testimony.NONE))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> answers.stream()
-                        .flatMap(answer -> answer.join().stream())
-                        .toList());
+                .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
     }
 
     /** A shard's replicas, those first that are likely to be current. Never empty. */

@@ -74,7 +74,11 @@ record Page(boolean isCut, long follows, List<Entry> entries) {
     }
 
     static Page decode(ByteBuffer bytes) {
-        var in = new ByteReader(bytes).expectVersion("a page of a log", VERSION);
+        return read(new ByteReader(bytes));
+    }
+
+    static Page read(ByteReader in) {
+        in.expectVersion("a page of a log", VERSION);
         var page = new Page(in.getByte() != 0, in.getVarint(), new ArrayList<>());
         for (int left = in.getCount(); left > 0; left--) {
             page.entries.add(new Entry(in.getVarint(), in.getVarint(), in.take(in.getVarint())));

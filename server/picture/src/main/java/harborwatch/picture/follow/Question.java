@@ -19,7 +19,7 @@ record Question(Type type, int shard, long after) {
         SNAPSHOT,
         /** Of any node: the commits after a sequence, if it has the first of them in memory. */
         KEPT,
-        /** Of any node: the newest commit that its clients may have seen. */
+        /** Of any node: its {@link Testimony}. */
         NEWEST
     }
 

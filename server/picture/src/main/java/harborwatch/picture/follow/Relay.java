@@ -60,17 +60,21 @@ public final class Relay {
                     snapshot.write(out);
                     return out.view();
                 });
-            case KEPT -> fromEitherTail(question.shard(), _ -> question.after() + 1);
-            case NEWEST -> fromEitherTail(question.shard(), Tail::sequence);
+            case KEPT ->
+                fromEitherTail(question.shard(), _ -> question.after() + 1)
+                        .thenApply(kept -> Page.of(kept, 0).encode());
+            case NEWEST -> {
+                long ledEpoch = local.ledEpoch(question.shard());
+                yield fromEitherTail(question.shard(), Tail::sequence)
+                        .thenApply(newest -> new Testimony(newest, ledEpoch).encode());
+            }
         };
     }
 
     /** Streams and views each follow a shard only while they have readers, so either may have got further. */
-    private CompletableFuture<ByteBuffer> fromEitherTail(int shard, ToLongFunction<Tail> first) {
-        return read(feeds, shard, first).thenCombine(read(viewFeeds, shard, first), (one, other) -> {
-            List<Commit> further = endOf(one) >= endOf(other) ? one : other;
-            return Page.of(further, 0).encode();
-        });
+    private CompletableFuture<List<Commit>> fromEitherTail(int shard, ToLongFunction<Tail> first) {
+        return read(feeds, shard, first)
+                .thenCombine(read(viewFeeds, shard, first), (one, other) -> endOf(one) >= endOf(other) ? one : other);
     }
 
     private static CompletableFuture<List<Commit>> read(Feeds feeds, int shard, ToLongFunction<Tail> first) {

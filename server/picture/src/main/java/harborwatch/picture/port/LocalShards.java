@@ -12,6 +12,11 @@ public interface LocalShards {
     /** {@link LogReader#read}, off the caller's thread. Fails with what that throws. */
     CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes);
 
+    /** The last epoch whose worker ran in this process, which therefore knows all that it committed; or 0. */
+    default long ledEpoch(int shard) {
+        return 0;
+    }
+
     /** Whether the shard's next commits are on their way to the replica here, as quickly as its link allows. */
     default boolean isFed(int shard) {
         return false;

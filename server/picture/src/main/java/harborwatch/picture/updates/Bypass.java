@@ -6,12 +6,12 @@ import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.updates.Cursor.Ahead;
 import harborwatch.stream.commit.Arrival;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,26 +27,22 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class Bypass {
-    /** Their ids are in the cursor, which must fit an address. A commit that would bring more waits. */
-    private static final int MOST_HELD = 200;
 
     /** By then the other nodes have been asked for the commits. */
     private static final long LOST_AFTER_MS = 1_000;
 
-    private static final long NO_ROW_YET = Long.MAX_VALUE;
-
     private record Lead(CommitReader reader, long epoch) {}
+
+    final HeldTracks held;
 
     private final Feeds feeds;
     private final Map<Integer, Lead> leads = new TreeMap<>();
-    /** By track, its first version that was held. */
-    private final SortedMap<Long, Long> held;
 
     private final Map<Integer, Long> awaitedSinceMs = new HashMap<>();
 
     Bypass(Feeds feeds, Cursor after) {
         this.feeds = feeds;
-        held = new TreeMap<>(after.held());
+        held = new HeldTracks(feeds, after);
         after.ahead()
                 .forEach((shard, at) ->
                         leads.put(shard, new Lead(new CommitReader(feeds, shard, at.position()), at.epoch())));
@@ -64,7 +60,7 @@ final class Bypass {
 
     Cursor addTo(Cursor cursor) {
         leads.forEach((shard, lead) -> cursor.ahead().put(shard, new Ahead(lead.reader.position(), lead.epoch)));
-        cursor.held().putAll(held);
+        held.addTo(cursor);
         return cursor;
     }
 
@@ -76,8 +72,7 @@ final class Bypass {
             return Batch.whole(commit);
         }
         TrackRows rows = commit.tracks();
-        Batch rest =
-                Batch.part(commit, lead.epoch, row -> rows.version(row) >= held.getOrDefault(rows.id(row), NO_ROW_YET));
+        Batch rest = Batch.part(commit, lead.epoch, row -> held.holds(rows, row));
         if (commit.position().sequence() >= lead.reader.position().sequence()) {
             leads.remove(commit.shard());
         }
@@ -96,29 +91,28 @@ final class Bypass {
     @Nullable
     Batch next(Collection<CommitReader> readers, IntToLongFunction merged) {
         Commit oldest = null;
+        LogPosition before = LogPosition.START;
         for (CommitReader reader : readers) {
             Commit commit = foremost(reader).peek();
             if (commit != null
                     && (oldest == null || commit.logTime() < oldest.logTime())
                     && mayPass(commit, readers, merged)) {
                 oldest = commit;
+                before = foremost(reader).position();
             }
         }
-        return oldest == null ? null : pass(oldest, merged);
+        return oldest == null ? null : pass(before, oldest, merged);
     }
 
-    private Batch pass(Commit commit, IntToLongFunction merged) {
-        toHold(commit, merged).forEach(track -> held.put(track, NO_ROW_YET));
+    private Batch pass(LogPosition before, Commit commit, IntToLongFunction merged) {
+        held.add(toHold(commit, merged), before, commit, shard -> reached(shard, merged));
         Lead lead = leads.get(commit.shard());
         CommitReader reader = lead == null ? new CommitReader(feeds, commit.shard(), commit.position()) : lead.reader;
         reader.take(commit);
         leads.put(commit.shard(), new Lead(reader, commit.epoch()));
         awaitedSinceMs.remove(commit.shard());
         TrackRows rows = commit.tracks();
-        return Batch.part(
-                commit,
-                commit.epoch(),
-                row -> held.computeIfPresent(rows.id(row), (_, first) -> Math.min(first, rows.version(row))) == null);
+        return Batch.part(commit, commit.epoch(), row -> !held.holds(rows, row));
     }
 
     private boolean mayPass(Commit commit, Collection<CommitReader> readers, IntToLongFunction merged) {
@@ -132,31 +126,29 @@ final class Bypass {
                 lacksAny = true;
             }
         }
-        return !lacksAny
-                || (commit.listsArrivals()
-                        && held.size() + toHold(commit, merged).size() <= MOST_HELD);
+        return !lacksAny || (commit.listsArrivals() && held.hasRoomFor(toHold(commit, merged)));
     }
 
-    private List<Long> toHold(Commit commit, IntToLongFunction merged) {
+    private List<Arrival> toHold(Commit commit, IntToLongFunction merged) {
         return commit.ledger().arrivals().stream()
-                .filter(arrival -> lacks(commit, arrival.fromShard(), merged) && !held.containsKey(arrival.track()))
-                .map(Arrival::track)
+                .filter(arrival -> lacks(commit, arrival.fromShard(), merged))
                 .toList();
     }
 
     private boolean lacks(Commit commit, int shard, IntToLongFunction merged) {
+        return shard != commit.shard() && commit.dependencies().get(shard) > reached(shard, merged);
+    }
+
+    private long reached(int shard, IntToLongFunction merged) {
         Lead lead = leads.get(shard);
-        long reached = lead == null
-                ? merged.applyAsLong(shard)
-                : lead.reader.position().sequence();
-        return shard != commit.shard() && commit.dependencies().get(shard) > reached;
+        return lead == null ? merged.applyAsLong(shard) : lead.reader.position().sequence();
     }
 
     private boolean isLost(int shard, Collection<CommitReader> readers) {
         long nowMs = feeds.loop().nowMs();
         return readers.stream()
-                        .anyMatch(reader ->
-                                reader.shard() == shard && foremost(reader).peek() == null)
+                        .noneMatch(reader ->
+                                reader.shard() == shard && foremost(reader).peek() != null)
                 && nowMs - awaitedSinceMs.computeIfAbsent(shard, _ -> nowMs) >= LOST_AFTER_MS
                 && feeds.silenceMs(shard) >= LOST_AFTER_MS;
     }

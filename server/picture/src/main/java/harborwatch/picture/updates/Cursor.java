@@ -5,6 +5,8 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardConfig;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,27 +16,42 @@ import java.util.TreeMap;
  *
  * @param isWhole the stream was not narrowed, so a shard with no position was added later
  * @param logTime about when the stream was at this place, or 0 if unknown
- * @param joinTimes for each shard that was silent when the stream began, the log time from which its commits belong to the stream
+ * @param joins for each shard that was silent when the stream began
  * @param ahead by shard, up to where all rows are covered but the {@code held} ones
  * @param held by track, its first version there that is not covered
+ * @param adoptions these stand for more such tracks
  */
 public record Cursor(
         boolean isWhole,
         SortedMap<Integer, LogPosition> positions,
         long logTime,
-        SortedMap<Integer, Long> joinTimes,
+        SortedMap<Integer, Join> joins,
         SortedMap<Integer, Ahead> ahead,
-        SortedMap<Long, Long> held) {
-    /** Version 1 has no time, version 2 no join times, and version 3 nothing ahead. */
-    private static final int VERSION = 4;
+        SortedMap<Long, Long> held,
+        List<Adoption> adoptions) {
+    /** Version 1 has no time, version 2 no joins, version 3 nothing ahead, and version 4 no adoptions. The lowest from 3 is written. */
+    private static final int VERSION = 5;
 
-    private static final int USUAL_VERSION = 3;
+    /**
+     * How a shard will join the stream.
+     *
+     * @param time the log time from which the shard's records belong to the stream
+     * @param heardEpoch the newest whose worker said how far it had committed, or 0
+     */
+    public record Join(long time, long heardEpoch) {}
+
+    /**
+     * The tracks that a shard took from a sender, in its commits after one place and up to the sequence {@code last}.
+     *
+     * @param lostAfter how far the stream had come in the sender's log
+     */
+    public record Adoption(int shard, LogPosition after, long last, int sender, long lostAfter) {}
 
     /** A commit, and its epoch. */
     public record Ahead(LogPosition position, long epoch) {}
 
     public Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions, long logTime) {
-        this(isWhole, positions, logTime, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        this(isWhole, positions, logTime, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
     }
 
     public Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions) {
@@ -43,21 +60,31 @@ public record Cursor(
 
     /** Safe in a URL as it is. */
     public String text() {
+        int version = ahead.isEmpty() ? 3 : adoptions.isEmpty() ? 4 : VERSION;
         var out = new ByteWriter()
-                .putByte(ahead.isEmpty() ? USUAL_VERSION : VERSION)
+                .putByte(version)
                 .putByte(isWhole ? 1 : 0)
                 .putVarint(logTime)
                 .putVarint(positions.size());
         positions.forEach((shard, position) -> write(out.putVarint(shard), position));
-        out.putVarint(joinTimes.size());
-        joinTimes.forEach((shard, time) -> out.putVarint(shard).putVarint(time));
+        out.putVarint(joins.size());
+        joins.forEach((shard, join) -> out.putVarint(shard).putVarint(join.time));
         if (!ahead.isEmpty()) {
             out.putVarint(ahead.size());
             ahead.forEach(
                     (shard, at) -> write(out.putVarint(shard), at.position).putVarint(at.epoch));
             out.putVarint(held.size());
-            held.forEach((track, version) -> out.putLong(track).putVarint(version));
+            held.forEach((track, first) -> out.putLong(track).putVarint(first));
         }
+        if (version == VERSION) {
+            out.putVarint(adoptions.size());
+            for (Adoption each : adoptions) {
+                write(out.putVarint(each.shard), each.after).putVarint(each.last);
+                out.putVarint(each.sender).putVarint(each.lostAfter);
+            }
+        }
+        // 0.10.0 reads no further.
+        joins.values().forEach(join -> out.putVarint(join.heardEpoch));
         return CursorText.of(out);
     }
 
@@ -74,13 +101,20 @@ public record Cursor(
             cursor.positions.put(readShard(in), readPosition(in));
         }
         for (int left = version < 3 ? 0 : in.getCount(); left > 0; left--) {
-            cursor.joinTimes.put(in.getVarintAsInt(), in.getVarint());
+            cursor.joins.put(in.getVarintAsInt(), new Join(in.getVarint(), 0));
         }
         for (int left = version < 4 ? 0 : in.getCount(); left > 0; left--) {
             cursor.ahead.put(readShard(in), new Ahead(readPosition(in), in.getVarint()));
         }
         for (int left = version < 4 ? 0 : in.getCount(); left > 0; left--) {
             cursor.held.put(in.getLong(), in.getVarint());
+        }
+        for (int left = version < 5 ? 0 : in.getCount(); left > 0; left--) {
+            cursor.adoptions.add(
+                    new Adoption(readShard(in), readPosition(in), in.getVarint(), readShard(in), in.getVarint()));
+        }
+        if (in.remaining() > 0) {
+            cursor.joins.replaceAll((_, join) -> new Join(join.time, in.getVarint()));
         }
         return cursor;
     }

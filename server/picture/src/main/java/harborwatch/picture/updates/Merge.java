@@ -6,14 +6,10 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class Merge {
     private static final long TOLD_LATENESS_MS = 700;
 
-    private record Doubtful(LogPosition before, Commit commit) {}
-
     private final Feeds feeds;
     private final boolean isWhole;
     private final Int2ObjectLinkedOpenHashMap<CommitReader> readers = new Int2ObjectLinkedOpenHashMap<>();
 
-    private final SortedMap<Integer, Long> joinTimes;
-    /** For those shards, the old records that may have been in flight. */
-    private final Map<Integer, Deque<Doubtful>> doubtful = new HashMap<>();
+    private final SortedMap<Integer, Joining> joining = new TreeMap<>();
 
     private final Bypass bypass;
     private boolean isWaiting;
@@ -42,13 +34,20 @@ final class Merge {
         this.feeds = feeds;
         isWhole = after.isWhole();
         logTime = after.logTime();
-        joinTimes = new TreeMap<>(after.joinTimes());
+
         bypass = new Bypass(feeds, after);
-        after.positions().forEach((shard, at) -> readers.put(shard.intValue(), new CommitReader(feeds, shard, at)));
+        after.positions().forEach((shard, at) -> {
+            readFrom(shard, at);
+            Cursor.Join join = after.joins().get(shard);
+            if (join != null) {
+                joining.put(shard, new Joining(feeds, shard, at, join));
+            }
+        });
     }
 
-    Collection<CommitReader> readers() {
-        return readers.values();
+    /** All that the stream cannot do without. */
+    List<CommitReader> readers() {
+        return Stream.concat(readers.values().stream(), bypass.held.readers()).toList();
     }
 
     /** Takes in shards that were added to the cluster, and keeps all shards' news coming. */
@@ -69,11 +68,12 @@ final class Merge {
     /** Of the oldest commit that may be published now, if any. */
     @Nullable
     Batch next() {
-        Batch batch = joinTimes.isEmpty() ? null : join();
-        if (batch == null) {
-            Commit commit = take();
-            batch = commit != null ? bypass.rest(commit) : goAround();
+        if (!bypass.held.recall()) {
+            return null;
         }
+        joining.entrySet().removeIf(shard -> shard.getValue().poll(place -> readFrom(shard.getKey(), place)));
+        Commit commit = take();
+        Batch batch = commit != null ? bypass.rest(commit) : goAround();
         if (batch != null) {
             logTime = bypass.isOpen()
                     ? Math.max(logTime, batch.commit().logTime())
@@ -88,7 +88,7 @@ final class Merge {
         }
         return bypass.next(
                 readers.values().stream()
-                        .filter(reader -> !joinTimes.containsKey(reader.shard()))
+                        .filter(reader -> !joining.containsKey(reader.shard()))
                         .toList(),
                 this::reached);
     }
@@ -101,74 +101,30 @@ final class Merge {
                 : Math.min(logTime, feeds.loop().context().wallTimeMs().getAsLong() - lateMs);
     }
 
-    /** Takes in the shards that were silent. Others may have seen their doubtful records, so only the newest versions are given. */
-    private @Nullable Batch join() {
-        for (int shard : List.copyOf(joinTimes.keySet())) {
-            Deque<Doubtful> last = doubtful.computeIfAbsent(shard, _ -> new ArrayDeque<>());
-            if (passOverOldCommits(shard, last) && (last.isEmpty() || isDue(last.getLast().commit))) {
-                joinTimes.remove(shard);
-                doubtful.remove(shard);
-                if (!last.isEmpty()) {
-                    return Batch.newestOf(last.stream().map(Doubtful::commit).toList());
-                }
-            }
-        }
-        return null;
-    }
-
     /** Covers all that {@link #next} has returned. */
     Cursor cursor() {
         var positions = new TreeMap<Integer, LogPosition>();
-        readers.values().forEach(reader -> positions.put(reader.shard(), positionOf(reader)));
+        readers.values().forEach(reader -> positions.put(reader.shard(), reader.position()));
         var cursor = new Cursor(isWhole, positions, toldLogTime());
-        cursor.joinTimes().putAll(joinTimes);
+        joining.forEach((shard, each) -> cursor.joins().put(shard, each.join));
         return bypass.addTo(cursor);
     }
 
-    /**
-     * Others may have seen a silent shard's commits from before the stream began. But a record is dated when it is cut, and the
-     * last can have waited out the silence. So one is passed over only if a later old one shows that it was committed by then.
-     * Returns true once a new one has come.
-     */
-    private boolean passOverOldCommits(int shard, Deque<Doubtful> last) {
-        CommitReader reader = readers.get(shard);
-        for (Commit commit; reader != null && (commit = reader.peek()) != null; reader.take(commit)) {
-            if (!precedesStream(commit)) {
-                return true;
-            }
-            int inFlight = commit.ledger().overlaps() ? Commit.MOST_IN_FLIGHT : 1;
-            while (last.size() >= inFlight) {
-                last.removeFirst();
-            }
-            last.add(new Doubtful(reader.position(), commit));
-        }
-        return false;
-    }
-
-    private LogPosition positionOf(CommitReader reader) {
-        Deque<Doubtful> last = doubtful.get(reader.shard());
-        return last == null || last.isEmpty() ? reader.position() : last.getFirst().before;
+    private void readFrom(int shard, LogPosition after) {
+        readers.put(shard, new CommitReader(feeds, shard, after));
     }
 
     /** A shard that the stream does not follow is never waited for. */
     private long reached(int shard) {
         CommitReader reader = readers.get(shard);
-        return reader != null ? positionOf(reader).sequence() : isWhole ? 0 : Long.MAX_VALUE;
-    }
-
-    /** What follows an outage is new, even if the clocks have gone back. */
-    private boolean precedesStream(Commit commit) {
-        long joinTime = joinTimes.getOrDefault(commit.shard(), 0L);
-        return commit.logTime() < joinTime
-                && commit.position().sequence() == commit.previous() + 1
-                && feeds.loop().context().wallTimeMs().getAsLong() >= joinTime;
+        return reader != null ? reader.position().sequence() : isWhole ? 0 : Long.MAX_VALUE;
     }
 
     private @Nullable Commit take() {
         Commit oldest = null;
         isWaiting = false;
         for (CommitReader reader : readers.values()) {
-            Commit commit = joinTimes.containsKey(reader.shard()) ? null : reader.peek();
+            Commit commit = joining.containsKey(reader.shard()) ? null : reader.peek();
             if (commit != null && (oldest == null || commit.logTime() < oldest.logTime()) && isDue(commit)) {
                 oldest = commit;
             }

@@ -3,6 +3,7 @@ package harborwatch.picture.updates;
 import harborwatch.picture.follow.Barriers;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Tail;
+import harborwatch.picture.follow.Testimony;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.stream.commit.Commit;
@@ -34,7 +35,7 @@ final class Start {
     /** The newest commits at some moment after the barriers, and all that they depend on. */
     private @Nullable ShardCounters goal;
     /** For each silent shard, its newest commits on other nodes, whose clients may have seen them. */
-    private final Map<Integer, CompletableFuture<List<Commit>>> seenElsewhere = new HashMap<>();
+    private final Map<Integer, CompletableFuture<List<Testimony>>> seenElsewhere = new HashMap<>();
 
     Start(Feeds feeds, UpdateQuery query, Barriers barriers) {
         this.feeds = feeds;
@@ -80,8 +81,7 @@ final class Start {
     private boolean hasAskedAround(List<Integer> down) {
         boolean isDone = true;
         for (int shard : down) {
-            isDone &=
-                    seenElsewhere.computeIfAbsent(shard, feeds::newestElsewhere).isDone();
+            isDone &= seenElsewhere.computeIfAbsent(shard, feeds::askAround).isDone();
         }
         return isDone;
     }
@@ -90,10 +90,19 @@ final class Start {
     private Commit newestKnown(int shard) {
         Tail tail = feeds.tail(shard);
         Commit newest = Objects.requireNonNull(tail.at(tail.sequence()));
-        for (Commit commit : Objects.requireNonNull(seenElsewhere.get(shard)).join()) {
-            newest = commit.position().sequence() > newest.position().sequence() ? commit : newest;
+        for (Testimony testimony :
+                Objects.requireNonNull(seenElsewhere.get(shard)).join()) {
+            for (Commit commit : testimony.newest()) {
+                newest = commit.position().sequence() > newest.position().sequence() ? commit : newest;
+            }
         }
         return newest;
+    }
+
+    private long heardEpoch(int shard) {
+        return Objects.requireNonNull(seenElsewhere.get(shard)).join().stream()
+                .mapToLong(Testimony::ledEpoch)
+                .reduce(feeds.loop().context().local().ledEpoch(shard), Math::max);
     }
 
     /** Not just out of this node's reach, for then its replicas would have news. Its log must be known up to some place. */
@@ -128,7 +137,7 @@ final class Start {
                 LogPosition known = newestKnown(shard).position();
                 cursor.positions()
                         .put(shard, new LogPosition(known.index(), Math.max(known.sequence(), goal.get(shard))));
-                cursor.joinTimes().put(shard, joinTime());
+                cursor.joins().put(shard, new Cursor.Join(joinTime(), heardEpoch(shard)));
                 continue;
             }
             Commit commit = tail.at(goal.get(shard));
@@ -156,11 +165,14 @@ final class Start {
             }
             narrowed.positions().put(shard, after.positions().getOrDefault(shard, LogPosition.START));
         }
-        narrowed.joinTimes().putAll(after.joinTimes());
-        narrowed.joinTimes().keySet().retainAll(query.shards());
+        narrowed.joins().putAll(after.joins());
+        narrowed.joins().keySet().retainAll(query.shards());
         narrowed.ahead().putAll(after.ahead());
         narrowed.ahead().keySet().retainAll(query.shards());
-        narrowed.held().putAll(narrowed.ahead().isEmpty() ? Map.of() : after.held());
+        if (!narrowed.ahead().isEmpty()) {
+            narrowed.held().putAll(after.held());
+            narrowed.adoptions().addAll(after.adoptions());
+        }
         return narrowed;
     }
 }

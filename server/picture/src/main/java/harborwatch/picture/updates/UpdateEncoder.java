@@ -73,10 +73,9 @@ final class UpdateEncoder {
         if (behindMs >= LEAST_TOLD_LAG_MS) {
             json.put(BEHIND).putNumber(behindMs);
         }
-        if (!cursor.joinTimes().isEmpty()) {
-            String shards = cursor.joinTimes().keySet().stream()
-                    .map(String::valueOf)
-                    .collect(Collectors.joining(",", "[", "]"));
+        if (!cursor.joins().isEmpty()) {
+            String shards =
+                    cursor.joins().keySet().stream().map(String::valueOf).collect(Collectors.joining(",", "[", "]"));
             json.put(MISSING).put(JsonBytes.literal(shards));
         }
         return json.put('}').put('\n').take();

@@ -49,6 +49,10 @@ final class AlertLog {
 
     /** With {@code afterStray}, a deposed worker's record lands first. */
     void commit(long nowMs, List<Alert> puts, List<Long> released, boolean afterStray) {
+        List<TableRow.Key> reanchored = puts.stream()
+                .filter(alert -> alert.equals(held.get(alert.id())))
+                .map(alert -> AlertRows.keyOf(alert.id()))
+                .toList();
         puts.forEach(alert -> held.put(alert.id(), alert));
         released.forEach(id -> leaving.put(id, Objects.requireNonNull(held.remove(id))));
         var none = ShardCounters.ZERO;
@@ -68,7 +72,8 @@ final class AlertLog {
                         new TableChanges(
                                 rowsOf(puts),
                                 List.of(),
-                                released.stream().map(AlertRows::keyOf).toList()),
+                                released.stream().map(AlertRows::keyOf).toList(),
+                                reanchored),
                         List.of())
                 .toEntry(new ByteWriter());
         if (afterStray) {

@@ -9,7 +9,6 @@ import harborwatch.model.alert.Alert;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.picture.updates.Cursor;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -119,7 +118,6 @@ final class AlertPictureTest {
     }
 
     @Test
-    @KnownBug("alert-stream-repeats-after-missing-shard")
     void aStreamThatBeginsWithoutAShardGivesNoVersionTwice() {
         var cluster = new AlertCluster(1);
         cluster.run(5_000);
@@ -134,6 +132,33 @@ final class AlertPictureTest {
         assertThat(watcher.streamed)
                 .extracting(alert -> List.of(alert.id(), alert.version()))
                 .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void shardsThatReturnOneByOneBringWhatTheListLackedAndNothingElse(int seed) {
+        var cluster = new AlertCluster(seed);
+        cluster.run(5_000);
+        List<AlertLog> dead = cluster.logs.subList(0, 1 + seed % 2);
+        dead.forEach(log -> log.isDown = true);
+        var watcher = new Watcher(cluster.read(3));
+
+        for (AlertLog log : dead) {
+            watcher.connect(cluster.node(1 + cluster.random.nextInt(NODES)));
+            cluster.run(4_000);
+            log.isDown = false;
+            for (int hop = 0; hop < 4; hop++) {
+                cluster.run(cluster.random.nextInt(600));
+                watcher.connect(cluster.node(1 + cluster.random.nextInt(NODES)));
+            }
+        }
+        cluster.run(4_000);
+        cluster.isStill = true;
+        cluster.run(4_000);
+
+        assertThat(watcher.end).isNull();
+        assertThat(watcher.versions).isEqualTo(newest(cluster.published));
+        assertThat(AlertCursor.parse(watcher.cursor).isComplete()).isTrue();
     }
 
     @Test

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A client that reads the list and then follows the stream. It fails at once if a version goes back. */
+/** A client that reads the list and then follows the stream. It fails at once if a version goes back, or comes twice. */
 final class Watcher {
     final Map<Long, Long> versions = new HashMap<>();
     final List<Alert> streamed = new ArrayList<>();
@@ -49,7 +49,7 @@ final class Watcher {
         @Override
         public byte[] alert(Alert alert) {
             Long before = versions.put(alert.id(), alert.version());
-            assertThat(alert.version()).as("alert %d", alert.id()).isGreaterThanOrEqualTo(before == null ? 0 : before);
+            assertThat(alert.version()).as("alert %d", alert.id()).isGreaterThan(before == null ? 0 : before);
             streamed.add(alert);
             return new byte[0];
         }

@@ -36,7 +36,7 @@ public final class ShardReplica implements LogMachine {
     private final CommitListener listener;
     private ShardState state;
     private volatile @Nullable Worker worker;
-    private long lastEpochLed;
+    private volatile long lastEpochLed;
 
     public ShardReplica(ShardConfig config, ReplicatedLog log, ShardContext context, CommitListener listener) {
         this.config = config;
@@ -151,6 +151,11 @@ public final class ShardReplica implements LogMachine {
         if (current != null) {
             current.summaries.add(summary);
         }
+    }
+
+    /** On any thread. */
+    public long lastEpochLed() {
+        return lastEpochLed;
     }
 
     public ShardSnapshot snapshot() {
