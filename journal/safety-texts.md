@@ -21,5 +21,6 @@ The older table of about 90 texts in `AisSignalsTest` passes unchanged.
 "MAY DAY", which have other meanings, are held to it. A text that opens with MAYDAY and goes on with a noun is thus still a call. Four texts of that kind were taken out of the first set for this reason: the one above, "MAYDAY BOAT IS NOW UNDER TOW",
 "MAYDAY CASUALTY LOCATED BY HELICOPTER" and "SOS CALLED OFF".
 
-**What is left.** Trouble can be told in words that are in no list: "RUDDER GONE IN SURF" is only counted. Each new set had three or four such. Showing every text would end that, but also show every greeting and test. There is no sample of real
-traffic here by which to judge that cost.
+**The list turned round again.** Trouble can be told in words that are in no list: "RUDDER GONE IN SURF" was only counted, and each new set had three or four such. So a text is now dropped only if all its words are routine.
+The list of trouble only chooses between a warning and a caution. Texts have their own share of a shard's room for alerts, or weeks of unclosed chatter would have crowded out a call.
+Any text with a ship's name in it now costs a caution. There is no sample of real traffic here by which to judge that cost.

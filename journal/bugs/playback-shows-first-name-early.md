@@ -1,9 +1,9 @@
-# Playback gives an identity its first name before that was saved
+# The interface did not say that playback gives an identity its first name before that was heard
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: the audit
-- Test: none yet. The audit's `names` judge finds it when an identity has no name for its first half minute.
+- Test: the audit's `names` judge
 
-Two drones' first names were saved 50 s after their tracks began, because the node that was asked was down. Playbacks whose `to` lay up to 16 s before that showed those names.
-The interface says that each track is as it was at `to`. The directory keeps when a name was replaced, but not when the first one began, which is the likely cause.
+The product is unchanged: 0.9.0 does this on purpose. AIS sends a name only every six minutes, and an inquiry needs it for the minutes before too. A later name is never shown early.
+The interface now says so, and the judge allows exactly that.

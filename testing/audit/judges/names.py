@@ -25,12 +25,21 @@ class Register:
         values: set[str | None] = {naming.parts[part] for naming in sent if naming.asked >= due or not naming.saved}
         return values | {None} if due == -math.inf else values
 
+    def first(self, identity: str | None, part: str) -> set[str]:
+        """Playback also gives this for the time before it was heard."""
+        namings = self._namings.get((identity, part), [])
+        saved = min((naming.asked for naming in namings if naming.saved), default=math.inf)
+        return {naming.parts[part] for naming in namings if naming.asked <= saved}
+
 
 def judge(evidence: Evidence) -> Iterator[Breach]:
     register = Register(evidence.record)
     for label in evidence.record.labels:
         for part, shown in zip(PARTS, (label.name, label.callsign)):
-            if shown not in register.allowed(label.identity, part, label.asked, label.answered):
+            allowed = register.allowed(label.identity, part, label.asked, label.answered)
+            if label.read == "playback" and None in allowed:
+                allowed |= register.first(label.identity, part)
+            if shown not in allowed:
                 earlier = register.allowed(label.identity, part, -math.inf, label.answered)
                 kind = "name lost" if shown is None else "old name shown" if shown in earlier else "name invented"
                 yield Breach(kind, f"{part} of {label}")

@@ -4,8 +4,9 @@ import type { Alert } from '../server/shapes';
 
 export const isDistress = ({ emergency }: Alert) => emergency !== undefined;
 
-export function kindText({ on, emergency }: Alert): string {
-  return (emergency ?? (on === 'distress' ? 'mentions distress' : on)).replaceAll('_', ' ');
+export function kindText({ on, emergency, priority }: Alert): string {
+  const text = priority === 'caution' ? 'safety text' : 'mentions distress';
+  return (emergency ?? (on === 'distress' ? text : on)).replaceAll('_', ' ');
 }
 
 /** Whom it is about, as far as is known. */

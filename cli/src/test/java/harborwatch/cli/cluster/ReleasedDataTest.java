@@ -14,7 +14,6 @@ import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.hosting.AbandonedObservations;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.disk.DurableFiles;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -73,7 +72,6 @@ final class ReleasedDataTest {
 
     @Test
     @Timeout(180)
-    @KnownBug(value = "casualties-miscounted-after-kills-in-upgrade", intermittent = true)
     void itAlsoFindsItsCasualties() throws Exception {
         open("0.9.0+distress", true);
     }

@@ -1,5 +1,6 @@
 package harborwatch.alerts;
 
+import harborwatch.model.alert.Priority;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
@@ -144,6 +145,8 @@ final class Calls {
         if ((isCall || isMentioned) && (!isSilent || isNews(current, call))) {
             if (isCall && (isMentioned || call.saidMs() >= current.saidMs)) {
                 current.signal(call.emergency(), nowMs);
+            } else if (current.alert.priority == Priority.CAUTION && call.tellsOfTrouble()) {
+                current.escalate(Priority.WARNING, nowMs);
             }
             if (current.alert.doubt != null && call.saidMs() >= current.saidMs) {
                 current.alert.doubt = null;

@@ -139,10 +139,14 @@ final class Case {
         if (emergency != alert.emergency) {
             formerEmergency = alert.emergency;
             alert.emergency = emergency;
-            alert.priority = Priority.EMERGENCY;
-            alert.escalatedIn = published == null ? 0 : published.version() + 1;
-            soundAgain(nowMs);
+            escalate(Priority.EMERGENCY, nowMs);
         }
+    }
+
+    void escalate(Priority priority, long nowMs) {
+        alert.priority = priority;
+        alert.escalatedIn = published == null ? 0 : published.version() + 1;
+        soundAgain(nowMs);
     }
 
     /** An acknowledgement does not cover what its officer could not know. It stays on record as a note. */

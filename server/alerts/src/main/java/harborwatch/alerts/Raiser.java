@@ -44,7 +44,7 @@ final class Raiser {
     /** Null if there is no room. */
     @Nullable
     Case raise(Signal signal, long track, String source, long nowMs) {
-        if (!room.isLeftFor(source)) {
+        if (!room.isLeftFor(source, signal.emergency())) {
             return null;
         }
         Case raised = open(signal.emergency(), track, source, nowMs);
@@ -52,6 +52,9 @@ final class Raiser {
         raised.alert.sensor = signal.sensor();
         raised.alert.place = signal.place();
         raised.alert.text = signal.text();
+        if (!signal.tellsOfTrouble()) {
+            raised.alert.priority = Priority.CAUTION;
+        }
         raised.calledAs = signal.identityKey();
         raised.saidMs = signal.saidMs();
         raised.witnesses.add(signal);
@@ -72,7 +75,7 @@ final class Raiser {
 
     /** For a casualty whose call is not known: one of a release before alerts, or one that has its distress from another track. */
     void raiseFor(long track, Emergency emergency, long saidMs, long nowMs) {
-        if (room.isLeftFor(ALL_SOURCES)) {
+        if (room.isLeftFor(ALL_SOURCES, emergency)) {
             open(emergency, track, ALL_SOURCES, nowMs).saidMs = saidMs;
         }
     }

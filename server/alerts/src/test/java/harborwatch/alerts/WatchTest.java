@@ -575,4 +575,33 @@ final class WatchTest {
     private static Alert alertOf(AlertOutcome outcome) {
         return Objects.requireNonNull(outcome.alert());
     }
+
+    @Test
+    void aTextWithNoWordForTroubleIsACautionUntilOneComes() {
+        coast.ship(0, SHIP, 0);
+        coast.tell(0, text(SHIP, "RUDDER GONE IN SURF"));
+        Alert caution = coast.only();
+        assertThat(caution.priority()).isEqualTo(Priority.CAUTION);
+
+        coast.tell(0, text(SHIP, "Taking water"));
+
+        assertThat(coast.only().priority()).isEqualTo(Priority.WARNING);
+        assertThat(act(0, Action.ACKNOWLEDGE, caution)).isEqualTo(Result.ESCALATED);
+    }
+
+    @Test
+    void aFloodOfTextsTakesNoRoomFromItsSourcesCalls() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        for (int sender = 0; sender <= Room.MOST_FRESH_OF_A_SOURCE; sender++) {
+            coast.tell(0, text("mmsi:" + (211_000_000 + sender), "WHAT IS FOR DINNER"));
+        }
+
+        coast.tell(0, call("dsc", 0));
+
+        assertThat(ship.emergency).isEqualTo(DISTRESS);
+    }
+
+    private Hear text(String identity, String words) {
+        return new Hear(new Signal(Signal.Type.MENTION, NONE, "ais", identity, coast.nowMs, coast.nowMs, null, words), "feed");
+    }
 }

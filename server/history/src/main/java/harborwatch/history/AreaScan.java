@@ -66,6 +66,7 @@ final class AreaScan {
                 ? MINUTES_AFTER_A_SPAN
                 : Presence.SILENT_MINUTES_IN_DISTRESS;
         long coveredTo = read(first, Minute.of(question.to()) + after);
+        presences.forEach((id, presence) -> presence.holdUp(restored.contains(id.longValue()) ? List.of() : stalls));
         Phase end = history.endOfRestoredTracks().orElse(Presence.UNDATED_END);
         restored.forEach(id -> presenceOf(id).add(end));
         return coveredTo;

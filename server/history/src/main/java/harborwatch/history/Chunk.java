@@ -127,11 +127,7 @@ public record Chunk(
         }
         List<Phase> dated = phasesIn(minute);
         List<Phase> held = dated.stream()
-                .map(phase -> stalls.stream()
-                        .filter(stall -> stall.contains(phase.since()))
-                        .findAny()
-                        .map(stall -> phase.since(stall.to() + 1))
-                        .orElse(phase))
+                .map(phase -> phase.since(Period.firstOutside(stalls, phase.since())))
                 .toList();
         return held.equals(dated) ? this : with(held);
     }

@@ -140,6 +140,12 @@ final class Presence {
                                 phase.isEndAfterBackup() && phase.since() >= lastKnown && phase.since() < silentUntil);
     }
 
+    /** Screens saw the track enter or leave the area only when a stall was over, whatever its late reports say. Call it after the last point. */
+    void holdUp(List<Period> stalls) {
+        stays.replaceAll(stay -> new Stay(
+                Period.firstOutside(stalls, stay.first), Period.firstOutside(stalls, stay.last), stay.isFlying, stay.outerEnds));
+    }
+
     /** Gives its time to an {@link #UNDATED_END}. */
     void dateEndAfterBackup(long asOf) {
         phases.replaceAll(phase ->
@@ -186,7 +192,7 @@ final class Presence {
                 Point start = before.outerEnds.getLast();
                 Stream.concat(
                                 next.outerEnds.stream(),
-                                path.stream().filter(point -> point.time() == next.first && next.first > span.to()))
+                                path.stream().filter(point -> point.time() <= next.first && point.time() > Math.max(span.to(), start.time())))
                         .findFirst()
                         .flatMap(end -> Crossing.of(start, end, box))
                         .filter(crossing -> crossing.inside().overlaps(span))

@@ -609,4 +609,26 @@ final class PlaybackTest {
     private static long at(int second) {
         return START + second * 1_000L;
     }
+
+    @Test
+    void aShipThatCrossesABoxesEdgeInAStallDoesSoOnTheScreensAsThatEnds() {
+        var ship = new Ship(1);
+        for (; second < 200; second++) {
+            if (second == 76) {
+                ship.lon = 23.01;
+                ship.heard = 62;
+                ship.publish();
+            } else if (second <= 50 || second > 76) {
+                ship.report();
+            } else {
+                continue;
+            }
+            node.commit(at(second));
+        }
+
+        assertThat(play(Bbox.ofDegrees(23.005, 38, 23.1, 40), 0, 150, 1).shown())
+                .containsEntry(1L, List.of(new Period(at(76), at(150))));
+        assertThat(play(Bbox.ofDegrees(22.9, 38, 23.005, 40), 0, 150, 1).shown())
+                .containsEntry(1L, List.of(new Period(START, at(76) - 1)));
+    }
 }

@@ -239,7 +239,8 @@ final class World {
                 Relays.NONE,
                 false,
                 Levels.FIRST,
-                shard.arrivals);
+                shard.arrivals,
+                0);
         return new Commit.Draft(
                 shard.epoch,
                 sequence - 1,

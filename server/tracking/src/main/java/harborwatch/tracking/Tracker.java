@@ -67,6 +67,7 @@ public final class Tracker implements Tracking {
     private final Corrections corrections;
     private final Associator associator;
     private long reviewedUntilMs;
+    private boolean wasOutageOver = true;
     private long snapshotAwakeMs;
     private Outage snapshotOutage = Outage.NONE;
 
@@ -248,9 +249,10 @@ public final class Tracker implements Tracking {
         if (wasDown) {
             lifecycle.endUntraceable();
         }
-        if (edges.haveMoved() || wasDown) {
+        if (edges.haveMoved() || wasDown || clock.isOutageOver() != wasOutageOver) {
             tracks.forEach(tracks.timers::wake);
         }
+        wasOutageOver = clock.isOutageOver();
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);
         tracks.rota.forDue(clock.awakeMs(), this::review);
@@ -292,6 +294,9 @@ public final class Tracker implements Tracking {
         }
         if (isOurs(track)) {
             corrections.review(track);
+        }
+        if (isOurs(track) && clock.owesMemo(track)) {
+            changes.touch(track);
         }
         if (isOurs(track)) {
             edges.review(track);

@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import harborwatch.model.Emergency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction;
@@ -332,5 +333,23 @@ class OutageTest {
         rows.speedMps[row] = speedMps;
         rows.courseDeg[row] = 90;
         rows.errM[row] = 4;
+    }
+
+    @ParameterizedTest(name = "{0} s between them")
+    @ValueSource(ints = {1, 8, 14, 17, 60})
+    void aSilentCasualtyOutlastsOneOutageAfterAnother(int upS) {
+        var desk = new Desk();
+        desk.play(0, DOWN_S, _ -> {
+            desk.fix("ais", NAME, 0, 0, 0, 0);
+            desk.signal(Emergency.DISTRESS);
+        });
+        long id = desk.picture.rows().id(desk.alarms().getFirst());
+
+        for (long outageMs : new long[] {5_400_000, 6_000, 20_000, 6_000}) {
+            desk.failOver(outageMs);
+            desk.play(0, upS, _ -> {});
+        }
+
+        assertThat(desk.alarms()).map(desk.picture.rows()::id).containsExactly(id);
     }
 }

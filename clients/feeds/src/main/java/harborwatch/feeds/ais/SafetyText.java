@@ -1,5 +1,11 @@
 package harborwatch.feeds.ais;
 
+import static harborwatch.model.alert.TroubleWords.CASUALTY;
+import static harborwatch.model.alert.TroubleWords.OVERBOARD;
+import static harborwatch.model.alert.TroubleWords.SIGNAL;
+import static harborwatch.model.alert.TroubleWords.TROUBLE;
+
+import harborwatch.model.alert.TroubleWords;
 import harborwatch.model.Emergency;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -7,38 +13,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a ship's free text says of distress. It is a call only in the form of one: it opens with the signal or the casualty, or
- * tells of that in the first person. Whatever else speaks of trouble is left to a person, so a wording that nobody foresaw
+ * tells of that in the first person. Whatever else is not plainly routine is left to a person, so a wording that nobody foresaw
  * is neither an alarm nor lost. See journal/safety-texts.md.
  *
  * @param signal {@link Emergency#NONE} if the text cancels its sender's distress, and null if it is neither that nor a call
  * @param needsJudging whether a person must read it
  */
 record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
-    private static final String OVERBOARD = "(MAN|PERSON|CREW|CREWMAN|CHILD|PASSENGER) OVER ?BOARD";
-    private static final String SIGNAL = "(MAY ?DAY|SOS|DISTRESS|MOB|SART|EPIRB|" + OVERBOARD + "|ABANDON(ING)? SHIP)";
     private static final String PRACTICE =
             "(TEST(S|ED|ING|ALARM|MODE|RUN|MSG|MESSAGE|CALL|(TEST)+|\\d+)?|DRILLS?|EXERCISES?|PRACTI[CS]E|SIMULAT\\w+)";
     private static final String KIND_OF_PRACTICE =
             "( (FIRE|(LIFE ?|RESCUE )?BOAT|SAFETY|TRAINING|MUSTER|RADIO|ROUTINE|MOB))*";
-    private static final String CASUALTY =
-            "(SINK(ING|S)|SUNK|FIRE|BURNING|EXPLOSION|FLOOD(ING|ED)|TAKING( ON| IN)? WATER|CAPSIZ\\w+|AGROUND"
-                    + "|COLLISION|LISTING|ADRIFT|DISABLED|OVER ?BOARD|MOB|ABANDON(ING)? SHIP|INJUR\\w+|PIRA\\w+|ATTACK\\w*)";
     private static final String PLEA = "(HELP|NEED\\w*|REQUIRE\\w*|REQUEST\\w*|SEND|STILL|MISSING)";
     private static final Pattern SPELT_OUT = words("S O S|M A Y D A Y");
 
-    /** Too many words here cost an officer a glance. Too few lose a call. */
-    private static final String TROUBLE_WORDS = SIGNAL + "|" + CASUALTY
-            + "|\\w*MA[YI] ?DA[YI]\\w*|MAYDY|MADAY|M ?AIDE[RZ]|(SOS)+|DISTRES\\w*|PAN ?PAN\\w*|EMERGEN\\w+|HELP\\w*|HLP|SAVE (US|ME|OUR)"
-            + "|(?<!NO |TUG |PILOT )ASSISTANCE|RESCUED?|MEDEVAC|MEDICAL|DOCTOR|UNCONSCIOUS|HEART ATTACK|BLEEDING|DYING|DEAD"
-            + "|STROKE|BREATHING|HURT|WOUND\\w*|CASUALT\\w+|URGENT\\w*|SWEPT|WASHED|FELL|DRIFTING|RAMMED|HIT|BROKEN?|SHOTS?|PUMPS?"
-            + "|WATER|LIST|SHIFTED|DIVERS?|SWIMMERS?|EXPLOD\\w+|BURN[TS]|LOST|CRACKED|DAMAGED?"
-            + "|SINK|SANK|SINKNG|DROWN\\w*|GOING (DOWN|UNDER)|FOUNDER\\w*|ABANDON\\w*|(LIFE ?)?RAFT|(IN|INTO) THE SEA"
-            + "|HOLED|LEAK\\w*|INGRESS|SWAMPED|OVERTURNED|DISMASTED|BREAKING UP|ON (THE )?(ROCKS|REEF)"
-            + "|GROUNDED|COLLIDED|STRUCK|SMOKE|FLAMES|ABLAZE|FLARES?|MISSING|TRAPPED|HIJACK\\w*|ARMED|BOARDED|IN (GRAVE )?(DANGER|TROUBLE)"
-            + "|NO (POWER|STEERING|PROPULSION|ENGINES?)|(ENGINE|STEERING) FAIL\\w*"
-            + "|SOCORRO|AUXILIO|AYUDA|HUNDI\\w+|SECOURS|DETRESSE|NAUFRAG\\w+|HILFE|SEENOT|AIUTO|SOCCORSO|IMDAT|VOITHEIA";
-
-    private static final Pattern TROUBLE = words(TROUBLE_WORDS);
+    /** A text of only these words and numbers is dropped. Too few here cost an officer a glance, and too many could lose a call. */
+    private static final Pattern ROUTINE = words("\\d+|TEST(ING)?|MESSAGE|MSG|AIS|CHECK|OK(AY)?|ACK|ROGER|RECEIVED|NOTED|THANKS?|YOU|PLEASE|PLS"
+            + "|HELLO|HI|GOOD|MORNING|AFTERNOON|EVENING|NIGHT|WATCH|VOYAGE|HAVE|A|THE|HAPPY|NEW|YEAR|MERRY|CHRISTMAS"
+            + "|PASS(ING)?|OVERTAK(E|ING)|PORT|STARBOARD|STBD|ASTERN|AHEAD|SIDE|SLOWLY|TO|ON|AT|MY|YOUR|I|WILL"
+            + "|CALL( ME)? (ON )?(VHF|CH\\d*|CHANNEL)|CH\\d*|ETA|ETD|UTC|LT|PILOT( CANCELL?ED)?|STATION|DREDGING|BUOY|BOUND FOR \\w+");
 
     /** What a beacon sends when its test button is pressed. */
     private static final Pattern BEACON_TEST = Pattern.compile("(AIS )?(SART|MOB|EPIRB) TEST");
@@ -53,7 +46,7 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
                     + "|((CALL|ALERT|MESSAGE) )?(\\w*HEARD|SEEN|SIGHTED|RECEIVED|REPORTED|COPIED|ACK\\w*|UNDERSTOOD|FROM|IS|WAS))\\b)";
 
     /** "SOS" and "MAY DAY" have other meanings. As signals they are followed by only a name, or somewhere a position, its trouble or its speaker. */
-    private static final String MESSAGE = "(( \\w+){0,3}$| (.* )?(" + TROUBLE_WORDS + "|" + PLEA
+    private static final String MESSAGE = "(( \\w+){0,3}$| (.* )?(" + TROUBLE + "|" + PLEA
             + "|_|WE|I|OUR|MY|ME|US|THIS IS|ANY(ONE|BODY)|POB|\\d+( \\d+)* ?[NS]\\w*)\\b)";
 
     /** All that may follow a bare casualty. "SINKING BARGE" and "MAN OVERBOARD REPORTED" are somebody else's. */
@@ -158,10 +151,14 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
                 || has(ACKNOWLEDGES, plain)
                 || (!opens && has(RECOVERED, plain) && !has(UNFINISHED, plain));
         if (isDoubtful || !(has(CALL, plain) || tellsOfOwnCasualty(plain))) {
-            return new SafetyText(
-                    null, has(TROUBLE, words) && !BEACON_TEST.matcher(words).matches());
+            return new SafetyText(null, !isRoutine(words));
         }
         return new SafetyText(has(IS_OVERBOARD, plain) ? Emergency.MAN_OVERBOARD : Emergency.DISTRESS, false);
+    }
+
+    private static boolean isRoutine(String words) {
+        return BEACON_TEST.matcher(words).matches()
+                || (ROUTINE.matcher(words).replaceAll("").matches("[ ?]*") && !TroubleWords.areIn(words));
     }
 
     private static boolean tellsOfOwnCasualty(String plain) {

@@ -249,7 +249,7 @@ public final class Decoding {
         if (call.type() == Signal.Type.CALL) {
             assume(call.identity() + " signals distress with no position, so it is shown only when one comes");
         } else if (call.type() == Signal.Type.MENTION) {
-            assume(call.identity() + " speaks of trouble, but not in the form of a call: " + call.text());
+            assume(call.identity() + " sent a text that may tell of trouble: " + call.text());
         }
     }
 

@@ -1,11 +1,11 @@
 package harborwatch.feeds.ais;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import harborwatch.model.Emergency;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
@@ -28,9 +28,9 @@ final class SafetyTextTest {
     }
 
     @Test
-    @KnownBug("call-in-unforeseen-words-unseen")
     void soDoesTroubleThatIsToldInOtherWords() {
-        assertThat(SafetyText.read("RUDDER GONE IN SURF").needsJudging()).isTrue();
+        assertThat(List.of("RUDDER GONE IN SURF", "KEEL OFF", "SKIPPER NOT WAKING UP", "WIJ ZINKEN", "112 PLEASE COME", "5530N 00412E", "BOUND FOR HELP"))
+                .allMatch(text -> SafetyText.read(text).needsJudging());
     }
 
     private static String sectionOf(SafetyText text) {

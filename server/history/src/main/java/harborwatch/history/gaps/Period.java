@@ -56,4 +56,14 @@ public record Period(long from, long to) {
                 .limit(in.getCount())
                 .toList();
     }
+
+    /** The time itself, or the moment after the period that holds it. */
+    public static long firstOutside(List<Period> periods, long time) {
+        for (Period period : periods) {
+            if (period.contains(time)) {
+                return period.to + 1;
+            }
+        }
+        return time;
+    }
 }

@@ -26,7 +26,7 @@ public record Signal(
     public enum Type {
         CALL,
         CANCELLATION,
-        /** A text that speaks of distress, and may or may not be a call. */
+        /** A text that may or may not be a call. */
         MENTION
     }
 
@@ -35,6 +35,10 @@ public record Signal(
             throw new IllegalArgumentException(
                     "a signal needs an identity or a place, and an emergency only if it is a call: " + type);
         }
+    }
+
+    public boolean tellsOfTrouble() {
+        return type == Type.CALL || (text != null && TroubleWords.areIn(text));
     }
 
     /** {@link Identity#NONE} if it has none. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param sensorModels what the tracker has learnt about its sensors, or nothing if this record leaves that as it was
  * @param relays those that this record adds
  * @param overlaps it was cut before the record before it was committed
+ * @param trackedUntilMs if no tracker has run for this record, the log time at which one last did, and else zero
  * @param level the cluster's, at which it was written. It never falls within a log.
  * @param arrivals none are listed in a record that 0.9.0 or an earlier release wrote
  */
@@ -36,7 +37,8 @@ public record Ledger(
         Relays relays,
         boolean overlaps,
         int level,
-        List<Arrival> arrivals) {
+        List<Arrival> arrivals,
+        long trackedUntilMs) {
     /** The tracks born, and what is received and delivered. */
     private static final int COUNTS = 1;
 
@@ -49,6 +51,7 @@ public record Ledger(
     private static final int OVERLAPS = 8;
     private static final int LEVEL = 9;
     private static final int ARRIVALS = 10;
+    private static final int TRACKED_UNTIL = Sections.FIRST_OPTIONAL;
 
     public Ledger(
             long tracksBorn,
@@ -72,7 +75,7 @@ public record Ledger(
                 relays,
                 false,
                 Levels.FIRST,
-                List.of());
+                List.of(), 0);
     }
 
     public Ledger with(IdSet ids) {
@@ -88,7 +91,7 @@ public record Ledger(
                 relays,
                 overlaps,
                 level,
-                arrivals);
+                arrivals, trackedUntilMs);
     }
 
     public void write(ByteWriter out) {
@@ -115,6 +118,9 @@ public record Ledger(
             out.putSection(LEVEL, body -> body.putVarint(level));
         }
         out.putSection(ARRIVALS, body -> arrivals.forEach(arrival -> arrival.write(body)));
+        if (trackedUntilMs != 0) {
+            out.putSection(TRACKED_UNTIL, body -> body.putLong(trackedUntilMs));
+        }
     }
 
     /** Takes the rest of the input. */
@@ -141,6 +147,6 @@ public record Ledger(
                 sections.has(RELAYS) ? Relays.read(sections.reader(RELAYS)) : Relays.NONE,
                 sections.has(OVERLAPS),
                 sections.has(LEVEL) ? sections.reader(LEVEL).getVarintAsInt() : Levels.FIRST,
-                arrivals);
+                arrivals, sections.has(TRACKED_UNTIL) ? sections.reader(TRACKED_UNTIL).getLong() : 0);
     }
 }

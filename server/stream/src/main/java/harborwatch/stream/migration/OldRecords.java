@@ -119,7 +119,7 @@ public final class OldRecords {
                 relays,
                 (parts & OVERLAPS) != 0,
                 Levels.FIRST,
-                List.of());
+                List.of(), 0);
     }
 
     private static byte[] cargo(byte[] old) {

@@ -68,7 +68,7 @@ final class Composer {
     private final Tables tables;
     private final TableKeeper keeper;
     private final RowShipping shipping;
-    /** The log time of the last record before this composer's first. */
+    /** The log time at which an earlier tracker last ran. */
     private final long stoppedAt;
 
     private final Observations admitted = new Observations();
@@ -101,7 +101,7 @@ final class Composer {
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
         sharedCells = new SharedCells(logTime);
-        stoppedAt = logTime;
+        stoppedAt = state.trackedUntilMs == 0 ? logTime : Math.min(state.trackedUntilMs, logTime);
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
         territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
@@ -364,7 +364,7 @@ final class Composer {
                 record.relays,
                 record.overlaps,
                 Math.max(state.level, context.directory().level().get()),
-                record.arrivals);
+                record.arrivals, tracker == null ? stoppedAt : 0);
         return new Commit.Draft(
                         epoch,
                         record.previous,

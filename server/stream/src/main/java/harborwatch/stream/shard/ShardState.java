@@ -47,6 +47,9 @@ final class ShardState {
     int level = Levels.FIRST;
     long epoch;
     long logTime;
+    /** See {@link Ledger#trackedUntilMs}. */
+    long trackedUntilMs;
+
     long tracksBorn;
     ShardCounters dependencies = ShardCounters.ZERO;
     ShardCounters received = ShardCounters.ZERO;
@@ -169,7 +172,7 @@ final class ShardState {
                 relays,
                 false,
                 level,
-                List.of());
+                List.of(), trackedUntilMs);
         return out -> {
             out.putBytes(head.view()).putSection(StateFormat.TRACKS, rows);
             ids.accept(saved -> out.putSection(StateFormat.LEDGER, ledger.with(saved)::write));
@@ -202,6 +205,7 @@ final class ShardState {
 
     private void applyLedger(Ledger ledger) {
         level = ledger.level();
+        trackedUntilMs = ledger.trackedUntilMs();
         tracksBorn = ledger.tracksBorn();
         outbox.trim(ledger.delivered());
         ledger.transfers().forEach(outbox::add);

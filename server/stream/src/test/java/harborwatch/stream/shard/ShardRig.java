@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 
 /** The only shard of a cluster, with a clock and a log that the test works by hand. */
 final class ShardRig implements ReplicatedLog {
-    private static final CellMap CELLS = new CellMap(9, 1);
+    static final CellMap CELLS = new CellMap(9, 1);
 
     final Deque<ByteBuffer> appended = new ArrayDeque<>();
     final List<Message> sent = new ArrayList<>();

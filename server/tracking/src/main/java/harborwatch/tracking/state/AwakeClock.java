@@ -3,6 +3,7 @@ package harborwatch.tracking.state;
 /** Time during which the tracker was being called. A pause or a jump of the clock must not time tracks out. */
 public final class AwakeClock {
     private static final long LONGEST_TICK_MS = 5_000;
+    private static final long HEARD_AGAIN_MS = 10_000;
 
     private long nowMs;
     private long awakeMs;
@@ -33,7 +34,11 @@ public final class AwakeClock {
             before = outage;
             downtime = new Outage(Math.min(sinceMs, nowMs), nowMs);
             resumedAwakeMs = awakeMs;
-            outage = downtime.lengthMs() > LONGEST_TICK_MS ? downtime : outage;
+            if (downtime.lengthMs() > LONGEST_TICK_MS) {
+                // So soon after an outage, not every track's row tells of it yet.
+                boolean goesOn = downtime.fromMs() - outage.untilMs() < HEARD_AGAIN_MS + LONGEST_TICK_MS;
+                outage = goesOn ? new Outage(Math.min(outage.fromMs(), downtime.fromMs()), nowMs) : downtime;
+            }
         }
     }
 
@@ -51,12 +56,22 @@ public final class AwakeClock {
 
     /** For how long no tracker watched a track since it was last heard, here or wherever it was then. */
     public long downtimeOf(Track track) {
-        return Math.max(track.downtimeMs, downtimeSince(track.heardAwakeMs));
+        return Math.max(track.downtimeMs, Math.min(downtimeSince(track.heardAwakeMs), Math.max(downtime.lengthMs(), nowMs - track.timeMs)));
     }
 
-    /** The length of the last outage, if that has ended since a time. */
+    /** How much the last outage took of the time since a moment. */
     long outageSince(long timeMs) {
-        return timeMs < outage.untilMs() ? outage.lengthMs() : 0;
+        return outage.lostMs(timeMs, nowMs);
+    }
+
+    /** Most tracks have been heard again by now. */
+    public boolean isOutageOver() {
+        return nowMs - outage.untilMs() >= HEARD_AGAIN_MS;
+    }
+
+    /** A successor is told only of the last outage. It learns of an earlier one from the memos that were written after that. */
+    public boolean owesMemo(Track track) {
+        return track.timeMs < outage.untilMs() && track.memoStamp == 0 && isOutageOver();
     }
 
     /** What this clock would have said at an earlier time, had it been running. */
