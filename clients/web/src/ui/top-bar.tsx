@@ -10,6 +10,9 @@ import { togglePalette, toggleRuler } from './keys';
 import { Search } from './search';
 import { trustOf } from './trust';
 
+/** The one that this page is of. The build sets it. */
+declare const RELEASE: string;
+
 const CONFIRM_MS = 2000;
 
 export function TopBar() {
@@ -39,6 +42,7 @@ export function TopBar() {
       <button class="keys" onClick={() => (helpOpen.value = true)}>
         Keys
       </button>
+      <OtherRelease />
       <button onClick={() => signOut()}>Sign out</button>
       <LinkState />
     </header>
@@ -63,6 +67,18 @@ function ShareLink() {
     <a class="share" href={href} onClick={copy} aria-live="polite">
       {copied.value ? 'Copied ✓' : 'Copy link'}
     </a>
+  );
+}
+
+/** A reload blanks the screen for a moment, so the officer chooses when. Until all nodes are up and agree, it could bring the same page or none. */
+function OtherRelease() {
+  const nodes = cluster.value.reply?.nodes ?? [];
+  const other = nodes[0]?.release ?? RELEASE;
+  return (
+    other !== RELEASE &&
+    nodes.every(({ up, release }) => up && release === other) && (
+      <button onClick={() => location.reload()}>Load console {other}</button>
+    )
   );
 }
 

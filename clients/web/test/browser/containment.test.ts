@@ -49,3 +49,20 @@ test('a panel that fails, and a chart that loses its graphics, stop alone', asyn
   await soon(textOf(page, '.details')).toContain('sart');
   await soon(levelOf(page)).toBe('live');
 });
+
+test('after an upgrade the page carries on, until the officer loads the new one', async () => {
+  const page = await desk.open('at=39,23,12');
+  await soon(textOf(page, '.link .node')).toBe('node 1');
+  expect(await textOf(page, '.top')()).not.toContain('Load console');
+  await page.route('**/v1/cluster', async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: (await response.text()).replace(/"release":"[^"]*"/, '"release":"9.1.0"') });
+  });
+  await soon(textOf(page, '.top')).toContain('Load console 9.1.0');
+  await expectNewAlarm(page);
+
+  await Promise.all([page.waitForEvent('load'), click(page, 'Load console 9.1.0')]);
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
+  await expectNewAlarm(page);
+  expect(page.url()).toContain('at=39');
+});

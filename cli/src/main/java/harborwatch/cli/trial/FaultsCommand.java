@@ -5,6 +5,7 @@ import harborwatch.checker.fault.FaultSuite;
 import harborwatch.checker.fault.FaultSuite.Outcome;
 import harborwatch.checker.fault.Installer;
 import harborwatch.checker.fault.Plan;
+import harborwatch.cli.UserError;
 import harborwatch.cli.cluster.NodeProcess;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,7 +41,7 @@ final class FaultsCommand implements Callable<Integer>, Installer {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "CASE", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all but the last three.")
+    @Parameters(paramLabel = "CASE", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all but the last five.")
     private List<FaultCase> cases = Arrays.stream(FaultCase.values())
             .filter(one -> one.compareTo(FaultCase.WHOLE_BRIEF) < 0)
             .toList();
@@ -76,6 +78,13 @@ final class FaultsCommand implements Callable<Integer>, Installer {
             paramLabel = "DIR",
             description = "Where the clusters and their logs go. Default: ${DEFAULT-VALUE}.")
     private Path work = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(
+            names = "--earlier",
+            paramLabel = "FILE",
+            description = "The launcher of the release before this one, for the upgrades.")
+    @Nullable
+    Path earlier;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -123,5 +132,13 @@ final class FaultsCommand implements Callable<Integer>, Installer {
     @Override
     public List<String> nodeCommand(Path nodeFile) throws IOException {
         return NodeProcess.command(nodeFile);
+    }
+
+    @Override
+    public List<String> earlierNodeCommand(Path nodeFile) {
+        if (earlier == null) {
+            throw new UserError("an upgrade needs --earlier");
+        }
+        return List.of(earlier.toAbsolutePath().toString(), "node", nodeFile.toString());
     }
 }

@@ -1,6 +1,5 @@
 package harborwatch.alerts;
 
-import harborwatch.model.alert.Priority;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
@@ -8,6 +7,7 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.Collections;

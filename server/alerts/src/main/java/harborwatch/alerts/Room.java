@@ -1,8 +1,8 @@
 package harborwatch.alerts;
 
-import harborwatch.model.Emergency;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import harborwatch.model.Emergency;
 import java.util.List;
 
 /** Bounds a shard's open alerts, so that a source which floods them takes no room from the others, nor mere texts from calls. */
@@ -35,7 +35,9 @@ final class Room {
 
     boolean isLeftFor(String source, Emergency emergency) {
         var share = new Share(source, emergency != Emergency.NONE);
-        return open.size() < (share.isCall ? MOST : MOST / 2) && open.count(share) < MOST_OF_A_SOURCE && fresh.count(share) < MOST_FRESH_OF_A_SOURCE;
+        return open.size() < (share.isCall ? MOST : MOST / 2)
+                && open.count(share) < MOST_OF_A_SOURCE
+                && fresh.count(share) < MOST_FRESH_OF_A_SOURCE;
     }
 
     boolean isFull() {

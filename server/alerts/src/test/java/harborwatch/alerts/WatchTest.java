@@ -602,6 +602,7 @@ final class WatchTest {
     }
 
     private Hear text(String identity, String words) {
-        return new Hear(new Signal(Signal.Type.MENTION, NONE, "ais", identity, coast.nowMs, coast.nowMs, null, words), "feed");
+        return new Hear(
+                new Signal(Signal.Type.MENTION, NONE, "ais", identity, coast.nowMs, coast.nowMs, null, words), "feed");
     }
 }

@@ -143,7 +143,10 @@ final class Presence {
     /** Screens saw the track enter or leave the area only when a stall was over, whatever its late reports say. Call it after the last point. */
     void holdUp(List<Period> stalls) {
         stays.replaceAll(stay -> new Stay(
-                Period.firstOutside(stalls, stay.first), Period.firstOutside(stalls, stay.last), stay.isFlying, stay.outerEnds));
+                Period.firstOutside(stalls, stay.first),
+                Period.firstOutside(stalls, stay.last),
+                stay.isFlying,
+                stay.outerEnds));
     }
 
     /** Gives its time to an {@link #UNDATED_END}. */
@@ -192,7 +195,9 @@ final class Presence {
                 Point start = before.outerEnds.getLast();
                 Stream.concat(
                                 next.outerEnds.stream(),
-                                path.stream().filter(point -> point.time() <= next.first && point.time() > Math.max(span.to(), start.time())))
+                                path.stream()
+                                        .filter(point -> point.time() <= next.first
+                                                && point.time() > Math.max(span.to(), start.time())))
                         .findFirst()
                         .flatMap(end -> Crossing.of(start, end, box))
                         .filter(crossing -> crossing.inside().overlaps(span))

@@ -1,9 +1,9 @@
 package harborwatch.tracking;
 
-import harborwatch.model.Emergency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction;
+import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;

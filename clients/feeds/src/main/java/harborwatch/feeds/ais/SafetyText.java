@@ -5,8 +5,8 @@ import static harborwatch.model.alert.TroubleWords.OVERBOARD;
 import static harborwatch.model.alert.TroubleWords.SIGNAL;
 import static harborwatch.model.alert.TroubleWords.TROUBLE;
 
-import harborwatch.model.alert.TroubleWords;
 import harborwatch.model.Emergency;
+import harborwatch.model.alert.TroubleWords;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +28,11 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
     private static final Pattern SPELT_OUT = words("S O S|M A Y D A Y");
 
     /** A text of only these words and numbers is dropped. Too few here cost an officer a glance, and too many could lose a call. */
-    private static final Pattern ROUTINE = words("\\d+|TEST(ING)?|MESSAGE|MSG|AIS|CHECK|OK(AY)?|ACK|ROGER|RECEIVED|NOTED|THANKS?|YOU|PLEASE|PLS"
-            + "|HELLO|HI|GOOD|MORNING|AFTERNOON|EVENING|NIGHT|WATCH|VOYAGE|HAVE|A|THE|HAPPY|NEW|YEAR|MERRY|CHRISTMAS"
-            + "|PASS(ING)?|OVERTAK(E|ING)|PORT|STARBOARD|STBD|ASTERN|AHEAD|SIDE|SLOWLY|TO|ON|AT|MY|YOUR|I|WILL"
-            + "|CALL( ME)? (ON )?(VHF|CH\\d*|CHANNEL)|CH\\d*|ETA|ETD|UTC|LT|PILOT( CANCELL?ED)?|STATION|DREDGING|BUOY|BOUND FOR \\w+");
+    private static final Pattern ROUTINE = words(
+            "\\d+|TEST(ING)?|MESSAGE|MSG|AIS|CHECK|OK(AY)?|ACK|ROGER|RECEIVED|NOTED|THANKS?|YOU|PLEASE|PLS"
+                    + "|HELLO|HI|GOOD|MORNING|AFTERNOON|EVENING|NIGHT|WATCH|VOYAGE|HAVE|A|THE|HAPPY|NEW|YEAR|MERRY|CHRISTMAS"
+                    + "|PASS(ING)?|OVERTAK(E|ING)|PORT|STARBOARD|STBD|ASTERN|AHEAD|SIDE|SLOWLY|TO|ON|AT|MY|YOUR|I|WILL"
+                    + "|CALL( ME)? (ON )?(VHF|CH\\d*|CHANNEL)|CH\\d*|ETA|ETD|UTC|LT|PILOT( CANCELL?ED)?|STATION|DREDGING|BUOY|BOUND FOR \\w+");
 
     /** What a beacon sends when its test button is pressed. */
     private static final Pattern BEACON_TEST = Pattern.compile("(AIS )?(SART|MOB|EPIRB) TEST");

@@ -1,6 +1,5 @@
 package harborwatch.feeds.ais;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.google.common.io.Resources;
 import harborwatch.model.Emergency;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SafetyTextTest {
@@ -29,7 +29,14 @@ final class SafetyTextTest {
 
     @Test
     void soDoesTroubleThatIsToldInOtherWords() {
-        assertThat(List.of("RUDDER GONE IN SURF", "KEEL OFF", "SKIPPER NOT WAKING UP", "WIJ ZINKEN", "112 PLEASE COME", "5530N 00412E", "BOUND FOR HELP"))
+        assertThat(List.of(
+                        "RUDDER GONE IN SURF",
+                        "KEEL OFF",
+                        "SKIPPER NOT WAKING UP",
+                        "WIJ ZINKEN",
+                        "112 PLEASE COME",
+                        "5530N 00412E",
+                        "BOUND FOR HELP"))
                 .allMatch(text -> SafetyText.read(text).needsJudging());
     }
 

@@ -7,9 +7,11 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.JdkSSLEngineOptions;
@@ -19,6 +21,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,6 +41,8 @@ public final class ApiServer implements AutoCloseable {
     private static final int MAX_URL_BYTES = 16 << 10;
     private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long LOOK_FOR_ABANDONED_MS = 5_000;
+    private static final long SHEDDING_MS = 3_000;
+    private static final long SHED_EVERY_MS = 20;
     private static final int PIECE_BYTES = 64 << 10;
     /** Vert.x gives servers that ask for the same negative port one free port to share. */
     private static final AtomicInteger FREE_PORT_KEYS = new AtomicInteger();
@@ -44,13 +50,16 @@ public final class ApiServer implements AutoCloseable {
     private final Vertx vertx;
     private final String deployment;
     private final long timer;
-    private final int port;
+    private final List<HttpServer> listeners;
+    private final Subscriptions subscriptions;
 
-    private ApiServer(Vertx vertx, String deployment, long timer, int port) {
+    private ApiServer(
+            Vertx vertx, String deployment, long timer, List<HttpServer> listeners, Subscriptions subscriptions) {
         this.timer = timer;
         this.vertx = vertx;
         this.deployment = deployment;
-        this.port = port;
+        this.listeners = listeners;
+        this.subscriptions = subscriptions;
     }
 
     /** Returns once the port is open. Not for an event loop. */
@@ -82,20 +91,20 @@ public final class ApiServer implements AutoCloseable {
         }
 
         int wanted = config.port() == 0 ? FREE_PORT_KEYS.decrementAndGet() : config.port();
-        var port = new AtomicInteger();
+        var listeners = new CopyOnWriteArrayList<HttpServer>();
         Supplier<Deployable> listener = () -> context -> vertx.createHttpServer(options)
                 .connectionHandler(connections::onConnection)
                 .exceptionHandler(failure -> LOG.debug("connection-failed", failure))
                 .invalidRequestHandler(ApiServer::refuseUnreadable)
                 .requestHandler(router)
                 .listen(wanted, config.host())
-                .onSuccess(server -> port.set(server.actualPort()));
+                .onSuccess(listeners::add);
         try {
             String deployment = vertx.deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-            return new ApiServer(vertx, deployment, timer, port.get());
+            return new ApiServer(vertx, deployment, timer, listeners, subscriptions);
         } catch (CompletionException e) {
             throw new IOException(
                     "cannot serve HTTP on %s:%d: %s".formatted(config.host(), config.port(), e.getCause()), e);
@@ -103,7 +112,24 @@ public final class ApiServer implements AutoCloseable {
     }
 
     public int port() {
-        return port;
+        return listeners.getFirst().actualPort();
+    }
+
+    /**
+     * Sends all clients to other nodes. Requests that are under way get their answers. Readers leave in turn, since each
+     * costs its next node a whole picture. Not for an event loop.
+     */
+    public void shedClients() {
+        List<Client> readers = subscriptions.clients();
+        long spanMs = Math.min(SHEDDING_MS, readers.size() * SHED_EVERY_MS);
+        for (int turn = 0; turn < readers.size(); turn++) {
+            Client reader = readers.get(turn);
+            vertx.setTimer(1 + turn * spanMs / readers.size(), _ -> reader.cut());
+        }
+        Future.join(listeners.stream()
+                        .map(server -> server.shutdown(SHEDDING_MS, TimeUnit.MILLISECONDS))
+                        .toList())
+                .await();
     }
 
     @Override

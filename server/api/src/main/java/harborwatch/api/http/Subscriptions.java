@@ -2,6 +2,8 @@ package harborwatch.api.http;
 
 import harborwatch.api.access.Tokens;
 import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Holds the number of endless replies to a limit. */
 final class Subscriptions {
@@ -26,6 +28,12 @@ final class Subscriptions {
             client.cut();
         }
         return new Outlet(request, tokens);
+    }
+
+    List<Client> clients() {
+        var all = new ArrayList<Client>();
+        seats.forEachToken((_, clients) -> clients.forEach(all::add));
+        return all;
     }
 
     int count() {

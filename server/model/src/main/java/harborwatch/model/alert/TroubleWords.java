@@ -21,12 +21,12 @@ public final class TroubleWords {
             + "|NO (POWER|STEERING|PROPULSION|ENGINES?)|(ENGINE|STEERING) FAIL\\w*"
             + "|SOCORRO|AUXILIO|AYUDA|HUNDI\\w+|SECOURS|DETRESSE|NAUFRAG\\w+|HILFE|SEENOT|AIUTO|SOCCORSO|IMDAT|VOITHEIA";
 
-
     private static final Pattern ANY = Pattern.compile("\\b(?:S O S|M A Y D A Y|" + TROUBLE + ")\\b");
 
     private TroubleWords() {}
 
     public static boolean areIn(String text) {
-        return ANY.matcher(text.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]+", " ")).find();
+        return ANY.matcher(text.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]+", " "))
+                .find();
     }
 }

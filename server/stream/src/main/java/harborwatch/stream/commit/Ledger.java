@@ -75,7 +75,8 @@ public record Ledger(
                 relays,
                 false,
                 Levels.FIRST,
-                List.of(), 0);
+                List.of(),
+                0);
     }
 
     public Ledger with(IdSet ids) {
@@ -91,7 +92,8 @@ public record Ledger(
                 relays,
                 overlaps,
                 level,
-                arrivals, trackedUntilMs);
+                arrivals,
+                trackedUntilMs);
     }
 
     public void write(ByteWriter out) {
@@ -147,6 +149,7 @@ public record Ledger(
                 sections.has(RELAYS) ? Relays.read(sections.reader(RELAYS)) : Relays.NONE,
                 sections.has(OVERLAPS),
                 sections.has(LEVEL) ? sections.reader(LEVEL).getVarintAsInt() : Levels.FIRST,
-                arrivals, sections.has(TRACKED_UNTIL) ? sections.reader(TRACKED_UNTIL).getLong() : 0);
+                arrivals,
+                sections.has(TRACKED_UNTIL) ? sections.reader(TRACKED_UNTIL).getLong() : 0);
     }
 }

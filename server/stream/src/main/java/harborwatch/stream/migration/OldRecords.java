@@ -119,7 +119,8 @@ public final class OldRecords {
                 relays,
                 (parts & OVERLAPS) != 0,
                 Levels.FIRST,
-                List.of(), 0);
+                List.of(),
+                0);
     }
 
     private static byte[] cargo(byte[] old) {

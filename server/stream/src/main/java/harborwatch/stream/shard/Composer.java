@@ -364,7 +364,8 @@ final class Composer {
                 record.relays,
                 record.overlaps,
                 Math.max(state.level, context.directory().level().get()),
-                record.arrivals, tracker == null ? stoppedAt : 0);
+                record.arrivals,
+                tracker == null ? stoppedAt : 0);
         return new Commit.Draft(
                         epoch,
                         record.previous,

@@ -172,7 +172,8 @@ final class ShardState {
                 relays,
                 false,
                 level,
-                List.of(), trackedUntilMs);
+                List.of(),
+                trackedUntilMs);
         return out -> {
             out.putBytes(head.view()).putSection(StateFormat.TRACKS, rows);
             ids.accept(saved -> out.putSection(StateFormat.LEDGER, ledger.with(saved)::write));

@@ -56,7 +56,9 @@ public final class AwakeClock {
 
     /** For how long no tracker watched a track since it was last heard, here or wherever it was then. */
     public long downtimeOf(Track track) {
-        return Math.max(track.downtimeMs, Math.min(downtimeSince(track.heardAwakeMs), Math.max(downtime.lengthMs(), nowMs - track.timeMs)));
+        return Math.max(
+                track.downtimeMs,
+                Math.min(downtimeSince(track.heardAwakeMs), Math.max(downtime.lengthMs(), nowMs - track.timeMs)));
     }
 
     /** How much the last outage took of the time since a moment. */

@@ -50,6 +50,8 @@ public enum FaultCase {
     OVERLOAD_BOTH((stage, _) -> Faults.overloadBoth(stage), Gear.ONE_CORE),
     WHOLE_BRIEF((stage, _) -> Faults.killAsFlushBegins(stage), Gear.TWO_CORES),
     FREEZE_AT_PEAK((stage, _) -> Faults.freezeAsFlushBegins(stage)),
+    UPGRADE((stage, _) -> Upgrades.forwardBackAndForward(stage), Gear.EARLIER_RELEASE),
+    UPGRADE_AMID_KILLS((stage, _) -> Upgrades.amidKills(stage), Gear.EARLIER_RELEASE),
     RANDOM((stage, _) -> drawFaults(stage), Gear.NETWORK, Gear.DISKS);
 
     /** Their reports are well within half of what three nodes of one core can take. */

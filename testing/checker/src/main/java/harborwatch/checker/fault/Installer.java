@@ -14,4 +14,7 @@ public interface Installer {
     Path volatileFolder(Path nodeFile) throws IOException;
 
     List<String> nodeCommand(Path nodeFile) throws IOException;
+
+    /** The same, with the release before this one. */
+    List<String> earlierNodeCommand(Path nodeFile);
 }

@@ -8,10 +8,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +35,7 @@ final class Rig implements AutoCloseable {
     private final List<Integer> cores = Cores.allowed();
     private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
     private final Map<Integer, LoopDisk> disks = new HashMap<>();
+    private final Set<Integer> onEarlierRelease = new HashSet<>();
     private final List<Line> lines = new ArrayList<>();
     private final Thread onExit = new Thread(this::dismantle);
     private @Nullable Namespaces network;
@@ -47,7 +50,9 @@ final class Rig implements AutoCloseable {
         /** Each node is held to one core, so that the cluster's capacity is within the checker's reach. */
         ONE_CORE,
         /** Each node is held to two cores, and the checker to the others. */
-        TWO_CORES
+        TWO_CORES,
+        /** The nodes begin on the release before this one. */
+        EARLIER_RELEASE
     }
 
     Rig(Path folder, int size, int basePort, Installer installer) throws IOException {
@@ -64,6 +69,7 @@ final class Rig implements AutoCloseable {
         if (coresEach == 2 && cores.size() > 2 * size) {
             Cores.holdThisProcessTo(cores.subList(0, cores.size() - 2 * size));
         }
+        nodes().forEach(node -> setRelease(node, gear.contains(Gear.EARLIER_RELEASE)));
         var hosts = new ArrayList<String>();
         for (int node : nodes()) {
             hosts.add(network == null ? "127.0.0.1" : network.add(node));
@@ -115,7 +121,10 @@ final class Rig implements AutoCloseable {
             command.addAll(List.of("taskset", "--cpu-list", coresOf(node)));
         }
         command.addAll(wrapper);
-        command.addAll(installer.nodeCommand(nodeFile(node)));
+        command.addAll(
+                onEarlierRelease.contains(node)
+                        ? installer.earlierNodeCommand(nodeFile(node))
+                        : installer.nodeCommand(nodeFile(node)));
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         processes.put(
                 node,
@@ -146,6 +155,25 @@ final class Rig implements AutoCloseable {
         }
         doomed.forEach(ProcessHandle::destroyForcibly);
         doomed.forEach(process -> process.onExit().join());
+    }
+
+    /** As a service manager does. */
+    void stop(int node) {
+        Process process = Objects.requireNonNull(processes.remove(node));
+        process.destroy();
+        process.onExit().join();
+    }
+
+    /** For its next start. */
+    synchronized void setRelease(int node, boolean isEarlier) {
+        var _ = isEarlier ? onEarlierRelease.add(node) : onEarlierRelease.remove(node);
+    }
+
+    /** Returns the reply. */
+    String order(String path) throws IOException {
+        try (var admin = new HarborClient(access().nodes(), access().token(), access().tls())) {
+            return new String(admin.post(path, new byte[0]), StandardCharsets.UTF_8);
+        }
     }
 
     /** Does to a dead node what a reboot would, short of dropping its unsynced writes. */

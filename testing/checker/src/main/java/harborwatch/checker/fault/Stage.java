@@ -174,6 +174,15 @@ final class Stage {
                 .formatted(nodes, Judge.moment(servingMs), Judge.moment(trial.elapsedMs() - fromMs)));
     }
 
+    /** Until then the node only stands by. */
+    void awaitWorkers(int node) throws IOException, InterruptedException {
+        for (long endMs = trial.elapsedMs() + READY_DUE_MS; workersOn(node, node) == 0; Thread.sleep(200)) {
+            if (trial.elapsedMs() > endMs) {
+                throw new Stuck("node " + node + " got no worker within two minutes; see " + rig.log(node));
+            }
+        }
+    }
+
     /** An act during which no majority is healthy, so the promise on latency does not hold. */
     void outage(Act act) throws IOException, InterruptedException {
         int fromSecond = (int) (trial.elapsedMs() / 1000);
