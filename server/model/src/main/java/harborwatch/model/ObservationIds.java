@@ -70,20 +70,12 @@ public final class ObservationIds {
         return isAnywhere ? IntSet.of() : areas;
     }
 
-    /** Adds the ids of the first {@code count} rows, but for those with no sensor. */
-    public void addAll(@Nullable String[] sensors, long[] seqs, int count) {
-        for (int row = 0; row < count; ) {
-            String sensor = sensors[row];
-            if (sensor == null) {
-                row++;
-                continue;
-            }
-            long word = seqs[row] >>> 6;
-            long bits = 0;
-            for (; row < count && seqs[row] >>> 6 == word && sensor.equals(sensors[row]); row++) {
-                bits |= 1L << seqs[row];
-            }
-            add(sensor, word, bits);
+    /** Adds so many ids that count up. */
+    public void addRun(String sensor, long firstSeq, int count) {
+        for (int done = 0, inWord; done < count; done += inWord) {
+            long seq = firstSeq + done;
+            inWord = Math.min(count - done, Long.SIZE - (int) (seq & 63));
+            add(sensor, seq >>> 6, -1L >>> -inWord << seq);
         }
     }
 

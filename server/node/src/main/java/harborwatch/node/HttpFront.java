@@ -101,7 +101,7 @@ final class HttpFront implements AutoCloseable {
                 new IngestEndpoints(
                         data.router()::submit,
                         data.router()::savedAmong,
-                        data.router()::shardCount,
+                        data.router()::areasWorthNaming,
                         ledger,
                         limits,
                         metrics),

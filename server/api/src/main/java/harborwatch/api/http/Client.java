@@ -1,5 +1,8 @@
 package harborwatch.api.http;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -44,6 +47,8 @@ public final class Client extends ChannelDuplexHandler {
 
     private String token = ClientMemory.NO_TOKEN;
     private boolean isReading;
+ private boolean hasBodyBegun;
+ private @Nullable Consumer<ByteBuf> bodyReader;
     private int headsWithoutToken;
     private int unfinishedWrites;
     private volatile boolean isIdle = true;
@@ -109,6 +114,14 @@ public final class Client extends ChannelDuplexHandler {
         }
     }
 
+    /**
+     * Lends the pieces of the request's body to a reader, which spares them Vert.x's copy. Its handler still gets them all if some have
+     * come already.
+     */
+    void divertBody(Consumer<ByteBuf> reader) {
+        bodyReader = unanswered.size() == 1 && !hasBodyBegun ? reader : null;
+    }
+
     /** From any thread. */
     boolean isIdle() {
         return isIdle;
@@ -137,6 +150,8 @@ public final class Client extends ChannelDuplexHandler {
                 HttpUtil.setKeepAlive(head, false);
             }
             isIdle = false;
+ hasBodyBegun = false;
+ bodyReader = null;
             unanswered.enqueue(bytes);
             claim.add(bytes);
         } else if (unanswered.size() > 1 && message instanceof HttpContent piece) {
@@ -145,7 +160,25 @@ public final class Client extends ChannelDuplexHandler {
             unanswered.enqueue(unanswered.dequeueLastLong() + bytes);
             claim.add(bytes);
         }
-        context.fireChannelRead(message);
+        if (message instanceof HttpContent piece) {
+            onPiece(context, piece);
+        } else {
+            context.fireChannelRead(message);
+        }
+    }
+
+    private void onPiece(ChannelHandlerContext context, HttpContent piece) {
+        hasBodyBegun = true;
+        if (bodyReader == null || piece.decoderResult().isFailure()) {
+            context.fireChannelRead(piece);
+            return;
+        }
+        bodyReader.accept(piece.content());
+        piece.release();
+        if (piece instanceof LastHttpContent) {
+            bodyReader = null;
+            context.fireChannelRead(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
     }
 
     @Override

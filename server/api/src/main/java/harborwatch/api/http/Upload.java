@@ -1,5 +1,8 @@
 package harborwatch.api.http;
 
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.util.Arrays;
+import io.netty.buffer.ByteBuf;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -17,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Vert.x's BodyHandler would take a body that curl -d sends for a form, and counts no memory.
  */
 final class Upload {
-    /** A piece takes a hundred bytes besides its own, so smaller ones are joined. Memory is claimed in such steps too. */
-    private static final int BLOCK_BYTES = 4 << 10;
+    private static final int FIRST_BYTES = 4 << 10;
+    /** A body of a stated length gets up to so many times the room that it has filled, so that little of it is copied twice. */
+    private static final int GROWTH = 8;
 
     private static final long DEADLINE_S = 30;
     /** For a body that may be larger than one of observations, such as a part of a backup. */
@@ -36,9 +40,9 @@ final class Upload {
     private long statedBytes;
     private final int maxBytes;
     private final ClientMemory.Claim claim;
-    private final List<Buffer> pieces = new ArrayList<>();
+    private byte[] bytes = {};
     private int received;
-    private long claimed;
+    
     private boolean isOver;
     private long timer = -1;
 
@@ -59,7 +63,8 @@ final class Upload {
             upload.claim.close();
         });
         HttpServerRequest http = request.request();
-        http.handler(piece -> upload.attempt(() -> upload.onPiece(piece)));
+        Client.of(request).divertBody(piece -> upload.attempt(() -> upload.onPiece(piece)));
+        http.handler(piece -> upload.attempt(() -> upload.onPiece(((BufferInternal) piece).getByteBuf())));
         http.endHandler(_ -> upload.attempt(upload::onEnd));
         http.exceptionHandler(_ -> upload.refuse(new ApiException(400, "the body was cut short")));
         upload.attempt(upload::onHead);
@@ -83,30 +88,39 @@ final class Upload {
         checkLength(statedBytes);
     }
 
-    private void onPiece(Buffer piece) {
-        received += piece.length();
+    private void onPiece(ByteBuf piece) {
+        int from = received;
+        received += piece.readableBytes();
         checkLength(received);
-        if (received > claimed) {
-            long more = received - claimed + BLOCK_BYTES;
-            claim.onProgress(!isWaiting);
-            if (!claim.findRoom(more)) {
-                throw noRoom();
-            }
-            claim.add(more);
-            claimed += more;
-        }
-        if (!pieces.isEmpty() && pieces.getLast().length() + piece.length() <= BLOCK_BYTES) {
-            pieces.getLast().appendBuffer(piece);
-        } else {
-            pieces.add(
-                    piece.length() < BLOCK_BYTES ? Buffer.buffer(piece.length()).appendBuffer(piece) : piece);
-        }
         if (turnstile != null && (statedBytes == 0 ? received : statedBytes - received) > SMALL_BYTES) {
             Routes.Turnstile asked = turnstile;
             turnstile = null;
             asked.await(request, Math.max(statedBytes, received), () -> isOver, this::onTurn);
             setWaiting(!hasHadTurn);
         }
+        // A trickle is no progress.
+        if (from == 0 || from / FIRST_BYTES != received / FIRST_BYTES) {
+            claim.onProgress(!isWaiting);
+        }
+        if (received > bytes.length) {
+            grow();
+        }
+        piece.readBytes(bytes, from, received - from);
+    }
+
+    private void grow() {
+        long room = statedBytes >= received ? statedBytes : maxBytes;
+        if (isWaiting || statedBytes < received) {
+            room = Math.min(room, Math.max(received, 2L * bytes.length));
+        }
+        while (room / GROWTH >= Math.max(received, FIRST_BYTES)) {
+            room /= GROWTH;
+        }
+        if (!claim.findRoom(room - bytes.length)) {
+            throw noRoom();
+        }
+        claim.add(room - bytes.length);
+        bytes = Arrays.copyOf(bytes, (int) room);
     }
 
     private void onTurn() {
@@ -125,15 +139,10 @@ final class Upload {
     }
 
     private void onEnd() {
-        byte[] bytes = new byte[received];
-        int filled = 0;
-        for (Buffer piece : pieces) {
-            piece.getBytes(bytes, filled);
-            filled += piece.length();
-        }
-        finish();
+        byte[] body = bytes.length == received ? bytes : Arrays.copyOf(bytes, received);
+finish();
         claim.pin();
-        request.put(Routes.BODY, bytes).next();
+        request.put(Routes.BODY, body).next();
     }
 
     private void attempt(Runnable step) {
@@ -157,7 +166,7 @@ final class Upload {
     private void finish() {
         isOver = true;
         setWaiting(false);
-        pieces.clear();
+        bytes = new byte[0];
         if (timer >= 0) {
             request.vertx().cancelTimer(timer);
         }

@@ -35,7 +35,7 @@ final class BinaryBody implements Body {
     @Override
     public Skim skim(int mostAreas) {
         Observations batch = decode();
-        var skim = new Skim(batch.size(), lines -> {
+        var skim = new Skim(lines -> {
             var chosen = new Observations(lines.length);
             Arrays.stream(lines).forEach(line -> chosen.add(batch, line - 1));
             return check(chosen, lines);

@@ -58,9 +58,6 @@ public final class IngestEndpoints implements Endpoints {
     /** Of the memory for requests, the part that is read before the workers have shown that they can take more. */
     private static final int MEMORY_OVER_FIXED_WINDOW = 12;
 
-    /** Most shards own some of a body that lies in more areas. Asking them all costs less than placing its other lines. */
-    private static final int AREAS_A_SHARD = 4;
-
     private static final int JSON_OVER_BINARY = 3;
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
@@ -82,7 +79,7 @@ public final class IngestEndpoints implements Endpoints {
 
     private final Workers workers;
     private final Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong;
-    private final IntSupplier shardCount;
+    private final IntSupplier areasWorthNaming;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
     /**
@@ -110,13 +107,13 @@ public final class IngestEndpoints implements Endpoints {
     public IngestEndpoints(
             Workers workers,
             Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong,
-            IntSupplier shardCount,
+            IntSupplier areasWorthNaming,
             SensorLedger sensors,
             Limits limits,
             PrometheusRegistry registry) {
         this.workers = workers;
         this.savedAmong = savedAmong;
-        this.shardCount = shardCount;
+        this.areasWorthNaming = areasWorthNaming;
         windows = new Windows(limits.inFlightBytes() / MEMORY_OVER_FIXED_WINDOW, AwakeTime.ofProcess()::nowMs);
         this.sensors = sensors;
         budget = new MemoryBudget(limits.inFlightBytes(), limits.connections() / 2);
@@ -299,7 +296,7 @@ public final class IngestEndpoints implements Endpoints {
 
         private Skim skim() {
             if (firstSkim == null) {
-                firstSkim = Objects.requireNonNull(body).skim(AREAS_A_SHARD * shardCount.getAsInt());
+                firstSkim = Objects.requireNonNull(body).skim(areasWorthNaming.getAsInt());
             }
             return firstSkim;
         }

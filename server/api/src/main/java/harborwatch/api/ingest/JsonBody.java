@@ -35,22 +35,22 @@ final class JsonBody implements Body, ObservationLines.Listener {
 
     @Override
     public Skim skim(int mostAreas) {
-        var starts = new IntArrayList();
-        var skim = new Skim(bytes.length / SHORT_LINE_BYTES, chosen -> new JsonBody(bytes).read(chosen, starts));
-        new JsonSkimmer(bytes).skimInto(skim, starts, mostAreas);
+        var skim = new Skim(chosen -> new JsonBody(bytes).read(chosen));
+        LineEnds.find(bytes, new JsonSkimmer(bytes, skim, mostAreas));
+        Body.checkCount(skim.size());
         return skim;
     }
 
     /** Only the chosen lines, which count from 1. */
-    private Submission read(int[] chosen, IntList starts) {
-        for (int line : chosen) {
-            int from = starts.getInt(line - 1);
-            skippedLines = line - ++fedLines;
-            lines.feed(
-                    bytes,
-                    from,
-                    Math.min(ObservationLines.find(bytes, from, bytes.length, '\n', '\n') + 1, bytes.length));
-        }
+    private Submission read(int[] chosen) {
+        LineEnds.find(bytes, (from, end, _) -> {
+            if (fedLines < chosen.length && chosen[fedLines] == fedLines + skippedLines + 1) {
+                fedLines++;
+                lines.feed(bytes, from, Math.min(end + 1, bytes.length));
+            } else {
+                skippedLines++;
+            }
+        });
         lines.finish();
         return new Submission(batch, lineOfRow, refused);
     }

@@ -10,21 +10,25 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * Finds each line's id and signs of distress, without reading the line. This runs for every line of a flood, so
+ * Finds each line's id, without reading the line. This runs for every line of a flood, so
  * it makes no objects. Where it is unsure of an id, it gives none.
  */
-final class JsonSkimmer {
+final class JsonSkimmer implements LineEnds.Listener {
     private static final int MOST_DIGITS = 18;
     private static final byte[] SENSOR = "\"sensor\"".getBytes(UTF_8);
     private static final byte[] SEQ = "\"seq\"".getBytes(UTF_8);
 
     private final byte[] bytes;
+ private final Skim skim;
+ private final @Nullable AreaSkimmer areas;
+ private int line;
     private int at;
     private int lineEnd;
     private long seq;
     private int seqFrom;
+ private int seqDigits;
     private boolean isSeqLast;
-    // The bytes of an earlier line up to its seq, if they hold its sensor.
+    // The bytes of the last line up to its seq, if they hold its sensor.
     private int headFrom;
     private int headLength;
     // The last name that was decoded, and where its quoted bytes lie.
@@ -32,44 +36,49 @@ final class JsonSkimmer {
     private int sensorFrom;
     private int sensorLength;
 
-    JsonSkimmer(byte[] bytes) {
+    JsonSkimmer(byte[] bytes, Skim skim, int mostAreas) {
         this.bytes = bytes;
+        this.skim = skim;
+        areas = mostAreas == 0 ? null : new AreaSkimmer(bytes, skim.ids(), mostAreas);
     }
 
-    /** Adds to {@code starts} where each line begins, the blank ones too. */
-    void skimInto(Skim skim, IntList starts, int mostAreas) {
-        var areas = new AreaSkimmer(bytes, skim.ids(), mostAreas);
-        for (int from = 0; from < bytes.length; from = lineEnd + 1) {
-            starts.add(from);
-            boolean hasSign = findEndAndSign(from);
-            if (beginsLikeTheLast(from)) {
-                skim.add(starts.size(), sensor, seq, hasSign);
-                areas.addLine(from, lineEnd);
-                continue;
-            }
+    @Override
+    public void onLine(int from, int end, boolean hasSignOfDistress) {
+        line++;
+        lineEnd = end;
+        boolean hasId = beginsLikeTheLast(from);
+        if (!hasId) {
             headLength = 0;
             at = from;
             skipBlanks();
-            if (at < lineEnd) {
-                boolean hasId = findId();
-                headFrom = from;
-                headLength = hasId && isSeqLast ? seqFrom - from : 0;
-                skim.add(starts.size(), hasId ? sensor : null, seq, hasSign);
-                if (hasId) {
-                    areas.addLine(from, lineEnd);
-                }
+            if (at == end) {
+                return;
             }
+            hasId = findId();
+            headLength = hasId && isSeqLast ? seqFrom - from : 0;
+        }
+        headFrom = from;
+        skim.add(line, hasId ? sensor : null, seq, hasSignOfDistress);
+        if (hasId && areas != null) {
+            areas.addLine(from, end);
         }
     }
 
-    /** Most lines differ from the one before only from the digits of their seq on. */
+    /** Most lines differ from the one before only from the last digit of their seq on. */
     private boolean beginsLikeTheLast(int from) {
+        int lastDigit = headLength + seqDigits - 1;
+        if (headLength == 0 || from + lastDigit >= lineEnd) {
+            return false;
+        }
+        int differsAt = Arrays.mismatch(bytes, from, from + lastDigit, bytes, headFrom, headFrom + lastDigit);
+        byte digit = bytes[from + lastDigit];
+        at = from + lastDigit + 1;
+        if (differsAt < 0 && digit >= '0' && digit <= '9' && isAtEndOfValue()) {
+            seq += digit - bytes[headFrom + lastDigit];
+            return true;
+        }
         at = from + headLength;
-        return headLength > 0
-                && at < lineEnd
-                && Arrays.mismatch(bytes, from, at, bytes, headFrom, headFrom + headLength) < 0
-                && readSeq()
-                && isAtEndOfValue();
+        return (differsAt < 0 || differsAt >= headLength) && readSeq() && isAtEndOfValue();
     }
 
     /** Goes through the line's fields until it has passed both. */
@@ -136,7 +145,8 @@ final class JsonSkimmer {
         seq = number;
         seqFrom = at;
         at = end;
-        return end > seqFrom && end - seqFrom <= MOST_DIGITS;
+        seqDigits = end - seqFrom;
+ return seqDigits > 0 && seqDigits <= MOST_DIGITS;
     }
 
     /** False for an object or an array, which may have fields of the same names. */
@@ -197,48 +207,4 @@ final class JsonSkimmer {
         }
     }
 
-    /** Finds where the line ends, and in the same pass whether it has a sign of distress. */
-    private boolean findEndAndSign(int from) {
-        boolean hasSign = false;
-        for (int next = from; ; next = lineEnd + 1) {
-            lineEnd = ObservationLines.find(bytes, next, bytes.length, '\n', 'y', '\\');
-            if (lineEnd == bytes.length || bytes[lineEnd] == '\n') {
-                return hasSign;
-            }
-            hasSign = hasSign || isSignOfDistress(lineEnd);
-        }
     }
-
-    /**
-     * A line of distress has an emergency, a beacon's identity, or an escape that could hide either. Both fields' names end in
-     * a byte that lines seldom have.
-     */
-    private boolean isSignOfDistress(int sign) {
-        if (bytes[sign] == '\\') {
-            return has(sign, "\\u00") && sign + 4 < bytes.length && bytes[sign + 4] >= '3' && bytes[sign + 4] <= '7';
-        }
-        if (sign == 0 || !has(sign, "y\"")) {
-            return false;
-        }
-        int value = sign + 2;
-        while (value < bytes.length && (bytes[value] == ':' || (bytes[value] <= ' ' && bytes[value] != '\n'))) {
-            value++;
-        }
-        return bytes[sign - 1] == 'c'
-                ? has(value, "\"") && !has(value, "\"none\"")
-                : has(value + 6, "97") && has(value, "\"mmsi:");
-    }
-
-    private boolean has(int from, String text) {
-        int length = text.length();
-        if (from + length > bytes.length) {
-            return false;
-        }
-        for (int i = 0; i < length; i++) {
-            if (bytes[from + i] != text.charAt(i)) {
-                return false;
-            }
-        }
-        return true;
-    }
-}

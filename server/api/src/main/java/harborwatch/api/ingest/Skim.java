@@ -7,7 +7,6 @@ import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,39 +19,50 @@ import org.jspecify.annotations.Nullable;
  * can then be refused. For one thread at a time.
  */
 final class Skim {
+    /** Lines that follow each other, as their seqs do. The sensor is null if only reading them can tell their ids. */
+    private static final class Run {
+        final int firstLine;
+        final @Nullable String sensor;
+        final long firstSeq;
+        int lines;
+
+        Run(int firstLine, @Nullable String sensor, long firstSeq, int lines) {
+            this.firstLine = firstLine;
+            this.sensor = sensor;
+            this.firstSeq = firstSeq;
+            this.lines = lines;
+        }
+
+        int endLine() {
+            return firstLine + lines;
+        }
+    }
+
     private @Nullable Function<int[], Submission> reader;
-    private final BitSet maybeDistress = new BitSet();
+    private final IntList maybeDistress = new IntArrayList(0);
     private final ObservationIds ids = new ObservationIds();
-    private final BitSet taken = new BitSet();
-    // By entry. A blank line has none.
-    private int[] lines;
-    private @Nullable String[] sensors;
-    private long[] seqs;
+    private final BitSet taken = new BitSet(0);
+    private final List<Run> runs = new ArrayList<>();
+    private Run last = new Run(0, null, 0, 0);
     private int size;
 
     /** {@code reader} reads the lines with the given numbers, which rise. */
-    Skim(int expectedLines, Function<int[], Submission> reader) {
+    Skim(Function<int[], Submission> reader) {
         this.reader = reader;
-        int room = Math.clamp(expectedLines, 1, 4_096);
-        lines = new int[room];
-        sensors = new String[room];
-        seqs = new long[room];
     }
 
-    /** {@code sensor} is null if only reading the line can tell its id. */
+    /** For each line that is not blank. {@code sensor} is null if only reading the line can tell its id. */
     void add(int line, @Nullable String sensor, long seq, boolean hasSignOfDistress) {
-        Body.checkCount(size + 1L);
-        if (size == lines.length) {
-            lines = Arrays.copyOf(lines, 2 * size);
-            sensors = Arrays.copyOf(sensors, 2 * size);
-            seqs = Arrays.copyOf(seqs, 2 * size);
+        if (line != last.endLine() || seq != last.firstSeq + last.lines || !Objects.equals(sensor, last.sensor)) {
+            Body.checkCount(size);
+            last = new Run(line, sensor, seq, 0);
+            runs.add(last);
         }
+        last.lines++;
+        size++;
         if (hasSignOfDistress) {
-            maybeDistress.set(size);
+            maybeDistress.add(line);
         }
-        lines[size] = line;
-        sensors[size] = sensor;
-        seqs[size++] = seq;
     }
 
     /** For noting the lines' areas. It has no ids until {@link #idsLeft}. */
@@ -65,19 +75,17 @@ final class Skim {
     }
 
     int[] maybeDistress() {
-        return maybeDistress.stream().map(entry -> lines[entry]).toArray();
+        return maybeDistress.toIntArray();
     }
 
     /** Of the lines that are left, each run of one sensor for which the test, given its name and length, is true. */
     int[] runs(BiPredicate<String, Integer> isChosen) {
         var chosen = new IntArrayList();
-        for (int from = 0, to = 0; from < size; from = to) {
-            String sensor = sensors[from];
-            while (to < size && Objects.equals(sensors[to], sensor)) {
-                to++;
-            }
-            if (sensor != null && isChosen.test(sensor, to - from)) {
-                chosen.addElements(chosen.size(), lines, from, to - from);
+        for (Run run : runsLeft()) {
+            if (run.sensor != null && isChosen.test(run.sensor, run.lines)) {
+                for (int line = run.firstLine; line < run.endLine(); line++) {
+                    chosen.add(line);
+                }
             }
         }
         return chosen.toIntArray();
@@ -86,11 +94,12 @@ final class Skim {
     /** Of the lines that are left, those that have one of these ids, or one that is not known. */
     int[] maybeAmong(ObservationIds saved) {
         var chosen = new IntArrayList();
-        boolean hasIds = !saved.isEmpty();
-        for (int entry = 0; entry < size; entry++) {
-            String sensor = sensors[entry];
-            if (sensor == null ? !taken.get(entry) : hasIds && saved.contains(sensor, seqs[entry])) {
-                chosen.add(lines[entry]);
+        for (Run run : runsLeft()) {
+            int candidates = run.sensor == null || saved.of(run.sensor) != null ? run.lines : 0;
+            for (int i = 0; i < candidates; i++) {
+                if (run.sensor == null || saved.contains(run.sensor, run.firstSeq + i)) {
+                    chosen.add(run.firstLine + i);
+                }
             }
         }
         return chosen.toIntArray();
@@ -116,11 +125,9 @@ final class Skim {
         reader = null;
     }
 
-    /** These lines get their verdicts elsewhere. */
+    /** This line gets its verdict elsewhere. */
     void take(int line) {
-        int entry = Arrays.binarySearch(lines, 0, size, line);
-        taken.set(entry);
-        sensors[entry] = null;
+        taken.set(line);
     }
 
     boolean hasTaken() {
@@ -129,19 +136,37 @@ final class Skim {
 
     /** Call it once. */
     ObservationIds idsLeft() {
-        ids.addAll(sensors, seqs, size);
+        for (Run run : runsLeft()) {
+            if (run.sensor != null) {
+                ids.addRun(run.sensor, run.firstSeq, run.lines);
+            }
+        }
         return ids;
     }
 
     List<Refusal> refuseTheRest() {
         var refusals = new ArrayList<Refusal>();
-        for (int from = taken.nextClearBit(0), to; from < size; from = taken.nextClearBit(to)) {
-            to = from + 1;
-            while (to < size && lines[to] == lines[to - 1] + 1 && !taken.get(to)) {
-                to++;
-            }
-            refusals.add(new Refusal(lines[from], to - from, "", Verdict.OVERLOAD, Refusal.NO_TIME));
+        int endLine = 0;
+        for (Run run : runsLeft()) {
+            int firstLine = run.firstLine == endLine ? refusals.removeLast().firstLine() : run.firstLine;
+            endLine = run.endLine();
+            refusals.add(new Refusal(firstLine, endLine - firstLine, "", Verdict.OVERLOAD, Refusal.NO_TIME));
         }
         return refusals;
+    }
+
+    private List<Run> runsLeft() {
+        if (!hasTaken()) {
+            return runs;
+        }
+        var left = new ArrayList<Run>();
+        for (Run run : runs) {
+            for (int from = taken.nextClearBit(run.firstLine), to; from < run.endLine(); from = taken.nextClearBit(to)) {
+                int nextTaken = taken.nextSetBit(from);
+                to = nextTaken < 0 ? run.endLine() : Math.min(nextTaken, run.endLine());
+                left.add(new Run(from, run.sensor, run.firstSeq + from - run.firstLine, to - from));
+            }
+        }
+        return left;
     }
 }

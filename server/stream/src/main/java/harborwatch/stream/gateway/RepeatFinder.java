@@ -1,5 +1,8 @@
 package harborwatch.stream.gateway;
 
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.List;
 import harborwatch.model.ObservationIds;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.message.Message.Answered;
@@ -29,12 +32,23 @@ final class RepeatFinder {
     /** Ids that lie in more areas are sought everywhere. */
     private static final int MOST_AREAS = 4_096;
 
-    private record Question(ObservationIds ids, CompletableFuture<Answered> answer) {}
+    /** Asking so few costs less than finding out where the reports lie. */
+    private static final int FEW_SHARDS = 12;
+    /** Most shards own some of a body that lies in more areas. */
+    private static final int AREAS_A_SHARD = 4;
+    /** A shard that takes longer to answer must not hold up the others' refusals. */
+    private static final long SLOW_MS = 1_500;
+
+    private static final long SLOWNESS_MEMORY_MS = 30_000;
+
+    private record Question<T>(ObservationIds ids, CompletableFuture<T> answer) {}
 
     private final Directory directory;
     private final BiFunction<Integer, ObservationIds, CompletableFuture<Answered>> workers;
     private final LongSupplier monotonicMs;
-    private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
+    private final Map<Integer, Questions<Answered>> toShard = new ConcurrentHashMap<>();
+    private final Questions<ObservationIds> toAll = new Questions<>(this::askAll);
+    private volatile long slowUntilMs = Long.MIN_VALUE;
 
     RepeatFinder(
             Directory directory,
@@ -45,18 +59,45 @@ final class RepeatFinder {
         this.monotonicMs = monotonicMs;
     }
 
-    CompletableFuture<ObservationIds> find(ObservationIds ids) {
-        var areasByShard = new Int2ObjectRBTreeMap<IntSet>();
-        if (ids.areas().isEmpty() || ids.areas().size() > MOST_AREAS) {
-            for (int shard = 0; shard < Math.max(1, directory.shardCount()); shard++) {
-                areasByShard.put(shard, IntSet.of());
-            }
-        } else {
-            directory.cells().forOwners(ids.areas(), (area, shard) -> add(areasByShard, shard, area));
+    /** See {@link Router#areasWorthNaming}. */
+    int areasWorthNaming() {
+        int shards = directory.shardCount();
+        boolean asksAll = shards <= FEW_SHARDS && monotonicMs.getAsLong() >= slowUntilMs;
+        for (int shard = 0; asksAll && shard < shards; shard++) {
+            asksAll = directory.leader(shard).node() != Directory.Leader.UNKNOWN.node();
         }
+        return asksAll ? 0 : AREAS_A_SHARD * shards;
+    }
+
+    CompletableFuture<ObservationIds> find(ObservationIds ids) {
+        if (ids.areas().isEmpty() || ids.areas().size() > MOST_AREAS) {
+            return toAll.ask(ids, IntSet.of()).thenApply(ids::among);
+        }
+        var areasByShard = new Int2ObjectRBTreeMap<IntSet>();
+        directory.cells().forOwners(ids.areas(), (area, shard) -> add(areasByShard, shard, area));
         var search = new Search(ids);
         search.ask(areasByShard);
         return search.result;
+    }
+
+    private CompletableFuture<ObservationIds> askAll(ObservationIds ids) {
+        List<CompletableFuture<Answered>> answers = IntStream.range(0, Math.max(1, directory.shardCount()))
+                .mapToObj(shard -> workers.apply(shard, ids))
+                .toList();
+        CompletableFuture<?>[] each = answers.toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<Long> firstAtMs = CompletableFuture.anyOf(each).handle((_, _) -> monotonicMs.getAsLong());
+        return CompletableFuture.allOf(each)
+                .whenComplete((_, _) -> {
+                    long nowMs = monotonicMs.getAsLong();
+                    if (nowMs - firstAtMs.getNow(nowMs) > SLOW_MS) {
+                        slowUntilMs = nowMs + SLOWNESS_MEMORY_MS;
+                    }
+                })
+                .thenApply(_ -> {
+                    var found = new ObservationIds();
+                    answers.forEach(answer -> found.addAll(answer.join().found()));
+                    return found;
+                });
     }
 
     private static boolean add(Int2ObjectMap<IntSet> areasByShard, int shard, int area) {
@@ -80,7 +121,7 @@ final class RepeatFinder {
                 areasByShard.forEach((shard, areas) -> areas.forEach(area -> add(asked, shard, area)));
             }
             areasByShard.forEach((shard, areas) -> {
-                var _ = shards.computeIfAbsent(shard, Shard::new)
+                var _ = toShard.computeIfAbsent(shard, _ -> new Questions<>(sought -> workers.apply(shard, sought)))
                         .ask(ids, areas)
                         .thenAccept(answer -> onAnswer(areas, answer))
                         .exceptionally(failure -> {
@@ -113,24 +154,24 @@ final class RepeatFinder {
         }
     }
 
-    private final class Shard {
-        private final int id;
-        private @Nullable Question next;
+    /** Gathers the searches for one shard, or for all. */
+    private final class Questions<T> {
+        private final Function<ObservationIds, CompletableFuture<T>> send;
+        private @Nullable Question<T> next;
         private int open;
         private long askedAtMs;
 
-        Shard(int id) {
-            this.id = id;
+        Questions(Function<ObservationIds, CompletableFuture<T>> send) {
+            this.send = send;
         }
 
-        CompletableFuture<Answered> ask(ObservationIds ids, IntSet areas) {
-            Question question;
+        CompletableFuture<T> ask(ObservationIds ids, IntSet areas) {
+            Question<T> question;
             synchronized (this) {
-                question = next == null ? new Question(new ObservationIds(), new CompletableFuture<>()) : next;
+                question = next == null ? new Question<>(new ObservationIds(), new CompletableFuture<>()) : next;
                 if (question.ids.words() + ids.words() > MOST_WORDS
                         || question.ids.areas().size() > 2 * MOST_AREAS) {
-                    return CompletableFuture.failedFuture(
-                            new UnavailableException("shard " + id + " has too many ids to look up"));
+                    return CompletableFuture.failedFuture(new UnavailableException("there are too many ids to look up"));
                 }
                 question.ids.addAll(ids);
                 areas.forEach(question.ids::addArea);
@@ -141,7 +182,7 @@ final class RepeatFinder {
         }
 
         private void askIfFree() {
-            Question question;
+ Question<T> question;
             synchronized (this) {
                 question = next;
                 if (question == null || (open > 0 && monotonicMs.getAsLong() - askedAtMs < INTERVAL_MS)) {
@@ -151,7 +192,7 @@ final class RepeatFinder {
                 open++;
                 askedAtMs = monotonicMs.getAsLong();
             }
-            var _ = workers.apply(id, question.ids).whenComplete((answer, failure) -> {
+            var _ = send.apply(question.ids).whenComplete((answer, failure) -> {
                 synchronized (this) {
                     open--;
                 }

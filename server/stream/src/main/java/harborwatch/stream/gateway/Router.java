@@ -128,8 +128,9 @@ public final class Router {
         return sought.isEmpty() ? CompletableFuture.completedFuture(sought) : repeats.find(sought);
     }
 
-    public int shardCount() {
-        return directory.shardCount();
+    /** Ids that lie in more areas may as well be sought everywhere. In a small cluster that is so for any, while all its shards answer. */
+    public int areasWorthNaming() {
+        return repeats.areasWorthNaming();
     }
 
     /** For what concerns alerts and is no observation. */
