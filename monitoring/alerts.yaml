@@ -58,7 +58,7 @@ groups:
           action: Find the shard with the highest lag, and check its nodes' disks and CPU.
       - alert: ObservationsShed
         expr: >-
-          sum(rate(harborwatch_observations_total{verdict=~"overload|full"}[1m])) > 0
+          sum(rate(harborwatch_observations_total{verdict=~"overload|full|expired"}[1m])) > 0
           or sum(rate(harborwatch_ingest_requests_total{status="429"}[1m])) > 0
         for: 2m
         labels: {severity: warning}

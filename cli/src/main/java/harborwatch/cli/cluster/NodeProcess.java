@@ -21,13 +21,19 @@ public final class NodeProcess {
     // The optimising compiler would starve such nodes for minutes, and they must not count on each other's cores.
     // Without it the JVM would pick a fifth of the usual room for code, and keep collecting to stay within that.
     // Cores are shared out by thread, so a lone collector would make pauses long enough to start elections.
-    // A compiler with a queue would drop its tasks and raise its thresholds, and leave most of the rehearsal interpreted.
+    // A compiler with a queue would drop its tasks and raise its thresholds, and leave most of the rehearsal
+    // interpreted.
     private static final List<String> WHEN_CROWDED = List.of(
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=1",
             "-XX:ReservedCodeCacheSize=240m",
             "-XX:ParallelGCThreads=3",
- "-XX:TieredCompileTaskTimeout=60000", "-XX:Tier3LoadFeedback=1000", "-XX:Tier3InvocationThreshold=30", "-XX:Tier3MinInvocationThreshold=16", "-XX:Tier3CompileThreshold=400", "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:TieredCompileTaskTimeout=60000",
+            "-XX:Tier3LoadFeedback=1000",
+            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3MinInvocationThreshold=16",
+            "-XX:Tier3CompileThreshold=400",
+            "-XX:Tier0InvokeNotifyFreqLog=4",
             "-D" + NodeFile.CROWDED_PROPERTY + "=true");
 
     private NodeProcess() {}

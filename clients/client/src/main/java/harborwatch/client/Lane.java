@@ -43,6 +43,9 @@ final class Lane {
 
     private final Queue<Part> distress = new ArrayDeque<>();
     private final Queue<Part> resends = new ArrayDeque<>();
+    /** Apart, since their deadlines have passed. */
+    private final Queue<Part> inquiries = new ArrayDeque<>();
+
     private final Queue<Part> fresh = new ArrayDeque<>();
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long added;
@@ -59,7 +62,7 @@ final class Lane {
         if (part.isDistress()) {
             distress.add(part);
         } else if (!part.isFresh()) {
-            resends.add(part);
+            (part.isInquiry() ? inquiries : resends).add(part);
         } else {
             fresh.add(part);
             added++;
@@ -73,7 +76,8 @@ final class Lane {
     synchronized List<Part> takeRequest(long now) {
         int freeForDistress = MAX_REQUESTS + MAX_DISTRESS_REQUESTS - requests;
         boolean isUrgent = !distress.isEmpty() && freeForDistress > 0;
-        Queue<Part> source = isUrgent ? distress : resends.isEmpty() ? fresh : resends;
+        Queue<Part> inDoubt = resends.isEmpty() ? inquiries : resends;
+        Queue<Part> source = isUrgent ? distress : inDoubt.isEmpty() ? fresh : inDoubt;
         boolean due = Math.abs(now - lastRequestAt) >= (long) requests * requests / PACING
                 ? requests < MAX_REQUESTS
                 : requests < MAX_FULL_REQUESTS && waitingRows >= ObservationFormat.MAX_PER_REQUEST;

@@ -1,5 +1,7 @@
 package harborwatch.client;
 
+import static harborwatch.model.ObservationFormat.NO_DEADLINE;
+
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
@@ -38,6 +40,11 @@ final class Packet {
             return !isFresh() && (failedAttempts == 0 || packet.isInDoubt(row));
         }
 
+        /** Whether it is sent only to learn what became of it. */
+        boolean isInquiry() {
+            return failedAttempts > 0 && !isDistress && packet.isOverdue();
+        }
+
         Part withRows(IntList others, boolean areDistress) {
             return new Part(packet, others, failedAttempts, refusedAttempts, areDistress);
         }
@@ -47,11 +54,18 @@ final class Packet {
     final CompletableFuture<Receipt> result = new CompletableFuture<>();
 
     final long sentAt;
+    /** One of its deadlines passed too soon, so a node has told a wrong time. */
+    volatile boolean wasMistimed;
+
     private final Receipt receipt;
     private final AtomicInteger unsettled;
     private final BitSet mayHaveArrived = new BitSet(0);
     /** For each row, the attempts that may have saved it. */
     private short[] doubts = {};
+    /** The latest deadline of any attempt that went unanswered. */
+    private long doubtEndsAt;
+
+    private boolean isOverdue;
 
     Packet(Observations source, long now) {
         observations = new Observations(source.size());
@@ -77,7 +91,7 @@ final class Packet {
     }
 
     void record(int row, @Nullable Verdict verdict, @Nullable String detail) {
-        receipt.set(row, verdict, detail);
+        receipt.set(row, verdict == Verdict.EXPIRED ? Verdict.OVERLOAD : verdict, detail);
     }
 
     synchronized void noteArrival(int row) {
@@ -99,6 +113,23 @@ final class Packet {
         doubts[row] += (short) attempts;
     }
 
+    synchronized void noteUnanswered(long deadline) {
+        doubtEndsAt = Math.max(doubtEndsAt, deadline);
+    }
+
+    synchronized long doubtEndsAt() {
+        return doubtEndsAt;
+    }
+
+    /** What is not saved yet could no longer be published in time. */
+    synchronized void noteOverdue() {
+        isOverdue = true;
+    }
+
+    private synchronized boolean isOverdue() {
+        return isOverdue && doubtEndsAt != NO_DEADLINE;
+    }
+
     synchronized boolean isInDoubt(int row) {
         return doubts.length > 0 && doubts[row] > 0;
     }
@@ -115,8 +146,9 @@ final class Packet {
     }
 
     /** After an attempt of unknown outcome: true if that attempt could still save a row that was just refused. */
-    boolean mayYetBeSaved(int row, Verdict refusal, long now) {
+    boolean mayYetBeSaved(int row, Verdict refusal, long deadline, long now) {
         return refusal == Verdict.OVERLOAD
+                || (refusal == Verdict.EXPIRED && deadline < doubtEndsAt())
                 || (refusal == Verdict.FUTURE && observations.time[row] - now < Verdict.REPEAT_WINDOW_MS);
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -16,12 +17,14 @@ import tools.jackson.databind.json.JsonMapper;
  * @param workers a node's id by shard
  * @param addresses by node id
  * @param up the addresses of those that the answering node hears
+ * @param clockOffsetMs turns this process's monotonic time into the cluster's, if that heeds deadlines
  */
-record Routes(CellMap cells, List<Integer> workers, Map<Integer, URI> addresses, List<URI> up) {
+record Routes(
+        CellMap cells, List<Integer> workers, Map<Integer, URI> addresses, List<URI> up, OptionalLong clockOffsetMs) {
     static final int ANY_NODE = 0;
-    static final Routes UNKNOWN = new Routes(new CellMap(0, 1), List.of(), Map.of(), List.of());
+    static final Routes UNKNOWN = new Routes(new CellMap(0, 1), List.of(), Map.of(), List.of(), OptionalLong.empty());
 
-    static Routes parse(byte[] reply) {
+    static Routes parse(byte[] reply, long monotonicMs) {
         JsonNode json = JsonMapper.shared().readTree(reply);
         var addresses = new HashMap<Integer, URI>();
         var up = new ArrayList<URI>();
@@ -36,10 +39,15 @@ record Routes(CellMap cells, List<Integer> workers, Map<Integer, URI> addresses,
                 CellMap.read(new ByteReader(json.path("cell_map").binaryValue())),
                 json.path("workers").valueStream().map(JsonNode::asInt).toList(),
                 addresses,
-                up);
+                up,
+                json.has("now") ? OptionalLong.of(json.path("now").asLong() - monotonicMs) : OptionalLong.empty());
     }
 
     int workerOf(int shard) {
         return shard < workers.size() ? workers.get(shard) : ANY_NODE;
+    }
+
+    OptionalLong timeAt(long monotonicMs) {
+        return clockOffsetMs.isPresent() ? OptionalLong.of(monotonicMs + clockOffsetMs.getAsLong()) : clockOffsetMs;
     }
 }

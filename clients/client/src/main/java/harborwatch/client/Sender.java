@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import harborwatch.client.Packet.Part;
+import harborwatch.model.AwakeTime;
 import harborwatch.model.Cells;
 import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationFormat;
@@ -66,10 +67,10 @@ public final class Sender implements AutoCloseable {
     private volatile Routes routes = Routes.UNKNOWN;
 
     Sender(Nodes nodes, Format format, InstantSource clock) {
-        this(nodes, format, clock, Sender::monotonicMs);
+        this(nodes, format, clock, AwakeTime.ofProcess()::nowMs);
     }
 
-    /** {@code silenceClockMs} measures how long a node has been silent. */
+    /** {@code silenceClockMs} measures how long a node has been silent. This process's own pauses must not count. */
     @SuppressWarnings("FutureReturnValueIgnored") // These run until the timer is shut down.
     Sender(Nodes nodes, Format format, InstantSource clock, LongSupplier silenceClockMs) {
         this.nodes = nodes;
@@ -87,7 +88,7 @@ public final class Sender implements AutoCloseable {
      * Blocks only while four million rows are unanswered. Overload is reported, not retried; it is also the
      * verdict for rows that have queued here for a second behind a node that is answering, and for those that an
      * overloaded worker has said that it will not take, unless they repeat saved reports. Distress goes ahead of all
-     * else. A row whose attempt went unanswered is sent until it is saved or late.
+     * else. A row whose attempt went unanswered is sent until it is saved, or no attempt can save it any more.
      *
      * @return fails only with a {@link RefusedException}, as for a bad token
      */
@@ -182,7 +183,10 @@ public final class Sender implements AutoCloseable {
             for (List<Part> parts = lane.takeRequest(clock.millis());
                     !parts.isEmpty();
                     parts = lane.takeRequest(clock.millis())) {
-                ship(new Shipment(parts), lane, nodes.choose(routes.addresses().get(worker)));
+                ship(
+                        new Shipment(parts, Deadline.of(parts, lane, clock.millis(), routes.timeAt(monotonicMs()))),
+                        lane,
+                        nodes.choose(routes.addresses().get(worker)));
             }
         });
     }
@@ -248,11 +252,22 @@ public final class Sender implements AutoCloseable {
         return shipment.onUnknownOutcome(node + ": " + cause, mayHaveArrived, clock.millis());
     }
 
-    /** Rows in doubt are sent until they are saved or late, but ever more seldom while they are refused. */
+    /** Rows in doubt are sent ever more seldom while they are refused. Once they are overdue, they wait for their deadlines to pass. */
     private void resend(Part part) {
         long delayMs = part.failedAttempts() + part.refusedAttempts() == 1
                 ? FIRST_RESEND_DELAY_MS
                 : RESEND_DELAY_MS << Math.clamp(part.refusedAttempts() - 1, 0, MOST_DOUBLINGS);
+        if (part.refusedAttempts() > 0 && clock.millis() + delayMs - part.packet().sentAt > Deadline.TIMELY_MS) {
+            part.packet().noteOverdue();
+        }
+        if (part.isInquiry()) {
+            delayMs = Math.clamp(
+                            part.packet().doubtEndsAt()
+                                    - routes.timeAt(monotonicMs()).orElse(0),
+                            0,
+                            Watchdog.LONGEST_WAIT_MS)
+                    + RESEND_DELAY_MS;
+        }
         var _ = timer.schedule(() -> enqueue(part), delayMs, MILLISECONDS);
     }
 
@@ -262,6 +277,7 @@ public final class Sender implements AutoCloseable {
 
     private void refreshRoutes() {
         nodes.probeFailed();
+        long askedAtMs = monotonicMs();
         URI node = nodes.choose(null);
         var _ = nodes.sendAsync(() -> nodes.request(node, "/v1/routes").build(), ROUTES_TIMEOUT)
                 .whenComplete((reply, failure) -> {
@@ -271,7 +287,7 @@ public final class Sender implements AutoCloseable {
                 })
                 .thenAccept(reply -> {
                     if (reply.statusCode() == 200) {
-                        routes = Routes.parse(reply.body());
+                        routes = Routes.parse(reply.body(), askedAtMs);
                         nodes.learn(routes.addresses().values(), routes.up());
                     }
                 });

@@ -24,11 +24,13 @@ final class Shipment {
     private static final int JSON_ROW_BYTES = 200;
 
     private final List<Part> parts;
+    private final Deadline deadline;
     private final int size;
     private boolean metOverload;
     private int saved;
 
-    Shipment(List<Part> parts) {
+    Shipment(List<Part> parts, Deadline deadline) {
+        this.deadline = deadline;
         this.parts = parts;
         size = parts.stream().mapToInt(part -> part.rows().size()).sum();
     }
@@ -52,6 +54,9 @@ final class Shipment {
     HttpRequest toRequest(HttpRequest.Builder request, Format format) {
         if (failedAttempts() > 0) {
             request.header(ObservationFormat.RESENT_HEADER, "1");
+        }
+        if (deadline.time() != ObservationFormat.NO_DEADLINE) {
+            request.header(ObservationFormat.DEADLINE_HEADER, Long.toString(deadline.time()));
         }
         var batch = new Observations(size);
         for (Part part : parts) {
@@ -114,6 +119,7 @@ final class Shipment {
         for (Part part : parts) {
             part.rows().forEach(row -> part.packet().addDoubt(row, 1));
             if (mayHaveArrived) {
+                part.packet().noteUnanswered(deadline.time());
                 part.rows().forEach(part.packet()::noteArrival);
             }
             if (part.packet().isExpired(now)) {
@@ -146,8 +152,11 @@ final class Shipment {
                 int row = part.rows().getInt(i);
                 boolean inDoubt = part.failedAttempts() > 0 && packet.isInDoubt(row);
                 metOverload |= verdicts[line] == Verdict.OVERLOAD;
-                boolean mayYetBeSaved = inDoubt && packet.mayYetBeSaved(row, verdicts[line], now);
-                if (mayYetBeSaved && !packet.isExpired(now)) {
+                boolean mayYetBeSaved = inDoubt && packet.mayYetBeSaved(row, verdicts[line], deadline.time(), now);
+                if (verdicts[line] == Verdict.EXPIRED && deadline.isFarOff(now)) {
+                    packet.wasMistimed = true;
+                    open.add(row);
+                } else if (mayYetBeSaved && !packet.isExpired(now)) {
                     open.add(row);
                 } else if (mayYetBeSaved || (inDoubt && packet.mayHaveBeenSaved(row, verdicts[line], now))) {
                     packet.giveUp(row, verdicts[line], details[line]);

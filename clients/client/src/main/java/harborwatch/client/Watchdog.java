@@ -19,7 +19,7 @@ final class Watchdog {
     private static final long QUIET_MS = 80;
     private static final long LEAST_PATIENCE_MS = 250;
     private static final long MOST_PATIENCE_MS = 1_000;
-    private static final long LONGEST_WAIT_MS = 10_000;
+    static final long LONGEST_WAIT_MS = 10_000;
 
     private record Watched(URI node, long startedAtMs, int failedAttempts, CompletableFuture<?> outcome) {}
 

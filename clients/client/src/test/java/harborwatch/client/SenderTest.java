@@ -12,6 +12,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
@@ -30,6 +31,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -248,6 +250,46 @@ class SenderTest {
     }
 
     @Test
+    void inOverloadARowInDoubtIsRefusedOnceNoAttemptCanSaveItAndIsNeverOfferedLate() throws InterruptedException {
+        Semaphore asked = tellTime(0);
+        var deadlines = new CopyOnWriteArrayList<Long>();
+        bothNodes(exchange -> {
+            deadlines.add(Long.valueOf(exchange.getRequestHeaders().getFirst(ObservationFormat.DEADLINE_HEADER)));
+            String reason = System.currentTimeMillis() > deadlines.getLast() ? "expired" : "overload";
+            reply(exchange, deadlines.size() == 2 ? 503 : 200, refusing(0, 1, reason));
+        });
+        sender.close();
+        try (var timed = new Sender(nodes, Format.BINARY, Instant::now)) {
+            asked.acquire(3);
+            assertThat(timed.send(packet(1)).join().verdict(0)).isEqualTo(Verdict.OVERLOAD);
+            long sentAt = System.currentTimeMillis();
+
+            assertThat(timed.send(packet(1)).join().verdict(0)).isEqualTo(Verdict.OVERLOAD);
+
+            assertThat(deadlines.getLast()).isBetween(deadlines.get(1), System.currentTimeMillis());
+            assertThat(deadlines.subList(1, deadlines.size()))
+                    .hasSizeGreaterThan(2)
+                    .allMatch(deadline -> deadline < sentAt + 3_000);
+        }
+    }
+
+    @Test
+    void aNodeThatTellsAWrongTimeCostsNoReport() throws InterruptedException {
+        tellTime(-600_000).acquire(3);
+        bothNodes(exchange -> {
+            if (exchange.getRequestHeaders().containsKey(ObservationFormat.DEADLINE_HEADER)) {
+                attempts.incrementAndGet();
+                reply(exchange, 200, refusing(0, 1, "expired"));
+            } else {
+                save(exchange);
+            }
+        });
+
+        assertThat(sender.send(packet(1)).join().saved()).isOne();
+        assertThat(attempts).hasValue(1);
+    }
+
+    @Test
     void aRowInDoubtIsUnknownOnlyOnceTheClusterWouldHaveForgottenIt() {
         bothNodes(exchange -> {
             now.addAndGet(25_000);
@@ -384,6 +426,21 @@ class SenderTest {
                 ObservationCodec.read(new ByteReader(exchange.getRequestBody().readAllBytes()));
         into.add(batch);
         reply(exchange, 200, "{\"saved\":" + batch.size() + ",\"refused\":[]}");
+    }
+
+    /** It gets a permit each time that a node is asked. */
+    private Semaphore tellTime(long errorMs) {
+        var asked = new Semaphore(0);
+        String routes = routes(new CellMap(9, 1), "[1]", Map.of(1, first, 2, second));
+        List.of(first, second)
+                .forEach(node -> node.on("/v1/routes", exchange -> {
+                    reply(
+                            exchange,
+                            200,
+                            "{\"now\":" + (System.currentTimeMillis() + errorMs) + "," + routes.substring(1));
+                    asked.release();
+                }));
+        return asked;
     }
 
     private static String routes(CellMap cells, String workers, Map<Integer, FakeNode> members) {

@@ -48,6 +48,20 @@ class IngestTest {
     IngestTest() throws IOException {}
 
     @Test
+    void aDeadlineGoesToTheWorkersAndOneThatIsNoTimeIsRefused() {
+        var request = server.post(PATH, ADMIN, line("ais", 1));
+
+        assertThat(server.send(request.header(ObservationFormat.DEADLINE_HEADER, "1799100903120"))
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(server.lastDeadline).isEqualTo(1_799_100_903_120L);
+        assertThat(server.send(request.setHeader(ObservationFormat.DEADLINE_HEADER, "2s"))
+                        .statusCode())
+                .isEqualTo(400);
+        assertThat(server.submitted).hasSize(1);
+    }
+
+    @Test
     void accountsForEveryLineUnderItsOwnNumber() {
         String token = server.issue("{\"name\":\"n\",\"role\":\"sensor\",\"sensors\":[\"radar-*\",\"ais\"]}")
                 .path("token")

@@ -48,6 +48,7 @@ final class TestServer implements AutoCloseable {
     final HttpClient http = HttpClient.newHttpClient();
     final FakeNode node = new FakeNode();
     final int port;
+    volatile long lastDeadline;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
             batch -> CompletableFuture.completedFuture(new Outcome(List.of()));
     volatile Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong =
@@ -63,7 +64,8 @@ final class TestServer implements AutoCloseable {
 
     TestServer(String host, Limits limits, Endpoints... more) throws IOException {
         var tokens = new Tokens(Tokens.hash(ADMIN), node, node);
-        IngestEndpoints.Workers recorded = (sender, batch, _, _) -> {
+        IngestEndpoints.Workers recorded = (sender, batch, _, _, deadline) -> {
+            lastDeadline = deadline;
             senders.add(sender);
             CompletableFuture<Outcome> outcome = workers.apply(batch);
             submitted.add(batch);

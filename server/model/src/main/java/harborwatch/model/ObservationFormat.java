@@ -8,6 +8,11 @@ public final class ObservationFormat {
     /** Marks a request whose reports an earlier one may have saved. In overload they go ahead of their sender's others. */
     public static final String RESENT_HEADER = "Harbor-Resent";
 
+    /** A time by the cluster's clock, after which the request saves nothing but distress. */
+    public static final String DEADLINE_HEADER = "Harbor-Deadline";
+
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
+
     public static final int MAX_PER_REQUEST = 10_000;
 
     private ObservationFormat() {}

@@ -14,7 +14,9 @@ public enum Verdict {
     /** Another report was saved under this sensor's {@code seq}. A sender is told {@link #INVALID}, with the cause. */
     REUSED,
     /** Its worker has no room for another object. A sender is told {@link #OVERLOAD}, with the cause. */
-    FULL;
+    FULL,
+    /** The request's deadline has passed, and the report is not saved. No attempt with that deadline, or an earlier one, can save it. */
+    EXPIRED;
 
     /** A report older than this, by the cluster's clock, is late. */
     public static final long LATE_AFTER_MS = 30_000;

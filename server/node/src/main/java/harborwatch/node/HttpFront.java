@@ -127,7 +127,7 @@ final class HttpFront implements AutoCloseable {
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),
                 new CotEndpoints(data.picture()::tracksWithUnconfirmed, clock),
-                new ClusterEndpoints(cluster),
+                new ClusterEndpoints(cluster, clock),
                 new AdminEndpoints(cluster),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
                 new TokenEndpoints(tokens, clock),

@@ -38,6 +38,15 @@ class ClusterSimulationTest {
     }
 
     @Test
+    void noAttemptSavesAReportThatHasExpired() {
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
+                        .parallel()
+                        .map(SimulatedCluster::runWithDeadlines)
+                        .sum())
+                .isGreaterThanOrEqualTo(SEEDS / 5 * 20);
+    }
+
+    @Test
     void recoversFromARewoundShard() {
         assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
                         .parallel()

@@ -141,6 +141,18 @@ final class SensorClients {
                 batch.lonE7[0]);
     }
 
+    /** A report for another client to send, where the last straggler was. */
+    Observations clutter(String sensor, long seq) {
+        var report = new Observations();
+        if (!batches.isEmpty()) {
+            Observations last = batches.getLast();
+            report.add(
+                    sensor, seq, cluster.scheduler.nowMs(), last.latE7[last.size() - 1], last.lonE7[last.size() - 1]);
+            attemptsNotRefused.put(new ObservationId(sensor, seq), 1);
+        }
+        return report;
+    }
+
     void send(Observations batch) {
         var attempt = new Attempt(batch);
         open.add(attempt);
@@ -218,8 +230,8 @@ final class SensorClients {
                     case LATE -> ageMs > Verdict.LATE_AFTER_MS - CLOCK_ERROR_MS;
                     case FUTURE -> batch.time[refusal.row()] - sentAtMs > Verdict.FUTURE_AFTER_MS - CLOCK_ERROR_MS;
                     case OVERLOAD -> mayOverload;
-                    // Every report is valid.
-                    case SAVED, INVALID, REUSED, FORBIDDEN, MUTED, FULL -> false;
+                    // Every report is valid, and has no deadline.
+                    case SAVED, INVALID, REUSED, FORBIDDEN, MUTED, FULL, EXPIRED -> false;
                 };
                 require(isTrue, Promise.TRUE_ANSWERS, "%s was %s at an age of %d ms", id, refusal.verdict(), ageMs);
                 require(

@@ -132,6 +132,15 @@ final class SimulatedCluster {
         return record;
     }
 
+    /** Returns how many attempts expired. */
+    static int runWithDeadlines(long seed) {
+        SimulatedCluster cluster = small(seed);
+        var hasty = new HastySensor(cluster, FAULTS_MS);
+        cluster.run();
+        hasty.judge();
+        return hasty.expired.size();
+    }
+
     private static SimulatedCluster small(long seed) {
         int nodes = List.of(3, 3, 3, 4, 5).get(Math.floorMod(seed, 5));
         return new SimulatedCluster(seed, nodes, 4, 30, true);

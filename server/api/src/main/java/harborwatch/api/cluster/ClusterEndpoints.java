@@ -7,22 +7,31 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.Cluster;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
+import java.time.InstantSource;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What any node tells of the cluster. It needs no controller. */
 public final class ClusterEndpoints implements Endpoints {
     private record Address(int id, String url, boolean up) {}
 
-    /** {@code workers} holds a node for each shard, or 0. */
-    private record ClientRoutes(byte[] cellMap, List<Address> nodes, List<Integer> workers) {}
+    /** {@code workers} holds a node for each shard, or 0. {@code now} is given only once every node heeds deadlines. */
+    private record ClientRoutes(
+            byte[] cellMap,
+            List<Address> nodes,
+            List<Integer> workers,
+            @Nullable Long now) {}
 
     /** Each asks every worker. */
     private static final int SURVEYS_AT_ONCE = 64;
 
     private final Permits surveys = new Permits(SURVEYS_AT_ONCE);
     private final Cluster cluster;
+    private final InstantSource clock;
 
-    public ClusterEndpoints(Cluster cluster) {
+    public ClusterEndpoints(Cluster cluster, InstantSource clock) {
+        this.clock = clock;
         this.cluster = cluster;
     }
 
@@ -49,6 +58,7 @@ public final class ClusterEndpoints implements Endpoints {
                 status.nodes().stream()
                         .map(node -> new Address(node.id(), node.url(), node.up()))
                         .toList(),
-                status.shards().stream().map(ClusterStatus.Shard::worker).toList());
+                status.shards().stream().map(ClusterStatus.Shard::worker).toList(),
+                cluster.upgrade().level() >= Levels.SECOND ? clock.millis() : null);
     }
 }

@@ -1,7 +1,5 @@
 package harborwatch.api.http;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +21,8 @@ import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection, with its claim on the {@link ClientMemory}. It sits in the connection's pipeline, so it counts every head
@@ -47,8 +47,8 @@ public final class Client extends ChannelDuplexHandler {
 
     private String token = ClientMemory.NO_TOKEN;
     private boolean isReading;
- private boolean hasBodyBegun;
- private @Nullable Consumer<ByteBuf> bodyReader;
+    private boolean hasBodyBegun;
+    private @Nullable Consumer<ByteBuf> bodyReader;
     private int headsWithoutToken;
     private int unfinishedWrites;
     private volatile boolean isIdle = true;
@@ -150,8 +150,8 @@ public final class Client extends ChannelDuplexHandler {
                 HttpUtil.setKeepAlive(head, false);
             }
             isIdle = false;
- hasBodyBegun = false;
- bodyReader = null;
+            hasBodyBegun = false;
+            bodyReader = null;
             unanswered.enqueue(bytes);
             claim.add(bytes);
         } else if (unanswered.size() > 1 && message instanceof HttpContent piece) {

@@ -1,15 +1,12 @@
 package harborwatch.api.http;
 
-import io.vertx.core.internal.buffer.BufferInternal;
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.vertx.core.Context;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.buffer.BufferInternal;
 import io.vertx.ext.web.RoutingContext;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +39,7 @@ final class Upload {
     private final ClientMemory.Claim claim;
     private byte[] bytes = {};
     private int received;
-    
+
     private boolean isOver;
     private long timer = -1;
 
@@ -140,7 +137,7 @@ final class Upload {
 
     private void onEnd() {
         byte[] body = bytes.length == received ? bytes : Arrays.copyOf(bytes, received);
-finish();
+        finish();
         claim.pin();
         request.put(Routes.BODY, body).next();
     }

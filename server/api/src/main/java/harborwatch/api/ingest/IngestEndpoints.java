@@ -3,6 +3,7 @@ package harborwatch.api.ingest;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.primitives.Longs;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.http.ApiException;
@@ -100,7 +101,8 @@ public final class IngestEndpoints implements Endpoints {
 
     /** See {@link harborwatch.stream.gateway.Router#submit}. */
     public interface Workers {
-        CompletableFuture<Outcome> submit(int sender, Observations batch, long waitedMs, boolean isResent);
+        CompletableFuture<Outcome> submit(
+                int sender, Observations batch, long waitedMs, boolean isResent, long deadline);
     }
 
     /** {@code savedAmong} is {@link harborwatch.stream.gateway.Router#savedAmong}. */
@@ -160,6 +162,19 @@ public final class IngestEndpoints implements Endpoints {
         return request.request().headers().contains(ObservationFormat.RESENT_HEADER) ? Lane.REPEATS : Lane.FRESH;
     }
 
+    private static long deadlineOf(RoutingContext request) {
+        String text = request.request().getHeader(ObservationFormat.DEADLINE_HEADER);
+        if (text == null) {
+            return ObservationFormat.NO_DEADLINE;
+        }
+        Long deadline = Longs.tryParse(text);
+        if (deadline == null) {
+            throw new ApiException(
+                    400, ObservationFormat.DEADLINE_HEADER + " must be a whole number of milliseconds since 1970");
+        }
+        return deadline;
+    }
+
     /** For a client that is about to refuse reports itself. */
     private void tellSaved(RoutingContext request) {
         ObservationIds ids = ObservationIds.read(new ByteReader(Params.body(request)));
@@ -175,6 +190,7 @@ public final class IngestEndpoints implements Endpoints {
         private final RoutingContext request;
         private final Context eventLoop;
         private final int sender;
+        private final long deadline;
         private final int bodyBytes;
         private final MemoryBudget.Claim memory;
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -189,6 +205,7 @@ public final class IngestEndpoints implements Endpoints {
             this.request = request;
             eventLoop = request.vertx().getOrCreateContext();
             sender = Senders.idOf(request);
+            deadline = deadlineOf(request);
             byte[] bytes = Params.takeBody(request);
             bodyBytes = bytes.length;
             body = isBinary(request) ? new BinaryBody(bytes) : new JsonBody(bytes);
@@ -364,8 +381,8 @@ public final class IngestEndpoints implements Endpoints {
             if (batch.size() == 0) {
                 return CompletableFuture.completedFuture(account(lines, new Outcome(List.of())));
             }
-            CompletableFuture<Outcome> outcome =
-                    workers.submit(sender, batch, windows.nowMs() - arrivedAtMs, laneOf(request) == Lane.REPEATS);
+            CompletableFuture<Outcome> outcome = workers.submit(
+                    sender, batch, windows.nowMs() - arrivedAtMs, laneOf(request) == Lane.REPEATS, deadline);
             var _ = ended.thenRun(() -> {
                 if (!outcome.isDone()
                         && IntStream.range(0, batch.size()).noneMatch(row -> DistressLane.isDistress(batch, row))) {
@@ -431,6 +448,8 @@ public final class IngestEndpoints implements Endpoints {
     }
 
     private static boolean areShedTogether(Outcome.Refusal one, Outcome.Refusal next) {
-        return one.verdict() == Verdict.OVERLOAD && next.verdict() == Verdict.OVERLOAD && next.row() == one.row() + 1;
+        return (one.verdict() == Verdict.OVERLOAD || one.verdict() == Verdict.EXPIRED)
+                && next.verdict() == one.verdict()
+                && next.row() == one.row() + 1;
     }
 }

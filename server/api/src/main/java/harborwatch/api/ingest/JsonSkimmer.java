@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.api.http.Replies;
 import harborwatch.model.ObservationLines;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -19,14 +18,14 @@ final class JsonSkimmer implements LineEnds.Listener {
     private static final byte[] SEQ = "\"seq\"".getBytes(UTF_8);
 
     private final byte[] bytes;
- private final Skim skim;
- private final @Nullable AreaSkimmer areas;
- private int line;
+    private final Skim skim;
+    private final @Nullable AreaSkimmer areas;
+    private int line;
     private int at;
     private int lineEnd;
     private long seq;
     private int seqFrom;
- private int seqDigits;
+    private int seqDigits;
     private boolean isSeqLast;
     // The bytes of the last line up to its seq, if they hold its sensor.
     private int headFrom;
@@ -146,7 +145,7 @@ final class JsonSkimmer implements LineEnds.Listener {
         seqFrom = at;
         at = end;
         seqDigits = end - seqFrom;
- return seqDigits > 0 && seqDigits <= MOST_DIGITS;
+        return seqDigits > 0 && seqDigits <= MOST_DIGITS;
     }
 
     /** False for an object or an array, which may have fields of the same names. */
@@ -206,5 +205,4 @@ final class JsonSkimmer implements LineEnds.Listener {
             at++;
         }
     }
-
-    }
+}

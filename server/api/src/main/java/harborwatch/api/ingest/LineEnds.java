@@ -24,8 +24,8 @@ final class LineEnds {
     private final Listener listener;
     private int lineStart;
     private boolean hasSign;
-/** In one word, the top bit of each byte that {@link #examine} heeds, and of a few others. */
-private long marks;
+    /** In one word, the top bit of each byte that {@link #examine} heeds, and of a few others. */
+    private long marks;
 
     private LineEnds(byte[] bytes, Listener listener) {
         this.bytes = bytes;
@@ -66,7 +66,8 @@ private long marks;
     private int nextMarked(long[] block, int from) {
         for (int at = from; at < block.length; at++) {
             long word = block[at];
-            long found = ((word ^ ('\n' * ONES)) - ONES) | ((word ^ ('y' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES);
+            long found =
+                    ((word ^ ('\n' * ONES)) - ONES) | ((word ^ ('y' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES);
             if ((found & (ONES << 7)) != 0) {
                 marks = found & (ONES << 7);
                 return at;

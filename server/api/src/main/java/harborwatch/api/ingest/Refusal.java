@@ -21,6 +21,7 @@ record Refusal(int firstLine, int lines, String sensor, Verdict reason, String d
                         + (time < LEAST_PLAUSIBLE_TIME ? ", and time counts milliseconds, not seconds" : "");
             case FUTURE -> seconds(time - logTime) + " s ahead; the limit is " + Verdict.FUTURE_AFTER_MS / 1000 + " s";
             case OVERLOAD -> NO_TIME;
+            case EXPIRED -> "its deadline has passed";
             case FULL -> "the worker for this area holds all the tracks that it can, and this fits none of them";
             case INVALID -> "the tracker failed on this report, or lately on two from its sensor; see the node's log";
             case REUSED -> "this sensor has used that seq for a different report; send this one under a new seq";

@@ -161,7 +161,9 @@ final class Skim {
         }
         var left = new ArrayList<Run>();
         for (Run run : runs) {
-            for (int from = taken.nextClearBit(run.firstLine), to; from < run.endLine(); from = taken.nextClearBit(to)) {
+            for (int from = taken.nextClearBit(run.firstLine), to;
+                    from < run.endLine();
+                    from = taken.nextClearBit(to)) {
                 int nextTaken = taken.nextSetBit(from);
                 to = nextTaken < 0 ? run.endLine() : Math.min(nextTaken, run.endLine());
                 left.add(new Run(from, run.sensor, run.firstSeq + from - run.firstLine, to - from));

@@ -40,6 +40,9 @@ paths:
     post:
       operationId: saveObservations
       summary: Saves up to 10,000 observations
+      parameters:
+        - {name: Harbor-Resent, in: header, schema: {type: string}, description: An earlier attempt may have saved these.}
+        - {name: Harbor-Deadline, in: header, schema: {type: integer, format: int64}, description: 'After this time by the cluster''s clock, only distress is saved, and other new reports are `expired`.'}
       requestBody:
         required: true
         content:
@@ -64,7 +67,7 @@ paths:
                       required: [line, reason, detail]
                       properties:
                         line: {type: integer, minimum: 1}
-                        reason: {type: string, enum: [late, future, invalid, forbidden, overload, muted]}
+                        reason: {type: string, enum: [late, future, invalid, forbidden, overload, muted, expired]}
                         detail: {type: string}
         '413': {$ref: '#/components/responses/Error', description: Too large. Nothing was saved.}
         '429': {$ref: '#/components/responses/Error', description: 'Overload. This attempt saved nothing.'}

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ObservationIds;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +83,38 @@ class RefusingTest {
 
         assertThat(skim.maybeAmong(savedId())).containsExactly(2, 3, 5, 8);
         assertThat(skim.maybeDistress()).containsExactly(6, 7);
+    }
+
+    @Test
+    void aGlanceFindsTheIdsAndTheDistressThatReadingDoes() {
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 100; round++) {
+            var body = new StringBuilder();
+            var ids = new ObservationIds();
+            var distress = new ArrayList<Integer>();
+            long seq = Math.powExact(10L, random.nextInt(2, 16)) - 70;
+            String sensor = "ais";
+            for (int line = 1; line <= 500; line++) {
+                seq += random.nextInt(100) == 0 ? random.nextInt(-3, 200) : 1;
+                sensor = random.nextInt(100) == 0
+                        ? List.of("ais", "ait", "ré", "y").get(random.nextInt(4))
+                        : sensor;
+                boolean isBeacon = random.nextInt(50) == 0;
+                String rest =
+                        " ".repeat(random.nextInt(9)) + ",\"identity\":\"mmsi:" + (isBeacon ? 97 : 24) + "0000001\"";
+                body.append(LINE.formatted(seq, rest).replace("ais", sensor)).append('\n');
+                ids.add(sensor, seq);
+                distress.addAll(isBeacon ? List.of(line) : List.of());
+            }
+
+            Skim skim = skim(body.toString());
+
+            assertThat(skim.maybeDistress()).containsExactly(distress.toArray(Integer[]::new));
+            assertThat(skim.maybeAmong(ids)).hasSize(500);
+            ObservationIds skimmed = skim.idsLeft();
+            assertThat(skimmed.words()).isEqualTo(ids.words());
+            assertThat(skim.maybeAmong(skimmed)).hasSize(500);
+        }
     }
 
     @Test

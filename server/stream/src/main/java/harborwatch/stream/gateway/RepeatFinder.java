@@ -1,8 +1,5 @@
 package harborwatch.stream.gateway;
 
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import java.util.List;
 import harborwatch.model.ObservationIds;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.message.Message.Answered;
@@ -10,11 +7,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLists;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +38,10 @@ final class RepeatFinder {
     private static final int FEW_SHARDS = 12;
     /** Most shards own some of a body that lies in more areas. */
     private static final int AREAS_A_SHARD = 4;
-    /** A shard that takes longer to answer must not hold up the others' refusals. */
+    /** A shard that takes longer, and several times as long as most, must not hold up the others' refusals. */
     private static final long SLOW_MS = 1_500;
 
+    private static final int SLOW_OVER_USUAL = 4;
     private static final long SLOWNESS_MEMORY_MS = 30_000;
 
     private record Question<T>(ObservationIds ids, CompletableFuture<T> answer) {}
@@ -84,13 +87,15 @@ final class RepeatFinder {
         List<CompletableFuture<Answered>> answers = IntStream.range(0, Math.max(1, directory.shardCount()))
                 .mapToObj(shard -> workers.apply(shard, ids))
                 .toList();
-        CompletableFuture<?>[] each = answers.toArray(CompletableFuture<?>[]::new);
-        CompletableFuture<Long> firstAtMs = CompletableFuture.anyOf(each).handle((_, _) -> monotonicMs.getAsLong());
-        return CompletableFuture.allOf(each)
+        long askedAtMs = monotonicMs.getAsLong();
+        var tookMs = LongLists.synchronize(new LongArrayList());
+        return CompletableFuture.allOf(answers.stream()
+                        .map(answer -> answer.whenComplete((_, _) -> tookMs.add(monotonicMs.getAsLong() - askedAtMs)))
+                        .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, _) -> {
-                    long nowMs = monotonicMs.getAsLong();
-                    if (nowMs - firstAtMs.getNow(nowMs) > SLOW_MS) {
-                        slowUntilMs = nowMs + SLOWNESS_MEMORY_MS;
+                    long slowestMs = tookMs.getLong(tookMs.size() - 1);
+                    if (slowestMs > SLOW_MS + SLOW_OVER_USUAL * tookMs.getLong(tookMs.size() / 3)) {
+                        slowUntilMs = askedAtMs + SLOWNESS_MEMORY_MS;
                     }
                 })
                 .thenApply(_ -> {
@@ -171,7 +176,8 @@ final class RepeatFinder {
                 question = next == null ? new Question<>(new ObservationIds(), new CompletableFuture<>()) : next;
                 if (question.ids.words() + ids.words() > MOST_WORDS
                         || question.ids.areas().size() > 2 * MOST_AREAS) {
-                    return CompletableFuture.failedFuture(new UnavailableException("there are too many ids to look up"));
+                    return CompletableFuture.failedFuture(
+                            new UnavailableException("there are too many ids to look up"));
                 }
                 question.ids.addAll(ids);
                 areas.forEach(question.ids::addArea);
@@ -182,7 +188,7 @@ final class RepeatFinder {
         }
 
         private void askIfFree() {
- Question<T> question;
+            Question<T> question;
             synchronized (this) {
                 question = next;
                 if (question == null || (open > 0 && monotonicMs.getAsLong() - askedAtMs < INTERVAL_MS)) {

@@ -18,8 +18,11 @@ final class Request {
     final CompletableFuture<Result> result = new CompletableFuture<>();
     final int sender;
     final boolean isResent;
+    /** The caller's, by the cluster's clock. */
+    final long deadline;
+
     final long arrivedAtMs;
-    final long deadlineMs;
+    final long givenUpAtMs;
     final ObservationIds sought;
 
     /** Whether the outcome of any attempt has been unknown. */
@@ -29,12 +32,13 @@ final class Request {
     private final Map<Integer, Thinning> thinning = new HashMap<>(0);
     private int openParts;
 
-    Request(int sender, boolean isResent, long arrivedAtMs, long deadlineMs, ObservationIds sought) {
+    Request(int sender, boolean isResent, long deadline, long arrivedAtMs, long givenUpAtMs, ObservationIds sought) {
         this.isResent = isResent;
         this.sought = sought;
         this.arrivedAtMs = arrivedAtMs;
         this.sender = sender;
-        this.deadlineMs = deadlineMs;
+        this.deadline = deadline;
+        this.givenUpAtMs = givenUpAtMs;
     }
 
     synchronized void open(int parts) {

@@ -1,7 +1,10 @@
 package harborwatch.stream.gateway;
 
+import static harborwatch.model.ObservationFormat.NO_DEADLINE;
+
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
+import harborwatch.model.Levels;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -44,7 +47,7 @@ public final class Router {
     /** The same while all parts are with workers, if it is also called whenever a new worker is heard of. */
     public static final long CALM_POLL_INTERVAL_MS = 100;
 
-    private static final long DEADLINE_MS = 4_000;
+    private static final long PATIENCE_MS = 4_000;
     private static final long RETRY_DECLINED_AFTER_MS = 20;
     private static final long INQUIRE_AFTER_MS = 400;
     private static final long INQUIRE_EVERY_MS = 200;
@@ -86,7 +89,7 @@ public final class Router {
 
     /** For a batch that has only just come. */
     public CompletableFuture<Outcome> submit(int sender, Observations batch) {
-        return submit(sender, batch, 0, false);
+        return submit(sender, batch, 0, false, NO_DEADLINE);
     }
 
     /**
@@ -96,8 +99,10 @@ public final class Router {
      * @param sender the same on every node for one sender: see {@link Submit}
      * @param waitedMs since the batch reached this node's socket
      * @param isResent see {@link Submit}
+     * @param deadline see {@link Submit}
      */
-    public CompletableFuture<Outcome> submit(int sender, Observations batch, long waitedMs, boolean isResent) {
+    public CompletableFuture<Outcome> submit(
+            int sender, Observations batch, long waitedMs, boolean isResent, long deadline) {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new Outcome(List.of()));
         }
@@ -107,7 +112,8 @@ public final class Router {
             rows[row] = row;
         }
         CellMap cells = directory.cells();
-        var request = new Request(sender, isResent, nowMs() - waitedMs, nowMs() + DEADLINE_MS, new ObservationIds());
+        var request = new Request(
+                sender, isResent, deadline, nowMs() - waitedMs, nowMs() + PATIENCE_MS, new ObservationIds());
         var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, Part.NO_DOUBT);
         start(request, whole.split(row -> cells.ownerOf(leaves[row])));
         CompletableFuture<Outcome> outcome = request.result.thenApply(Request.Result::outcome);
@@ -168,12 +174,12 @@ public final class Router {
         }
     }
 
-    /** Moves attempts on to newer workers, asks after slow ones, and gives up on those past their deadline. */
+    /** Moves attempts on to newer workers, asks after slow ones, and gives up on the oldest. */
     public void poll() {
         long now = nowMs();
         attempts.forEach((id, attempt) -> {
             Part part = attempt.part();
-            boolean due = now >= part.request().deadlineMs
+            boolean due = now >= part.request().givenUpAtMs
                     || (!attempt.sent() && now - attempt.sinceMs() >= RETRY_DECLINED_AFTER_MS)
                     || directory.leader(part.shard()).epoch() > attempt.epoch();
             if (due && attempts.remove(id) != null) {
@@ -209,7 +215,7 @@ public final class Router {
     }
 
     private CompletableFuture<Answered> ask(int shard, ObservationIds sought) {
-        var request = new Request(Submit.UNKNOWN_SENDER, false, nowMs(), nowMs() + DEADLINE_MS, sought);
+        var request = new Request(Submit.UNKNOWN_SENDER, false, NO_DEADLINE, nowMs(), nowMs() + PATIENCE_MS, sought);
         start(request, List.of(Part.empty(request, shard)));
         return request.result.thenApply(Request.Result::lastAnswer);
     }
@@ -222,7 +228,7 @@ public final class Router {
     private void send(Part part) {
         long now = nowMs();
         Leader leader = directory.leader(part.shard());
-        if (now >= part.request().deadlineMs || part.request().result.isDone()) {
+        if (now >= part.request().givenUpAtMs || part.request().result.isDone()) {
             part.request().fail("shard " + part.shard() + " gave no answer in time");
         } else if (leader.node() == Leader.UNKNOWN.node()) {
             hold(part, leader.epoch());
@@ -238,6 +244,7 @@ public final class Router {
                             leader.epoch(),
                             part.request().sender,
                             part.request().isResent,
+                            part.request().deadline,
                             (int) (now - part.request().arrivedAtMs),
                             now,
                             part.observations(),
@@ -269,7 +276,7 @@ public final class Router {
             int answer = answered.answers()[i];
             if (!Answered.isRedirect(answer)) {
                 int row = part.requestRows()[answered.rows()[i]];
-                refusals.add(new Refusal(row, Verdict.of(answer), answered.logTime()));
+                refusals.add(new Refusal(row, verdictOf(answer), answered.logTime()));
                 long ageMs = answered.logTime() - part.observations().time[answered.rows()[i]];
                 mayBeForgotten |= part.request().wasInDoubt && ageMs >= Verdict.REPEAT_WINDOW_MS;
             }
@@ -282,6 +289,13 @@ public final class Router {
             start(part.request(), redirected(part, answered));
         }
         part.request().close(part.shard(), refusals, answered);
+    }
+
+    /** A node of 0.10.0 heeds no deadline, so until it has gone for good, another attempt may still save the report. */
+    private Verdict verdictOf(int answer) {
+        return answer == Verdict.EXPIRED.code() && directory.level().get() < Levels.SECOND
+                ? Verdict.OVERLOAD
+                : Verdict.of(answer);
     }
 
     private static List<Part> redirected(Part part, Answered answered) {

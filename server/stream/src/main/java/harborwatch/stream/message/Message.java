@@ -39,7 +39,8 @@ public sealed interface Message {
      *
      * @param epoch that of the worker that it is meant for. A later one declines it, so its doubt ends with that epoch
      * @param sender tells apart those between whom an overloaded worker shares its time
-     * @param isResent whether their sender knows no outcome of an earlier request, so that only saving them settles them
+     * @param isResent whether their sender knows no outcome of an earlier request
+     * @param deadline the last log time at which any but distress may be saved
      * @param waitedMs how long they have been at their gateway
      * @param sentAtMs by the gateway's monotonic clock
      * @param leaves each row's leaf cell, which the router has already worked out
@@ -52,6 +53,7 @@ public sealed interface Message {
             long epoch,
             int sender,
             boolean isResent,
+            long deadline,
             int waitedMs,
             long sentAtMs,
             Observations observations,

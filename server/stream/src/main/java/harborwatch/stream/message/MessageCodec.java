@@ -5,6 +5,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
@@ -49,7 +50,7 @@ public final class MessageCodec {
                 out.putLongs(m.leaves(), rows);
                 out.putVarint(m.epoch()).putInt(m.sender()).putByte(m.isResent() ? 1 : 0);
                 out.putInt(m.waitedMs()).putLong(m.sentAtMs());
-                m.sought().write(out);
+                m.sought().write(out).putLong(m.deadline());
             }
             case Inquiry m -> {
                 out.putByte('I').putVarint(m.shard()).putVarint(m.replyNode());
@@ -165,18 +166,27 @@ public final class MessageCodec {
         Observations observations = ObservationCodec.read(in);
         long[] leaves = new long[observations.size()];
         in.getLongs(leaves, leaves.length);
+        long epoch = in.getVarint();
+        int sender = in.getInt();
+        boolean isResent = in.getByte() != 0;
+        int waitedMs = in.getInt();
+        long sentAtMs = in.getLong();
+        ObservationIds sought = ObservationIds.read(in);
+        // 0.10.0 neither writes nor reads this far.
+        long deadline = in.remaining() == 0 ? ObservationFormat.NO_DEADLINE : in.getLong();
         return new Submit(
                 shard,
                 replyNode,
                 requestId,
-                in.getVarint(),
-                in.getInt(),
-                in.getByte() != 0,
-                in.getInt(),
-                in.getLong(),
+                epoch,
+                sender,
+                isResent,
+                deadline,
+                waitedMs,
+                sentAtMs,
                 observations,
                 leaves,
-                ObservationIds.read(in));
+                sought);
     }
 
     private static <T> List<T> readBlobs(ByteReader in, Function<byte[], T> decoder) {

@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
+import harborwatch.model.DistressLane;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.IdSet;
@@ -62,22 +63,26 @@ final class Admission {
         Submit submit = slice.batch().submit;
         var rows = new IntArrayList();
         var answers = new IntArrayList();
+        int admittedBefore = admitted.size();
         for (int row = slice.from(); row < slice.to(); row++) {
             long leaf = submit.leaves()[row];
             int owner = ownership.ownerOf(leaf);
-            int answer = owner == shard
-                    ? judge(submit.observations(), row, leaf, slice.ifNew()).code()
-                    : Answered.redirectTo(owner);
+            int answer =
+                    owner == shard ? judge(submit, row, leaf, slice.ifNew()).code() : Answered.redirectTo(owner);
             if (answer != Verdict.SAVED.code()) {
                 rows.add(row);
                 answers.add(answer);
             }
         }
         startRun(submit.observations(), 0);
+        if (slice.ifNew() == Verdict.SAVED) {
+            slice.batch().idleRows += slice.rows() - (admitted.size() - admittedBefore);
+        }
         return new Pending.Reply(slice, rows, answers);
     }
 
-    private Verdict judge(Observations batch, int row, long leaf, Verdict ifNew) {
+    private Verdict judge(Submit submit, int row, long leaf, Verdict ifNew) {
+        Observations batch = submit.observations();
         long time = batch.time[row];
         if (time > logTime + Verdict.FUTURE_AFTER_MS) {
             return Verdict.FUTURE;
@@ -96,6 +101,9 @@ final class Admission {
         }
         if (isUsedElsewhere(batch.seq[row], fingerprint)) {
             return Verdict.REUSED;
+        }
+        if (logTime > submit.deadline() && !DistressLane.isDistress(batch, row)) {
+            return Verdict.EXPIRED;
         }
         meter.noteOffered(leaf);
         if (ifNew != Verdict.SAVED) {

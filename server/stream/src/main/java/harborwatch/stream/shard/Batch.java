@@ -27,6 +27,8 @@ final class Batch {
     int wantedRows;
     /** How many of those had not been held up before they were sent. */
     int liveRows;
+    /** How many that this step took needed no work, such as repeats. */
+    int idleRows;
 
     private final ObservationIds found;
     private final IntArrayList unsavedRows = new IntArrayList();
@@ -41,6 +43,10 @@ final class Batch {
 
     int rows() {
         return submit.observations().size();
+    }
+
+    boolean isExpired(long nowMs) {
+        return logTime + nowMs - arrivedAtMs > submit.deadline();
     }
 
     /** Has the answer to a question name the other owners of its areas, each after its area. */

@@ -116,6 +116,7 @@ final class Intake {
     /** In this step. A row that is likely to start a track counts as several. */
     private int stepWork;
 
+    private List<Slice> stepSlices = List.of();
     private int takenRows;
     private int allowedRows = Integer.MAX_VALUE;
     private final SlowStart freshRows = new SlowStart();
@@ -152,7 +153,9 @@ final class Intake {
     Batch add(Submit submit, ObservationIds found, long logTime, long nowMs) {
         long waitedMs = transit.waitedMs(submit, nowMs);
         var batch = new Batch(submit, found, nowMs - waitedMs, logTime - waitedMs);
-        demand.add(batch, plan.forSender(submit.sender()), familiar, nowMs);
+        if (!batch.isExpired(nowMs)) {
+            demand.add(batch, plan.forSender(submit.sender()), familiar, nowMs);
+        }
         Queue queue = senders.computeIfAbsent(submit.sender(), _ -> new Queue());
         (isUrgent(submit.observations(), queue, nowMs) ? urgent : queue.batches).add(batch);
         queue.addedAtMs = nowMs;
@@ -208,6 +211,7 @@ final class Intake {
                 ? Math.max(LONGEST_STRAINED_MS, firstLongestMs - (nowMs - strainedAtMs) / 4)
                 : backloggedMs > SLOW_MS ? LONGEST_MS - sparedMs : Long.MAX_VALUE;
         var slices = new ArrayList<Slice>();
+        stepSlices = slices;
         wasAsked = true;
         stepWork = 0;
         takenRows = 0;
@@ -246,6 +250,7 @@ final class Intake {
 
     /** {@code tookMs} is NaN for a step whose time went on something else than its rows. */
     void onStepDone(double tookMs, long commitMs, long tracksBorn, long nowMs) {
+        int idleRows = takeIdleRows();
         if (!wasAsked || Double.isNaN(tookMs)) {
             // The worker was not ready to admit, which is a pause and no backlog.
             backloggedMs = 0;
@@ -266,7 +271,7 @@ final class Intake {
                 Math.clamp((double) commitMs / 2, isStrained ? STRAINED_STEP_MS : STEP_MS, LONGEST_GAP_MS / 2.0);
         if (!freshRows.onStepDone(tookMs, tracksBorn, nowMs)
                 && (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0))) {
-            double rowsPerMs = Math.min(stepWork, stepRows) / Math.max(tookMs, 0.01);
+            double rowsPerMs = Math.clamp(stepWork - idleRows, 0, stepRows) / Math.max(tookMs, 0.01);
             double useful = BIRTH_ROWS * tracksBorn < takenRows
                     ? USEFUL_STEP_ROWS
                     : Math.min(USEFUL_STEP_ROWS, rowsPerMs * LONGEST_GAP_MS / 2);
@@ -278,6 +283,17 @@ final class Intake {
         stepWork = 0;
         takenRows = 0;
         steppedAtMs = nowMs;
+    }
+
+    /** A step of repeats is quick, and must not make the next step of new rows long. */
+    private int takeIdleRows() {
+        int rows = 0;
+        for (Slice slice : stepSlices) {
+            rows += slice.batch().idleRows;
+            slice.batch().idleRows = 0;
+        }
+        stepSlices = List.of();
+        return rows;
     }
 
     private void replan(long aheadMs, long nowMs) {
@@ -377,7 +393,8 @@ final class Intake {
     /** Takes from a queue until the step has so much work. */
     private void serve(Queue queue, int untilWork, long longestWaitMs, List<Slice> slices, long nowMs) {
         while (!queue.batches.isEmpty() && stepWork < untilWork) {
-            long leftMs = longestWaitMs - (nowMs - queue.batches.element().arrivedAtMs);
+            Batch first = queue.batches.element();
+            long leftMs = first.isExpired(nowMs) ? -1 : longestWaitMs - (nowMs - first.arrivedAtMs);
             if (leftMs >= 0 && takenRows >= allowedRows) {
                 return;
             }
@@ -390,7 +407,7 @@ final class Intake {
         Batch batch = queue.batches.element();
         Observations rows = batch.submit.observations();
         Thinning thinning = plan.forSender(batch.submit.sender());
-        // Refusing what is resent settles nothing: it would come again until the flood had ended.
+        // Refusing what is resent leaves it in doubt, so it would come again.
         boolean takesAll = batch.submit.isResent()
                 ? leftMs >= 0
                 : thinning.isEmpty()

@@ -91,6 +91,30 @@ class RepeatFinderTest {
         assertThat(sent).hasSize(SHARDS);
     }
 
+    @Test
+    void aSmallClusterIsAskedWholeOnlyWhileAllItsShardsAnswer() {
+        var small = new Router(
+                1,
+                new SoleNodeDirectory(new CellMap(9, 3), 3),
+                (_, message) -> sent.add((Submit) message),
+                () -> nowMs * 1_000_000,
+                0);
+        assertThat(router.areasWorthNaming()).isPositive();
+        assertThat(small.areasWorthNaming()).isZero();
+        var ids = new ObservationIds();
+        ids.add("radar", 1);
+
+        CompletableFuture<ObservationIds> saved = small.savedAmong(ids);
+        for (Submit question : sent.subList(1, 3)) {
+            small.receive(new Answered(question.requestId(), 1, 0, Thinning.NONE, new int[0], new int[0], ids));
+        }
+        nowMs += 4_000;
+        small.poll();
+
+        assertThat(saved).isCompletedExceptionally();
+        assertThat(small.areasWorthNaming()).isPositive();
+    }
+
     private void answer(Submit question, boolean hasThem, int... otherOwners) {
         int[] areas = IntStream.of(otherOwners).map(_ -> Thinning.areaOf(HERE)).toArray();
         int[] owners = IntStream.of(otherOwners).map(Answered::redirectTo).toArray();

@@ -1,5 +1,6 @@
 package harborwatch.stream.message;
 
+import static harborwatch.model.ObservationFormat.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ObservationIds;
@@ -10,7 +11,14 @@ import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
     private final ByteBuffer bytes = MessageCodec.encode(
-            new Submit(3, 1, 9, 5, -42, true, 7, 8, new Observations(), new long[0], new ObservationIds()));
+            new Submit(3, 1, 9, 5, -42, true, 123, 7, 8, new Observations(), new long[0], new ObservationIds()));
+
+    @Test
+    void aSubmitHasADeadlineUnlessItComesFromTheLastRelease() {
+        assertThat(((Submit) MessageCodec.decode(bytes)).deadline()).isEqualTo(123);
+        assertThat(((Submit) MessageCodec.decode(bytes.slice(0, bytes.limit() - Long.BYTES))).deadline())
+                .isEqualTo(NO_DEADLINE);
+    }
 
     @Test
     void aSubmitNamesItsSender() {

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import static harborwatch.model.ObservationFormat.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Cells;
@@ -48,7 +49,8 @@ class AllowanceTest {
             rows.add("sensor", seq++, nowMs, row * 30_000, 0);
             rows.identity[row] = identity;
         }
-        var submit = new Submit(0, 1, seq, 1, 1, false, 0, nowMs, rows, Cells.leavesOf(rows), new ObservationIds());
+        var submit = new Submit(
+                0, 1, seq, 1, 1, false, NO_DEADLINE, 0, nowMs, rows, Cells.leavesOf(rows), new ObservationIds());
         intake.add(submit, new ObservationIds(), nowMs, nowMs);
     }
 

@@ -1,5 +1,7 @@
 package harborwatch.stream.shard;
 
+import static harborwatch.model.ObservationFormat.NO_DEADLINE;
+
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Identity;
@@ -88,6 +90,7 @@ final class LoadRig {
         String sensor = "sensor-" + feeds.size();
         double turnMs = 2_500;
         long ageMs;
+        long deadline = NO_DEADLINE;
         int longestUploadMs;
         /** That of its first ship, if it gives fixes. */
         int mmsi;
@@ -192,7 +195,7 @@ final class LoadRig {
 
         private void submit(Observations batch, boolean isResent, long waitedMs, DoubleConsumer onServedShare) {
             long sentAtMs = nowMs - waitedMs;
-            var _ = router.submit(sender, batch, waitedMs, isResent).whenComplete((outcome, failure) -> {
+            var _ = router.submit(sender, batch, waitedMs, isResent, deadline).whenComplete((outcome, failure) -> {
                 int refused = failure == null ? outcome.refusals().size() : batch.size();
                 onServedShare.accept(1 - (double) refused / batch.size());
                 lastAnswer = failure == null ? outcome : lastAnswer;

@@ -1,5 +1,7 @@
 package harborwatch.stream.shard;
 
+import static harborwatch.model.ObservationFormat.NO_DEADLINE;
+
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.ObservationIds;
@@ -117,7 +119,18 @@ final class ShardRig implements ReplicatedLog {
                 .mapToLong(row -> Cells.leafAt(batch.latE7[row], batch.lonE7[row]))
                 .toArray();
         replica.receive(new Submit(
-                0, 1, requestId, Long.MAX_VALUE, sender, false, 0, nowMs, batch, leaves, new ObservationIds()));
+                0,
+                1,
+                requestId,
+                Long.MAX_VALUE,
+                sender,
+                false,
+                NO_DEADLINE,
+                0,
+                nowMs,
+                batch,
+                leaves,
+                new ObservationIds()));
     }
 
     void ask(long requestId, ObservationIds sought) {
@@ -128,6 +141,7 @@ final class ShardRig implements ReplicatedLog {
                 Long.MAX_VALUE,
                 Submit.UNKNOWN_SENDER,
                 false,
+                NO_DEADLINE,
                 0,
                 nowMs,
                 new Observations(),

@@ -3,8 +3,9 @@ package harborwatch.stream.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.stream.gateway.Outcome;
 import harborwatch.stream.shard.LoadRig.Feed;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,26 +81,50 @@ class ShortOfTimeTest {
         assertThat(rig.longestWaitMs()).isLessThan(2_800);
     }
 
-    /** A client has up to 40,000 rows under way when a node freezes. */
+    /** A client has up to 40,000 rows under way when a node freezes, which is more than the worker serves in 3 s. */
     @Test
-    @KnownBug("e10-report-in-doubt-saved-late")
-    void allThatAPauseHasPutInDoubtIsSavedInTime() {
+    void allThatAPauseHasPutInDoubtIsSettledInTimeAndNoneIsSavedLater() {
         rig.laterRowsPerBirth = 0;
         Feed flood = rig.feed(500, 0, 1).at(50_000);
         Feed resender = rig.feed(500, 0, 1).at(0).sentBy(flood);
         rig.run(5_000);
-
-        for (int request = 0; request < 2; request++) {
-            var rows = new Observations();
-            for (int row = 0; row < 10_000; row++) {
-                long seq = 1_000_000_000L + 10_000L * request + row;
-                rows.add(flood.sensor, seq, rig.shard.nowMs - 2_500 + row / 50, 30_000 * (1 + row % 50), 0);
-            }
-            resender.submit(rows, true);
+        var rows = new Observations();
+        for (int row = 0; row < 20_000; row++) {
+            long time = rig.shard.nowMs - 2_500 + row % 10_000 / 50;
+            rows.add(flood.sensor, 1_000_000_000L + row, time, 30_000 * (1 + row % 50), 0);
         }
-        rig.run(3_000);
+        resender.deadline = rig.shard.nowMs + 2_000;
 
-        assertThat(resender.saved).isEqualTo(20_000);
+        resender.submit(rows, true);
+        rig.run(2_200);
+        long saved = resender.saved;
+        resender.submit(rows, true);
+        rig.run(800);
+
+        assertThat(resender.saved).isEqualTo(2 * saved).isPositive();
+        List<Outcome.Refusal> refusals = resender.lastAnswer.refusals();
+        assertThat(refusals)
+                .hasSize(20_000 - (int) saved)
+                .map(Outcome.Refusal::verdict)
+                .containsOnly(Verdict.EXPIRED);
+
+        // The frozen node wakes after the flood, and passes the first attempt on.
+        flood.at(0);
+        rig.run(5_000);
+        resender.submit(rows, false);
+        rig.run(3_000);
+        assertThat(resender.saved).isEqualTo(3 * saved);
+    }
+
+    @Test
+    void noDeadlineBindsDistress() {
+        Feed beacon = rig.feed(1, 0, 1).at(10);
+        beacon.mmsi = 970_000_001;
+        beacon.deadline = 0;
+        rig.run(2_000);
+
+        assertThat(beacon.saved).isPositive();
+        assertThat(beacon.refused()).isZero();
     }
 
     /** Some node can encode or compress only 40% of what the worker can take. At 0.9, the worker itself has time to spare. */

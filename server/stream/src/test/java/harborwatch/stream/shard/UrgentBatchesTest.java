@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import static harborwatch.model.ObservationFormat.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Cells;
@@ -65,7 +66,8 @@ class UrgentBatchesTest {
     void aLaterWorkerDeclinesWhatWasMeantForAnEarlier() {
         rig.replica.onLeader(TERM + 1);
         Observations rows = rig.reports("radar", 1, 1, 0);
-        var late = new Submit(0, 1, 2, TERM, 0, false, 0, 0, rows, Cells.leavesOf(rows), new ObservationIds());
+        var late = new Submit(
+                0, 1, 2, TERM, 0, false, NO_DEADLINE, 0, 0, rows, Cells.leavesOf(rows), new ObservationIds());
 
         rig.replica.receive(late);
 
