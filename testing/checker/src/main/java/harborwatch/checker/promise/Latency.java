@@ -22,7 +22,7 @@ public final class Latency {
     private final Histogram sea = new Histogram(LONGEST_MS, DIGITS);
 
     /** Times are counted from the run's start. */
-    void record(long sentMs, long seenMs, boolean inHarbor) {
+    public void record(long sentMs, long seenMs, boolean inHarbor) {
         long latencyMs = Math.clamp(seenMs - sentMs, 0, LONGEST_MS);
         bySecond.get(reach(sentMs)).recordValue(latencyMs);
         (inHarbor ? harbor : sea).recordValue(latencyMs);

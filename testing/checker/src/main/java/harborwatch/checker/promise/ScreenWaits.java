@@ -56,7 +56,7 @@ public final class ScreenWaits {
     }
 
     /** Times are counted from the run's start. */
-    void onFrame(boolean isWholeCoast, long[] changes, int bytes, long seenMs) {
+    public void onFrame(boolean isWholeCoast, long[] changes, int bytes, long seenMs) {
         Kind kind = isWholeCoast ? wholeCoast : local;
         kind.bytes += bytes;
         if (changes.length > 0) {
@@ -65,7 +65,7 @@ public final class ScreenWaits {
     }
 
     /** In the order of each track's versions. */
-    void onApplied(long track, long version, long sentMs) {
+    public void onApplied(long track, long version, long sentMs) {
         if (local.screens + wholeCoast.screens > 0 && isSampled(track)) {
             LongArrayList pairs = applied.computeIfAbsent(track, (long _) -> new LongArrayList());
             pairs.add(version);
@@ -73,7 +73,7 @@ public final class ScreenWaits {
         }
     }
 
-    void countUpTo(long nowMs) {
+    public void countUpTo(long nowMs) {
         while (!frames.isEmpty() && frames.element().seenMs < nowMs - STREAM_DUE_MS) {
             count(frames.remove());
         }

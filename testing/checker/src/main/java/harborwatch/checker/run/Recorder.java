@@ -92,7 +92,8 @@ public final class Recorder {
     }
 
     public ViewListener newScreen(boolean isWholeCoast) {
-        return new Screen(judge, clock, isWholeCoast);
+        judge.post(judged -> judged.screens().addScreen(isWholeCoast));
+        return new Screen(clock, (changes, bytes, nowMs) -> judge.post(judged -> judged.shown(isWholeCoast, changes, bytes, nowMs)));
     }
 
     /** See {@link Judge#seenSoFar}. */

@@ -1,6 +1,5 @@
 package harborwatch.checker.run;
 
-import harborwatch.checker.promise.Judge;
 import harborwatch.checker.promise.ScreenWaits;
 import harborwatch.client.ViewListener;
 import harborwatch.model.ViewReader;
@@ -8,19 +7,21 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.InstantSource;
 
-/** One officer's screen, which tells the judge when the sampled tracks on it change. */
-final class Screen implements ViewListener {
-    private final Desk<Judge> judge;
+/** One officer's screen, which tells when the sampled tracks on it change. */
+public final class Screen implements ViewListener {
+    /** Takes what {@link ScreenWaits#onFrame} needs. */
+    public interface Frames {
+        void onFrame(long[] changes, int bytes, long nowMs);
+    }
+
+    private final Frames frames;
     private final InstantSource clock;
-    private final boolean isWholeCoast;
     private final Long2LongOpenHashMap versions = new Long2LongOpenHashMap();
     private final LongArrayList changes = new LongArrayList();
 
-    Screen(Desk<Judge> judge, InstantSource clock, boolean isWholeCoast) {
-        this.judge = judge;
+    public Screen(InstantSource clock, Frames frames) {
         this.clock = clock;
-        this.isWholeCoast = isWholeCoast;
-        judge.post(judged -> judged.screens().addScreen(isWholeCoast));
+        this.frames = frames;
     }
 
     @Override
@@ -38,7 +39,7 @@ final class Screen implements ViewListener {
         long nowMs = clock.millis();
         long[] changed = changes.toLongArray();
         changes.clear();
-        judge.post(judged -> judged.shown(isWholeCoast, changed, bytes, nowMs));
+        frames.onFrame(changed, bytes, nowMs);
         if (frame.hasPicture() && frame.staleShards().isEmpty()) {
             // A track's time away from the screen is not a wait.
             versions.keySet().removeIf((long id) -> !view.has(id));

@@ -1,0 +1,72 @@
+package harborwatch.benchmarks.load;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import harborwatch.checker.live.Access;
+import harborwatch.checker.live.Officers;
+import harborwatch.client.Format;
+import harborwatch.client.HarborClient;
+import harborwatch.model.Bbox;
+import harborwatch.picture.updates.UpdateQuery;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The readers: one update stream, and the officers. Decoding a view costs more than making it, so only some are decoded and timed. */
+final class Audience implements AutoCloseable {
+    /** It shares no factor with the ten kinds of officer, nor with a likely number of nodes or coasts. */
+    private static final int TIMED_ONE_IN = 11;
+
+    private static final int OFFICERS_PER_CLIENT = 100;
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private final Deque<Runnable> closers = new ArrayDeque<>();
+    private volatile boolean closed;
+
+    Audience(Access access, Accounts accounts, List<Bbox> officers, long startMs) throws IOException {
+        var query = new UpdateQuery(Format.BINARY, true, List.of(), null);
+        closers.push(connect(access, 0).updates(query, batch -> {
+            long seenMs = System.currentTimeMillis() - startMs;
+            batch.updates().forEach(updates -> accounts.seen(updates.tracks(), updates.lineage(), seenMs));
+        })::close);
+        int nodes = access.nodes().size();
+        List<HarborClient> clients = IntStream.range(0, nodes * Math.ceilDiv(officers.size(), nodes * OFFICERS_PER_CLIENT))
+                .mapToObj(index -> connect(access, index % nodes))
+                .toList();
+        for (int officer = 0; officer < officers.size(); officer++) {
+            HarborClient client = clients.get(officer % clients.size());
+            Bbox box = officers.get(officer);
+            if (officer % TIMED_ONE_IN == 0) {
+                closers.push(client.view(box, accounts.newScreen(Officers.watchesWholeCoast(officer), startMs))::close);
+            } else {
+                Thread.startVirtualThread(() -> drain(client, box));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        closers.forEach(Runnable::run);
+    }
+
+    private HarborClient connect(Access access, int firstNode) {
+        HarborClient client = access.clientFrom(firstNode);
+        closers.push(client::close);
+        return client;
+    }
+
+    private void drain(HarborClient client, Bbox box) {
+        while (!closed) {
+            try (InputStream view = client.open("/v1/view?format=binary&unconfirmed=true&bbox=" + box.text(), PATIENCE)) {
+                view.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException nodeIsAway) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            }
+        }
+    }
+}
