@@ -1,5 +1,6 @@
 package harborwatch.control;
 
+import com.google.common.collect.Maps;
 import harborwatch.control.balance.Balancer;
 import harborwatch.control.balance.Balancer.Move;
 import harborwatch.control.plan.Claims;
@@ -24,6 +25,9 @@ final class CellMover {
     private static final long FORGET_MOVE_AFTER_MS = 20_000;
     /** A smaller cluster gains nothing, since a coast reaches all of its shards anyway (journal/placement.md). */
     private static final int FEWEST_NODES_TO_GATHER = 12;
+
+    /** For so long a new node is still compiling. */
+    private static final long NEW_FOR_MS = 120_000;
 
     private final Workers workers;
     private final Supplier<Health> health;
@@ -60,7 +64,13 @@ final class CellMover {
         startedAtMs.keySet().stream().map(Move::to).distinct().forEach(this::ask);
         if (topology.balancing() && nowMs - plannedAtMs >= ReportSchedule.roundMs(topology.shardCount())) {
             plannedAtMs = nowMs;
-            Set<Integer> led = health.get().reports().keySet();
+            Health now = health.get();
+            Set<Integer> led = now.reports().keySet();
+            balancer.setNewcomers(Set.copyOf(Maps.filterValues(
+                            now.reports(),
+                            report -> report.group() >= cells.foundingShards()
+                                    && now.upForMs().getOrDefault(report.leader(), 0L) < NEW_FOR_MS)
+                    .keySet()));
             List<ShardReport> current = newest.values().stream()
                     .filter(report -> led.contains(report.shard()))
                     .toList();

@@ -270,12 +270,15 @@ public final class Node implements Closeable {
 
             @Override
             public boolean canServe() {
-                return contact.canServe() && !gossip.isSlow();
+                // A cold node is the last choice. But once it has had to take a worker, a second takeover would only
+                // add to the delay.
+                boolean isTooCold = warmUp.isColdAmidLoad() && !data.shards().hasWorker();
+                return contact.canServe() && !gossip.isSlow() && !isTooCold;
             }
 
             @Override
             public void onAppended(int follower, long tookMs) {
-                gossip.pace().onAppended(follower, (double) tookMs);
+                gossip.onAppended(follower, tookMs);
             }
 
             @Override

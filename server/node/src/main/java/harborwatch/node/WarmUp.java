@@ -54,6 +54,11 @@ final class WarmUp {
         return done;
     }
 
+    /** Whether others carry a load that this node could not yet take from them. */
+    boolean isColdAmidLoad() {
+        return busy && !done;
+    }
+
     /** A node in a busy cluster can pass observations on meanwhile. */
     Optional<String> whyNotReady() {
         return done || busy ? Optional.empty() : Optional.of("this node is warming up");

@@ -82,8 +82,13 @@ class SlowNodeTest {
     private static void assertEmptyFor(Sites sites, long lengthMs) {
         for (long ms = 0; ms < lengthMs; ms += 100) {
             assertThat(sites.workersOn(3)).as("after %d ms more", ms).isZero();
+            assertThat(sites.workersOn(1) + sites.workersOn(2))
+                    .as("the others' workers after %d ms more", ms)
+                    .isEqualTo(sites.cluster.shards);
+            assertThat(sites.workers())
+                    .as("where reports are sent after %d ms more", ms)
+                    .allMatch(worker -> worker.node() == 1 || worker.node() == 2);
             sites.runFor(100);
-            assertThat(sites.workers()).as("the others have taken over").noneMatch(worker -> worker.node() == 3);
         }
     }
 }

@@ -1,6 +1,7 @@
 package harborwatch.control.balance;
 
 import com.google.common.collect.Sets;
+import harborwatch.control.plan.GroupReport;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.stream.shard.ShardReport;
@@ -38,12 +39,25 @@ public final class Balancer {
     private static final long JOIN_EVERY_MS = 20_000;
     private static final double MOST_STRAINED_TO_GATHER = 0.1;
 
+    /** Water can cost a new node several times what it cost a warm one. So it gets this share of a worker's time at once, at most. */
+    private static final double NEWCOMERS_SLICE = 0.08;
+
+    /** What a slice costs shows within this time, and so does a strain that only paused. */
+    private static final long SHOWS_WITHIN_MS = 3_000;
+
     private final Heat recent = new Heat(3, 256);
     private final Heat lasting = new Heat(24, 64);
     private final Gathering gathering = new Gathering();
     private final Map<Integer, Integer> strainedRounds = new HashMap<>();
     private final Map<Integer, Long> restsUntilMs = new HashMap<>();
+    private final Map<Integer, Long> fullUntilMs = new HashMap<>();
+    private Set<Integer> newcomers = Set.of();
     private long movedAtMs;
+
+    /** Names the shards whose nodes have just joined the cluster, and have yet to show their speed. */
+    public void setNewcomers(Set<Integer> shards) {
+        newcomers = shards;
+    }
 
     /**
      * To be called once for each round of reports.
@@ -54,6 +68,7 @@ public final class Balancer {
      */
     public List<Move> plan(
             long nowMs, Collection<ShardReport> reports, CellMap cells, Collection<Move> underWay, boolean gathers) {
+        fullUntilMs.values().removeIf(untilMs -> nowMs >= untilMs);
         recent.add(reports);
         lasting.add(reports);
         Set<Integer> workers = new TreeSet<>();
@@ -63,6 +78,9 @@ public final class Balancer {
                 workers.add(report.shard());
                 int before = strainedRounds.getOrDefault(report.shard(), 0);
                 strainedRounds.put(report.shard(), load.busyFraction() > STRAINED_BUSY_FRACTION ? before + 1 : 0);
+                if (load.lagMs() > GroupReport.KEEPING_UP_MS) {
+                    fullUntilMs.put(report.shard(), nowMs + SHOWS_WITHIN_MS);
+                }
             }
         }
         var free = new HashSet<>(workers);
@@ -70,12 +88,13 @@ public final class Balancer {
         for (Move move : underWay) {
             expected = expected.assign(move.cells(), move.to());
             free.removeAll(List.of(move.from(), move.to()));
+            awaitCostOf(move, nowMs);
         }
-        var now = new Layout(recent.profile(), expected, workers);
+        var now = layOut(recent, expected, workers);
         List<Move> moves = relieveStrained(now, free);
         moves.forEach(move -> gathering.spare(move.from()));
         if (moves.isEmpty() && lasting.isWarm()) {
-            var usual = new Layout(lasting.profile(), expected, workers);
+            var usual = layOut(lasting, expected, workers);
             if (gathers
                     && workers.stream().filter(this::isStrained).count() <= MOST_STRAINED_TO_GATHER * workers.size()) {
                 moves = gathering.advance(usual, Sets.filter(free, this::hasTime), nowMs);
@@ -88,8 +107,21 @@ public final class Balancer {
             movedAtMs = nowMs;
             restsUntilMs.put(move.from(), nowMs + REST_AFTER_MOVE_MS);
             restsUntilMs.put(move.to(), nowMs + REST_AFTER_MOVE_MS);
+            awaitCostOf(move, nowMs);
         }
         return moves;
+    }
+
+    private Layout layOut(Heat heat, CellMap cells, Set<Integer> workers) {
+        var layout = new Layout(heat.profile(), cells, workers);
+        newcomers.forEach(shard -> layout.ration(shard, NEWCOMERS_SLICE));
+        return layout;
+    }
+
+    private void awaitCostOf(Move move, long nowMs) {
+        if (newcomers.contains(move.to())) {
+            fullUntilMs.put(move.to(), nowMs + SHOWS_WITHIN_MS);
+        }
     }
 
     private List<Move> relieveStrained(Layout layout, Set<Integer> free) {
@@ -130,7 +162,7 @@ public final class Balancer {
     }
 
     private boolean hasTime(int shard) {
-        return strainedRounds.getOrDefault(shard, 0) == 0;
+        return strainedRounds.getOrDefault(shard, 0) == 0 && !fullUntilMs.containsKey(shard);
     }
 
     private boolean isStrained(int shard) {

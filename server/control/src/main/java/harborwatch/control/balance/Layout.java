@@ -24,6 +24,7 @@ final class Layout {
     private final Set<Integer> shards;
     private final Map<Integer, Double> costs = new HashMap<>();
     private final Map<Integer, List<Range>> originalRanges = new HashMap<>();
+    private final Map<Integer, Double> limits = new HashMap<>();
     private final List<Range> edited = new ArrayList<>();
     private CellMap cells;
 
@@ -48,6 +49,15 @@ final class Layout {
 
     double costOf(int shard) {
         return costs.getOrDefault(shard, 0.0);
+    }
+
+    /** Lets a shard be given only so much more than it has. */
+    void ration(int shard, double cost) {
+        limits.put(shard, costOf(shard) + cost);
+    }
+
+    double limitOf(int shard) {
+        return limits.getOrDefault(shard, Double.MAX_VALUE);
     }
 
     double rateOf(int shard) {

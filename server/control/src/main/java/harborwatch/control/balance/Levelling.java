@@ -83,7 +83,7 @@ final class Levelling {
 
     private static Optional<Step> step(Layout layout, int from, Range range, boolean atStart, int to, double fullest) {
         double gap = layout.costOf(from) - layout.costOf(to);
-        double wanted = Math.min(gap / 2, fullest - layout.costOf(to));
+        double wanted = Math.min(gap / 2, Math.min(fullest, layout.limitOf(to)) - layout.costOf(to));
         if (wanted <= 0) {
             return Optional.empty();
         }

@@ -33,6 +33,9 @@ public record GroupReport(
         boolean hasRoom,
         List<Integer> unreached,
         int heldTracks) {
+    /** A worker whose answers take longer than this has nothing to spare, however idle its own thread is. */
+    public static final long KEEPING_UP_MS = 800;
+
     /** Of a log whose worker refuses nothing, and that has finished no move. */
     public GroupReport(
             int group,

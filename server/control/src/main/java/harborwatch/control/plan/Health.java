@@ -1,6 +1,8 @@
 package harborwatch.control.plan;
 
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The cluster as one node hears it.
@@ -32,6 +34,14 @@ public record Health(
 
     boolean isTight(int node) {
         return capacities.getOrDefault(node, Capacity.AMPLE).space() != Capacity.Space.AMPLE;
+    }
+
+    /** The nodes that have a worker which does not keep up. */
+    Set<Integer> laggingNodes() {
+        return reports.values().stream()
+                .filter(report -> report.lagMs() > GroupReport.KEEPING_UP_MS)
+                .map(GroupReport::leader)
+                .collect(Collectors.toSet());
     }
 
     public boolean isWarm(int node) {

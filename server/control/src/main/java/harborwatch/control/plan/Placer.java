@@ -173,7 +173,7 @@ public final class Placer {
         var kept = new ArrayList<>(holders);
         kept.removeIf(this::isLost);
         while (kept.size() > size) {
-            kept.remove(/* element */ leastNeeded(kept));
+            kept.remove(/* element */ leastNeeded(kept, group));
         }
         List<Integer> target = filled(kept, group, size);
         // With nowhere else to go, a copy stays where it is: its node may come back.
@@ -194,7 +194,7 @@ public final class Placer {
         if (replicas.size() != wanted(group) || !replicas.stream().allMatch(this::isUsable)) {
             return;
         }
-        Integer first = leastNeeded(replicas);
+        Integer first = leastNeeded(replicas, group);
         if (swap(group, replicas, first)) {
             return;
         }
@@ -216,7 +216,8 @@ public final class Placer {
         others.remove(/* element */ from);
         Optional<Integer> better = best(others, group, false).filter(to -> {
             long zoneGain = zoneMates(from, others) - zoneMates(to, others);
-            return zoneGain > 0 || (zoneGain == 0 && copiesOn(from) - copiesOn(to) >= 2);
+            return zoneGain > 0
+                    || (zoneGain == 0 && copiesOn(from) - copiesOn(to) >= 2 && !hasLoadedWorker(from, group));
         });
         better.ifPresent(to -> {
             others.add(to);
@@ -263,10 +264,17 @@ public final class Placer {
                         .thenComparingInt(node -> HashCommon.murmurHash3(group * 65_599 + node)));
     }
 
-    private Integer leastNeeded(List<Integer> nodes) {
+    /** Moving that copy would cost a takeover too. */
+    private boolean hasLoadedWorker(int node, int group) {
+        GroupReport report = health.reports().get(group);
+        return report != null && report.leader() == node && report.load() > 0;
+    }
+
+    private Integer leastNeeded(List<Integer> nodes, int group) {
         return nodes.stream()
                 .max(Comparator.comparing((Integer node) -> !health.isUp(node))
                         .thenComparingLong(node -> zoneMates(node, nodes))
+                        .thenComparing(node -> !hasLoadedWorker(node, group))
                         .thenComparingInt(this::copiesOn))
                 .orElseThrow();
     }

@@ -1,28 +1,41 @@
 package harborwatch.control.plan;
 
+import com.google.common.collect.Maps;
 import harborwatch.control.plan.WorkerSpread.Handover;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Remembers nodes that lose workers while they are up, as one with a slow disk does. Giving such a node its share
- * back at once would stall a shard again and again, so it waits: twice as long each time.
+ * back at once would stall a shard again and again, so it waits: twice as long each time. And a node that is handed a loaded
+ * worker gets no other until it keeps up with that one, since its code may be cold.
  */
 public final class Probation {
     private static final long FIRST_TERM_MS = 15_000;
     private static final long LONGEST_TERM_MS = 600_000;
 
+    /** By then a new worker has reported on a whole second of steady work. */
+    private static final long SHORTEST_TRIAL_MS = 2_500;
+
+    /** In an overload no worker keeps up, and the node is needed all the more. */
+    private static final long LONGEST_TRIAL_MS = 10_000;
+
     private record Term(long untilMs, long lengthMs) {}
 
     private final Map<Integer, Term> terms = new HashMap<>();
     private final Map<Integer, Integer> leaders = new HashMap<>();
+    private final Map<Integer, Long> onTrialSinceMs = new HashMap<>();
+    private final Set<Integer> loadedGroups = new HashSet<>();
+    private long reviewedAtMs;
 
     /** The nodes that are to get no workers now. */
     public Set<Integer> review(Health health, long nowMs) {
+        reviewedAtMs = nowMs;
         health.reports().forEach((group, report) -> {
+            var _ = report.load() > 0 ? loadedGroups.add(group) : loadedGroups.remove(group);
             Integer before = leaders.put(group, report.leader());
             if (group >= 0 && before != null && before != report.leader()) {
                 impose(before, nowMs);
@@ -32,15 +45,24 @@ public final class Probation {
         terms.entrySet()
                 .removeIf(term ->
                         !health.isWarm(term.getKey()) || nowMs - term.getValue().untilMs() > LONGEST_TERM_MS);
-        return terms.entrySet().stream()
-                .filter(term -> nowMs < term.getValue().untilMs())
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+        Set<Integer> lagging = health.laggingNodes();
+        onTrialSinceMs
+                .entrySet()
+                .removeIf(trial -> nowMs - trial.getValue()
+                        >= (lagging.contains(trial.getKey()) ? LONGEST_TRIAL_MS : SHORTEST_TRIAL_MS));
+        var barred = new HashSet<>(onTrialSinceMs.keySet());
+        barred.addAll(Maps.filterValues(terms, term -> nowMs < term.untilMs()).keySet());
+        return barred;
     }
 
     /** From now on each receiver answers for its worker, even if it has lost it again by the next review. */
     public void expect(List<Handover> handovers) {
-        handovers.forEach(handover -> leaders.put(handover.group(), handover.to()));
+        for (Handover handover : handovers) {
+            leaders.put(handover.group(), handover.to());
+            if (loadedGroups.contains(handover.group())) {
+                onTrialSinceMs.put(handover.to(), reviewedAtMs);
+            }
+        }
     }
 
     private void impose(int node, long nowMs) {

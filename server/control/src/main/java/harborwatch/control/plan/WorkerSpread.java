@@ -20,6 +20,7 @@ public final class WorkerSpread {
     private final Topology topology;
     private final Health health;
     private final Set<Integer> barred;
+    private final Set<Integer> lagging;
     private final Map<Integer, List<GroupReport>> workers = new TreeMap<>();
     // A node takes part in one chain of handovers at a time, so that a round never disturbs much of it.
     private final Set<Integer> busy = new HashSet<>();
@@ -29,6 +30,7 @@ public final class WorkerSpread {
         this.barred = barred;
         this.topology = topology;
         this.health = health;
+        lagging = health.laggingNodes();
         new TreeMap<>(health.reports())
                 .tailMap(0)
                 .values()
@@ -71,7 +73,7 @@ public final class WorkerSpread {
         return workers.getOrDefault(node, List.of()).stream()
                 .sorted(Comparator.comparingInt(GroupReport::load))
                 .flatMap(report -> report.successors().stream()
-                        .filter(to -> canTake(to, report.group()))
+                        .filter(to -> canTake(to, report.group()) && !doesWorse(to, node))
                         .map(to -> new Handover(report.group(), node, to)))
                 .sorted(Comparator.comparingInt(step -> workersOn(step.to())))
                 .toList();
@@ -85,6 +87,11 @@ public final class WorkerSpread {
                 && placement != null
                 && placement.target().contains(node)
                 && health.isWarm(node);
+    }
+
+    /** An even count is worth nothing if the node with fewer workers cannot carry those. */
+    private boolean doesWorse(int node, int giver) {
+        return lagging.contains(node) && !lagging.contains(giver) && topology.is(giver, Standing.ACTIVE);
     }
 
     private int workersOn(int node) {

@@ -14,8 +14,10 @@ import harborwatch.stream.shard.ShardReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,7 @@ class BalancerTest {
     private int coasts = 1;
     private boolean gathers = true;
     private IntToDoubleFunction speeds = _ -> 1;
+    private IntUnaryOperator lagsMs = _ -> 0;
     private long nowMs;
     private double[] rates = new double[0];
 
@@ -69,6 +72,33 @@ class BalancerTest {
         assertThat(Arrays.stream(rates).min().orElseThrow()).isPositive();
         assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.6 * 150_000 / shards);
         assertThat(run(random, 120, 150_000, 0)).hasSizeLessThan(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void coldNewcomersToAnOverloadedClusterAreNeverGivenMoreThanTheyCarry(long seed) {
+        var random = new SplittableRandom(seed);
+        gathers = false;
+        run(random, 30, 2_900_000, 0);
+        shards = 12;
+        balancer.setNewcomers(Set.of(6, 7, 8, 9, 10, 11));
+        speeds = shard -> shard < 6 ? 1 : 0.3;
+        for (int second = 0; second < 30; second++) {
+            run(random, 1, 2_900_000, 0);
+            assertThat(Arrays.stream(rates, 6, 12).max().orElseThrow()).isLessThan(0.3 * WORKER_CAPACITY);
+        }
+
+        speeds = _ -> 1;
+        run(random, 60, 2_900_000, 0);
+        assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.4 * 2_900_000 / shards);
+    }
+
+    @Test
+    void aWorkerWhoseAnswersAreLateGetsNoCellsHoweverIdleItsThreadIs() {
+        lagsMs = shard -> shard % 2 == 0 ? 1_500 : 0;
+        assertThat(run(new SplittableRandom(1), 15, 2_000_000, 0.5))
+                .isNotEmpty()
+                .allMatch(move -> move.to() % 2 == 1);
     }
 
     @ParameterizedTest
@@ -185,7 +215,8 @@ class BalancerTest {
                 .toArray();
         rates[shard] = own.length * ratePerSample;
         float busy = (float) Math.min(1, rates[shard] / WORKER_CAPACITY / speeds.applyAsDouble(shard));
-        var load = new ShardReport.Load((float) rates[shard], busy, 0, false, own, StrainedAreas.NONE);
+        var load = new ShardReport.Load(
+                (float) rates[shard], busy, lagsMs.applyAsInt(shard), false, own, StrainedAreas.NONE);
         return new ShardReport(shard, 1, LogPosition.START, nowMs, 0, 0, cells, load);
     }
 

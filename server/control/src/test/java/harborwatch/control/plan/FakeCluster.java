@@ -20,9 +20,11 @@ final class FakeCluster {
     final Map<Integer, Integer> leaders = new HashMap<>();
     final Map<Integer, Capacity> capacities = new HashMap<>();
     final Set<Integer> unreached = new HashSet<>();
+    final Map<Integer, Long> lagsMs = new HashMap<>();
     final int zones;
     Topology topology;
     long downForMs;
+    int load;
     int copiesMade;
     int handovers;
 
@@ -71,7 +73,7 @@ final class FakeCluster {
                         up.stream().filter(node -> node != leader).toList();
                 reports.put(
                         group,
-                        new GroupReport(group, leader, 1, members, others, 0, 0, 0, 0)
+                        new GroupReport(group, leader, 1, members, others, 0, 0, load, lagsMs.getOrDefault(leader, 0L))
                                 .withMoved(placement.isDoneWith(members))
                                 .withTrouble(true, List.copyOf(unreached)));
             }

@@ -81,6 +81,23 @@ final class PlacementTest {
     }
 
     @Test
+    void growthMovesNoCopyFromUnderALoadedWorker() {
+        var cluster = new FakeCluster(6, 3);
+        cluster.load = 50_000;
+        cluster.settle();
+        Map<Integer, Integer> workers = Map.copyOf(cluster.leaders);
+        IntStream.rangeClosed(7, 12).forEach(node -> cluster.topology = cluster.topology.with(cluster.member(node)));
+
+        for (int round = 0; round < 100; round++) {
+            cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY);
+        }
+
+        assertThat(cluster.leaders).containsAllEntriesOf(workers);
+        assertThat(cluster.topology.members().keySet())
+                .allSatisfy(node -> assertThat(cluster.topology.groupsOn(node)).hasSizeBetween(9, 12));
+    }
+
+    @Test
     void aNodeThatJoinsOneZoneOfThreeSharesThatZonesCopies() {
         var cluster = new FakeCluster(3, 3);
         ask(cluster, new Request.Join(cluster.member(4), 0));

@@ -2,6 +2,7 @@ package harborwatch.control.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ProbationTest {
@@ -33,6 +34,37 @@ final class ProbationTest {
         round();
 
         assertThat(cluster.workersOn(3)).isEqualTo(2);
+    }
+
+    @Test
+    void aRestartedNodeGetsItsNextLoadedWorkerOnceItKeepsUpWithTheFirst() {
+        restartUnderLoad();
+        cluster.lagsMs.put(3, 2_000L);
+        for (long untilMs = nowMs + 60_000; nowMs < untilMs; round()) {
+            assertThat(cluster.workersOn(3)).isEqualTo(1);
+        }
+
+        cluster.lagsMs.clear();
+        round();
+        assertThat(cluster.workersOn(3)).isEqualTo(2);
+    }
+
+    @Test
+    void inAnOverloadItGetsItsShareThoughItCannotKeepUpEither() {
+        restartUnderLoad();
+        List.of(1, 2, 3).forEach(node -> cluster.lagsMs.put(node, 2_000L));
+        for (long untilMs = nowMs + 10_000; nowMs < untilMs; round()) {
+            assertThat(cluster.workersOn(3)).isEqualTo(1);
+        }
+        assertThat(cluster.workersOn(3)).isEqualTo(2);
+    }
+
+    private void restartUnderLoad() {
+        cluster.load = 50_000;
+        cluster.down.add(3);
+        round();
+        cluster.down.clear();
+        round();
     }
 
     private void round() {

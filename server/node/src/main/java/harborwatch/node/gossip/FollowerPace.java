@@ -20,6 +20,9 @@ public final class FollowerPace {
     /** Longer than a window, so that one hiccup is not enough. */
     private static final long SLOW_AFTER_MS = 1_100;
 
+    /** So many hiccups in a row need no more time to show that they are not one. */
+    private static final int SLOW_AFTER_STALLS = 3;
+
     private static final long RECOVERED_AFTER_MS = 10_000;
     private static final double SLOWER_BY_FACTOR = 3;
     private static final double SLOWER_BY_MS = 10;
@@ -92,6 +95,19 @@ public final class FollowerPace {
 
         boolean isLate(Appends some, double mostMs) {
             return some.totalMs / some.count - bestMs() > mostMs;
+        }
+
+        /** The separate spells in the window in which it answered very late. */
+        int stalls(double mostMs) {
+            int stalls = 0;
+            long lateAtMs = LONG_AGO;
+            for (Appends some : window) {
+                if (isLate(some, Math.max(mostMs, Gossip.BEAT_EVERY_MS / 2.0))) {
+                    stalls += some.atMs - lateAtMs > 3 * Gossip.BEAT_EVERY_MS / 2 ? 1 : 0;
+                    lateAtMs = some.atMs;
+                }
+            }
+            return stalls;
         }
 
         /** The window's mean shows the start of a lag late. */
@@ -205,7 +221,8 @@ public final class FollowerPace {
             follower.laggedAtMs = lags ? nowMs : follower.laggedAtMs;
             follower.slow = nowMs - follower.laggedAtMs < RECOVERED_AFTER_MS;
         } else if (lags
-                && follower.window.getLast().atMs - follower.promptAtMs > SLOW_AFTER_MS
+                && (follower.window.getLast().atMs - follower.promptAtMs > SLOW_AFTER_MS
+                        || follower.stalls(mostMs) >= SLOW_AFTER_STALLS)
                 && follower.isLate(follower.window.getLast(), mostMs)) {
             follower.laggedAtMs = nowMs;
             follower.slow = true;

@@ -114,6 +114,14 @@ public final class Gossip {
         return pace;
     }
 
+    /** Every node is slow while it starts. If that counted, its workers would leave, and be handed back just as the first load came. */
+    public void onAppended(int follower, long tookMs) {
+        Heard last = heard.get(follower);
+        if (last != null && !last.heartbeat().condition().standingBy()) {
+            pace.onAppended(follower, (double) tookMs);
+        }
+    }
+
     /** As of the last beat. */
     public Set<Integer> neighbours() {
         return neighbours;
@@ -126,7 +134,9 @@ public final class Gossip {
 
     /** Blocks, as {@link Starvation#review} does. */
     public void reviewCores(Starvation starvation) {
-        cores = starvation.review(accusers.stream().anyMatch(node -> node != peers.self() && isStarved(node)));
+        if (!condition.standingBy()) {
+            cores = starvation.review(accusers.stream().anyMatch(node -> node != peers.self() && isStarved(node)));
+        }
     }
 
     /** Due before each beat. One long lag is a pause of the process. */

@@ -75,6 +75,11 @@ public final class HostedShards implements Backups.Workers, LocalShards {
         return hosted != null && hosted.replica.isFed();
     }
 
+    public boolean hasWorker() {
+        return shards.values().stream()
+                .anyMatch(hosted -> hosted.replica.status().leads());
+    }
+
     /** For how long, in all, the workers here have stood still in the midst of a step. */
     public long waitedMs() {
         return shards.values().stream()

@@ -114,6 +114,20 @@ final class GossipTest {
     }
 
     @Test
+    void aNodeIsNotSlowForWhatItsStartCosts() {
+        NODES.forEach(this::start);
+        for (boolean starting : List.of(true, false)) {
+            NODES.forEach(node -> node(node).describe(new Condition(starting && node == 3, "", List.of())));
+            for (int beat = 0; beat < 25; beat++) {
+                pass(Gossip.BEAT_EVERY_MS);
+                node(1).onAppended(2, 2);
+                node(1).onAppended(3, 300);
+            }
+            assertThat(node(3).isSlow()).isEqualTo(!starting);
+        }
+    }
+
+    @Test
     void nobodyIsSlowWhereAllAreStrained() {
         NODES.forEach(this::start);
         replicate(20, 40, 40, 400);

@@ -5,8 +5,8 @@ import harborwatch.checker.live.Access;
 import harborwatch.checker.live.Officers;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
+import harborwatch.client.UpdateQuery;
 import harborwatch.model.Bbox;
-import harborwatch.picture.updates.UpdateQuery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -34,7 +34,8 @@ final class Audience implements AutoCloseable {
             batch.updates().forEach(updates -> accounts.seen(updates.tracks(), updates.lineage(), seenMs));
         })::close);
         int nodes = access.nodes().size();
-        List<HarborClient> clients = IntStream.range(0, nodes * Math.ceilDiv(officers.size(), nodes * OFFICERS_PER_CLIENT))
+        List<HarborClient> clients = IntStream.range(
+                        0, nodes * Math.ceilDiv(officers.size(), nodes * OFFICERS_PER_CLIENT))
                 .mapToObj(index -> connect(access, index % nodes))
                 .toList();
         for (int officer = 0; officer < officers.size(); officer++) {
@@ -62,7 +63,8 @@ final class Audience implements AutoCloseable {
 
     private void drain(HarborClient client, Bbox box) {
         while (!closed) {
-            try (InputStream view = client.open("/v1/view?format=binary&unconfirmed=true&bbox=" + box.text(), PATIENCE)) {
+            try (InputStream view =
+                    client.open("/v1/view?format=binary&unconfirmed=true&bbox=" + box.text(), PATIENCE)) {
                 view.transferTo(OutputStream.nullOutputStream());
             } catch (IOException nodeIsAway) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +20,8 @@ final class FarLink implements Closeable {
     private static final int MOST_CHUNKS_UNDER_WAY = 1_000;
 
     /** An empty one is the connection's end. */
-    private record Chunk(ByteBuffer bytes, long dueNanos) {}
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Chunk(byte[] bytes, long dueNanos) {}
 
     private interface Task {
         void run() throws IOException, InterruptedException;
@@ -72,13 +72,13 @@ final class FarLink implements Closeable {
             do {
                 chunk = underWay.take();
                 TimeUnit.NANOSECONDS.sleep(chunk.dueNanos - System.nanoTime());
-                to.getOutputStream().write(chunk.bytes.array());
-            } while (chunk.bytes.hasRemaining());
+                to.getOutputStream().write(chunk.bytes);
+            } while (chunk.bytes.length > 0);
         });
     }
 
     private Chunk delayed(byte[] bytes) {
-        return new Chunk(ByteBuffer.wrap(bytes), System.nanoTime() + delayNanos);
+        return new Chunk(bytes, System.nanoTime() + delayNanos);
     }
 
     private static void run(Closeable afterwards, Task task) {

@@ -30,8 +30,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Offers a new cluster a load that was made ahead of time, accounts for every report, and ends with one line of figures. */
-@Command(name = "load.Load", mixinStandardHelpOptions = true, sortOptions = false,
-        description = "Exits with 1 if a report was lost or applied twice, or if the load could not be offered in time.")
+@Command(
+        name = "load.Load",
+        mixinStandardHelpOptions = true,
+        sortOptions = false,
+        description =
+                "Exits with 1 if a report was lost or applied twice, or if the load could not be offered in time.")
 public final class Load implements Callable<Integer> {
     private static final long LEAD_MS = 4_000;
     private static final long DRAIN_MS = 30_000;
@@ -89,8 +93,10 @@ public final class Load implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Preconditions.checkArgument(coasts >= 1 && coasts <= Tape.MOST_COASTS, "--coasts must be from 1 to %s", Tape.MOST_COASTS);
-        Scenario scenario = Scenarios.named(scenarioName, objects).withSeed(seed).withRate(rate);
+        Preconditions.checkArgument(
+                coasts >= 1 && coasts <= Tape.MOST_COASTS, "--coasts must be from 1 to %s", Tape.MOST_COASTS);
+        Scenario scenario =
+                Scenarios.named(scenarioName, objects).withSeed(seed).withRate(rate);
         var tape = new Tape(scenario, warmS + windowS);
         var accounts = new Accounts(tape, coasts);
         // Or the first collections under load would copy the tape, and their pauses count as the cluster's.
@@ -103,7 +109,10 @@ public final class Load implements Callable<Integer> {
             try (var _ = new Audience(access, accounts, boxes(scenario), startMs)) {
                 for (int coast : IntStream.range(0, coasts).toArray()) {
                     Sender sender = access.clientFrom(coast).sender(format);
-                    Thread.ofPlatform().name("coast-" + coast).daemon().start(() -> play(tape, coast, startMs, sender, accounts));
+                    Thread.ofPlatform()
+                            .name("coast-" + coast)
+                            .daemon()
+                            .start(() -> play(tape, coast, startMs, sender, accounts));
                 }
                 costs = conduct(nodes, accounts, startMs);
                 drain(accounts);
@@ -120,7 +129,9 @@ public final class Load implements Callable<Integer> {
 
     private List<Bbox> boxes(Scenario scenario) {
         List<Bbox> onFirst = Officers.boxes(List.of(scenario), officers);
-        return IntStream.range(0, officers).mapToObj(officer -> Tape.on(officer / 10 % coasts, onFirst.get(officer))).toList();
+        return IntStream.range(0, officers)
+                .mapToObj(officer -> Tape.on(officer / 10 % coasts, onFirst.get(officer)))
+                .toList();
     }
 
     /** An open loop: latency counts from when a packet was due, whatever held it up. */
@@ -155,7 +166,10 @@ public final class Load implements Callable<Integer> {
                 }
                 accounts.countScreensUpTo(second * 1000L);
             }
-            return new Costs(usage, (ownCpuMs() - ownCpuBeforeMs) / 1e3 / windowS, nodes.bytesBetweenSites.sum() * 8e-6 / windowS);
+            return new Costs(
+                    usage,
+                    (ownCpuMs() - ownCpuBeforeMs) / 1e3 / windowS,
+                    nodes.bytesBetweenSites.sum() * 8e-6 / windowS);
         }
     }
 
@@ -163,7 +177,8 @@ public final class Load implements Callable<Integer> {
         long deadlineMs = System.currentTimeMillis() + DRAIN_MS;
         do {
             Thread.sleep(1_000);
-        } while (System.currentTimeMillis() < deadlineMs && (unanswered.get() > 0 || accounts.totals(_ -> false).lost() > 0));
+        } while (System.currentTimeMillis() < deadlineMs
+                && (unanswered.get() > 0 || accounts.totals(_ -> false).lost() > 0));
         accounts.countScreensUpTo(Long.MAX_VALUE);
     }
 
@@ -175,21 +190,36 @@ public final class Load implements Callable<Integer> {
             int length = Math.min(ROW_S, warmS + windowS - from);
             IntPredicate seconds = between(from, from + length);
             Accounts.Totals totals = accounts.totals(seconds);
-            System.out.printf(Locale.ROOT, "%6d %9d %10.2f %6.1f %7d %12d%n",
-                    from, totals.saved() / length, unsavedPercent(totals),
+            System.out.printf(
+                    Locale.ROOT,
+                    "%6d %9d %10.2f %6.1f %7d %12d%n",
+                    from,
+                    totals.saved() / length,
+                    unsavedPercent(totals),
                     costs.nodes.cores(from * 1000L, (from + length) * 1000L),
-                    p99(accounts.stream, seconds), p99(screens, seconds));
+                    p99(accounts.stream, seconds),
+                    p99(screens, seconds));
         }
         IntPredicate measured = between(warmS, warmS + windowS);
         Accounts.Totals totals = accounts.totals(measured);
         double cores = costs.nodes.cores(warmS * 1000L, (warmS + windowS) * 1000L);
-        System.out.printf(Locale.ROOT,
+        System.out.printf(
+                Locale.ROOT,
                 "saved/s=%d unsaved=%.2f%% cores=%.2f ns=%.0f p99=%d worst10s=%d screen_p99=%d screen_worst10s=%d"
                         + " site_mbit=%.0f lost=%d phantoms=%d sender_lag=%d own_cores=%.1f%n",
-                totals.saved() / windowS, unsavedPercent(totals), cores, 1e9 * cores * windowS / totals.saved(),
-                p99(accounts.stream, measured), accounts.stream.worstWindowP99(measured),
-                p99(screens, measured), screens.worstWindowP99(measured),
-                costs.siteMbitPerS, totals.lost(), totals.phantoms(), senderLagMs.get(), costs.ownCores);
+                totals.saved() / windowS,
+                unsavedPercent(totals),
+                cores,
+                1e9 * cores * windowS / totals.saved(),
+                p99(accounts.stream, measured),
+                accounts.stream.worstWindowP99(measured),
+                p99(screens, measured),
+                screens.worstWindowP99(measured),
+                costs.siteMbitPerS,
+                totals.lost(),
+                totals.phantoms(),
+                senderLagMs.get(),
+                costs.ownCores);
         return totals.saved() > 0 && totals.lost() + totals.phantoms() == 0 && senderLagMs.get() <= MOST_SENDER_LAG_MS;
     }
 

@@ -68,7 +68,8 @@ final class Nodes implements Closeable {
 
     /** Returns once all are ready. */
     Access found() throws IOException, InterruptedException {
-        var init = new ArrayList<>(List.of(options.launcher, "init", "--data=" + folder, "--base-port=" + options.basePort));
+        var init = new ArrayList<>(
+                List.of(options.launcher, "init", "--data=" + folder, "--base-port=" + options.basePort));
         // A node that has cores of its own must not take the others for its neighbours on one machine.
         init.add("--hosts=" + joined(node -> options.cores.size() > 1 ? "127.0.0." + node : "127.0.0.1"));
         init.add("--zones=" + joined(node -> "site" + siteOf(node)));
@@ -82,7 +83,10 @@ final class Nodes implements Closeable {
             urls.add(URI.create(NodeFile.read(fileOf(node)).self().url()));
             start(node);
         }
-        var access = new Access(urls, Files.readString(folder.resolve("admin.token")).strip(), HarborClient.trusting(folder.resolve("ca.pem")));
+        var access = new Access(
+                urls,
+                Files.readString(folder.resolve("admin.token")).strip(),
+                HarborClient.trusting(folder.resolve("ca.pem")));
         for (int node : all()) {
             awaitReady(access, node);
         }
@@ -139,12 +143,15 @@ final class Nodes implements Closeable {
     }
 
     private void start(int node) throws IOException {
-        var command = new ArrayList<>(List.of(options.launcher, "node", fileOf(node).toString()));
+        var command =
+                new ArrayList<>(List.of(options.launcher, "node", fileOf(node).toString()));
         if (!options.cores.isEmpty()) {
             command.addAll(0, List.of("taskset", "-c", options.cores.get((node - 1) % options.cores.size())));
         }
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
-        processes.put(node, builder.redirectOutput(Redirect.appendTo(logOf(node).toFile())).start());
+        processes.put(
+                node,
+                builder.redirectOutput(Redirect.appendTo(logOf(node).toFile())).start());
     }
 
     private void awaitReady(Access access, int node) throws IOException, InterruptedException {
@@ -162,7 +169,8 @@ final class Nodes implements Closeable {
     }
 
     private static void run(List<String> command) throws IOException, InterruptedException {
-        var builder = new ProcessBuilder(command).redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT);
+        var builder =
+                new ProcessBuilder(command).redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT);
         if (builder.start().waitFor() != 0) {
             throw new IOException(command + " failed");
         }

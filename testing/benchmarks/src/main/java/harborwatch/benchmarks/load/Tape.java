@@ -69,7 +69,8 @@ final class Tape {
     private final Map<String, Sensor> sensors = new LinkedHashMap<>();
 
     Tape(Scenario scenario, int seconds) {
-        new Simulation(scenario, RECORDED_FROM_MS).advanceTo(RECORDED_FROM_MS + seconds * 1000L - 1, this::add, _ -> {});
+        new Simulation(scenario, RECORDED_FROM_MS)
+                .advanceTo(RECORDED_FROM_MS + seconds * 1000L - 1, this::add, _ -> {});
     }
 
     static int slotOf(long seq) {

@@ -93,7 +93,9 @@ public final class Recorder {
 
     public ViewListener newScreen(boolean isWholeCoast) {
         judge.post(judged -> judged.screens().addScreen(isWholeCoast));
-        return new Screen(clock, (changes, bytes, nowMs) -> judge.post(judged -> judged.shown(isWholeCoast, changes, bytes, nowMs)));
+        return new Screen(
+                clock,
+                (changes, bytes, nowMs) -> judge.post(judged -> judged.shown(isWholeCoast, changes, bytes, nowMs)));
     }
 
     /** See {@link Judge#seenSoFar}. */
