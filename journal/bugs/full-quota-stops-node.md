@@ -1,9 +1,13 @@
 # A user's disk quota that runs out stops the node, where a full disk only makes it refuse observations
 
-- State: open
+- State: fixed
 - Kind: stalls
 - Found by: a review of what the code assumes of its dependencies
-- Test: none in the suite, which cannot set a quota; run a node as a user whose quota is under its disk's free space
+- Test: `DiskRoomTest.aQuotaIsASmallerDisk`, `RocksStoreTest.aStoreThatCannotBeWrittenWaitsAndThenHasLostNothing`
 
-`DiskRoom` goes by the free space that the file system states, which leaves out a user's quota. RocksDB resumes by itself only after `ENOSPC`, and takes
-`EDQUOT` for a fatal error. Nothing saved is lost, since the logs hold it. It was found by reading, and has not been run.
+`DiskRoom` went by the free space that the file system states, which leaves out a quota. And RocksDB resumes by itself only after `ENOSPC`, and takes `EDQUOT` for a fatal error.
+
+`DiskSpace` now asks the kernel for the user's and the group's quotas, so history, the logs and `/v1/storage` all see a smaller disk. Not every quota can be read so: NFS, ZFS and Btrfs keep their own, and
+kernels before 5.14 lack the call. So a store also outlasts any failed write. It copies out what it holds only in memory, closes, and opens again once it can write.
+
+No kernel at hand had quotas, so reading one is tested only from a made-up answer.

@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.storage.disk.DiskSpace;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Backups;
@@ -18,7 +19,6 @@ import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.gateway.Router;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +59,7 @@ record DataPath(
         Executor later = CompletableFuture.delayedExecutor(Picture.NEW_NAME_MS, TimeUnit.MILLISECONDS);
         names.watch(identities -> later.execute(() -> shards.onRenamed(identities)));
         // History takes up to 1.4 times its budget, and a disk that it had filled would refuse observations for days.
-        long mostForHistory = Files.getFileStore(config.data()).getTotalSpace() / 5 * 3;
+        long mostForHistory = DiskSpace.at(config.data()).totalBytes() / 5 * 3;
         var retention = new Retention(
                 config.tuning().historyAge(), Math.min(config.tuning().historyBytes(), mostForHistory));
         var history = new History(peers, directory, router::barrier, retention);

@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.storage.disk.DiskSpace;
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
@@ -97,6 +98,7 @@ final class HttpFront implements AutoCloseable {
         NodeConfig.Chart chart = config.chart();
         AlertDesk desk = data.router().alerts();
         listedCalls = new ListedCalls(cluster.controller(), desk);
+        DiskSpace disk = DiskSpace.at(config.data());
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
@@ -108,7 +110,7 @@ final class HttpFront implements AutoCloseable {
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(
-                        cluster.self(), config.data(), data.history(), cluster.controller(), clock, metrics),
+                        cluster.self(), disk::totalBytes, disk::freeBytes, data.history(), cluster.controller(), clock, metrics),
                 new BackupEndpoints(
                         config.clusterId(),
                         ranBefore070,

@@ -1,5 +1,6 @@
 package harborwatch.storage;
 
+import harborwatch.storage.disk.DiskSpace;
 import harborwatch.raft.Eras;
 import harborwatch.raft.LogEnd;
 import harborwatch.raft.Mark;
@@ -77,7 +78,7 @@ public final class LogServer implements Closeable {
     private LogServer(LogLinks links, Settings settings, FileChannel lock, Listener listener) throws IOException {
         this.settings = settings;
         this.lock = lock;
-        DiskRoom room = new DiskRoom(Files.getFileStore(settings.dataFolder));
+        DiskRoom room = new DiskRoom(DiskSpace.at(settings.dataFolder));
         services = new Services(
                 links.self(),
                 new Driver(links, workers, room, listener::canServe),

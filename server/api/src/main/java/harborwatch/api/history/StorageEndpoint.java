@@ -1,5 +1,6 @@
 package harborwatch.api.history;
 
+import java.util.function.LongSupplier;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Replies;
@@ -8,8 +9,6 @@ import harborwatch.control.registry.Registry;
 import harborwatch.history.History;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.File;
-import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,21 +27,24 @@ public final class StorageEndpoint implements Endpoints {
             @Nullable Long lastBackup) {}
 
     private final int node;
-    private final File folder;
+    private final LongSupplier diskBytes;
+    private final LongSupplier diskFreeBytes;
     private final History history;
     private final Registry registry;
     private final InstantSource clock;
 
     public StorageEndpoint(
             int node,
-            Path folder,
+            LongSupplier diskBytes,
+            LongSupplier diskFreeBytes,
             History history,
             Registry registry,
             InstantSource clock,
             PrometheusRegistry metrics) {
         this.clock = clock;
         this.node = node;
-        this.folder = folder.toFile();
+        this.diskBytes = diskBytes;
+        this.diskFreeBytes = diskFreeBytes;
         this.history = history;
         this.registry = registry;
         gauge(metrics, "disk_size_bytes", "Of the disk that holds the data folder.", Storage::diskBytes);
@@ -86,8 +88,8 @@ public final class StorageEndpoint implements Endpoints {
         return new Storage(
                 node,
                 now,
-                folder.getTotalSpace(),
-                folder.getUsableSpace(),
+                diskBytes.getAsLong(),
+                diskFreeBytes.getAsLong(),
                 reach.observationsFrom(),
                 reach.trailsFrom(),
                 reach.observationsLastMs(),

@@ -1,8 +1,6 @@
 package harborwatch.storage.disk;
 
 import harborwatch.raft.Room;
-import java.io.IOException;
-import java.nio.file.FileStore;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,7 +15,7 @@ public final class DiskRoom {
     private static final long LARGEST_RESERVE = 512 << 20;
     private static final Duration MEASURE_EVERY = Duration.ofMillis(50);
 
-    private final FileStore disk;
+    private final DiskSpace disk;
     private final long totalBytes;
     private final long leastReserve;
     private final Map<Integer, Long> checkpointBytes = new HashMap<>();
@@ -25,9 +23,9 @@ public final class DiskRoom {
     private volatile long spare;
     private volatile long staleFromNs = System.nanoTime();
 
-    public DiskRoom(FileStore disk) throws IOException {
+    public DiskRoom(DiskSpace disk) {
         this.disk = disk;
-        totalBytes = disk.getTotalSpace();
+        totalBytes = disk.totalBytes();
         leastReserve = Math.clamp(totalBytes / 16, 1, LARGEST_RESERVE);
         reserve = leastReserve;
     }
@@ -52,14 +50,10 @@ public final class DiskRoom {
         return free < 3 * reserve ? Room.SHORT : Room.AMPLE;
     }
 
-    /** What is free beyond the reserve. A disk that cannot say counts as empty, so that its writes decide. */
+    /** What is free beyond the reserve. */
     public long spareBytes() {
         if (System.nanoTime() - staleFromNs >= 0) {
-            try {
-                spare = disk.getUsableSpace() - reserve;
-            } catch (IOException e) {
-                spare = Long.MAX_VALUE;
-            }
+            spare = disk.freeBytes() - reserve;
             staleFromNs = System.nanoTime() + MEASURE_EVERY.toNanos();
         }
         return spare;

@@ -1,5 +1,7 @@
 package harborwatch.storage.disk;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import harborwatch.stream.log.KeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -66,6 +68,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
         }
     }
 
+    private static final Logger log = LoggerFactory.getLogger(RocksStore.class);
     private static final Cache BLOCKS = new LRUCache(32 << 20);
     /** For all of a node's stores. Past it, the store that writes next is flushed; none is made to wait. */
     static final long MEMTABLE_BYTES = 192 << 20;
@@ -143,7 +146,12 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final Queue<List<byte[]>> seriesToDelete = new ConcurrentLinkedQueue<>();
+    private final Queue<List<byte[]>> deletedSinceFlush = new ConcurrentLinkedQueue<>();
     private @Nullable RocksDB db;
+
+    /** While it is closed for lack of room: see {@link Unflushed}. */
+    private volatile byte @Nullable [] unflushed;
+
     private volatile @Nullable String damage;
     private volatile boolean waitsForRoom = true;
     private volatile boolean outOfRoom;
@@ -310,6 +318,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
         if (Arrays.compareUnsigned(from, to) < 0) {
             write(db -> {
                 db.deleteRange(UNLOGGED, from, to);
+                deletedSinceFlush.add(List.of(from, to));
                 return db;
             });
         }
@@ -319,6 +328,9 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private void write(Use<RocksDB> write) {
         while (true) {
             try {
+                if (unflushed != null && damage == null) {
+                    reopen();
+                }
                 use(write);
                 writes.incrementAndGet();
                 outOfRoom = false;
@@ -328,15 +340,62 @@ public final class RocksStore implements KeyValueStore, Closeable {
                 // The copy that replaces this store will hold the write.
                 return;
             } catch (IOException e) {
-                boolean full = e.getCause() instanceof RocksDBException cause
-                        && cause.getStatus() != null
-                        && cause.getStatus().getSubCode() == Status.SubCode.NoSpace;
-                if (!full || !waitsForRoom) {
+                if (!waitsForRoom || !mayPass(e)) {
                     throw new UncheckedIOException(e);
                 }
                 outOfRoom = true;
                 LockSupport.parkNanos(RETRY_WHEN_FULL.toNanos());
             }
+        }
+    }
+
+    /** RocksDB resumes by itself only after ENOSPC. It gives up at any other error, such as a quota's, and is then closed. */
+    private boolean mayPass(IOException failure) {
+        if (!(failure.getCause() instanceof RocksDBException cause)
+                || cause.getStatus() == null
+                || cause.getStatus().getCode() != Status.Code.IOError) {
+            return unflushed != null;
+        }
+        lifetime.writeLock().lock();
+        try {
+            if (db != null && cause.getStatus().getSubCode() != Status.SubCode.NoSpace) {
+                log.warn("the store cannot be written, and waits folder={} cause=\"{}\"", folder, cause.getMessage());
+                unflushed = Unflushed.of(db, families.subList(0, PROOF), deletedSinceFlush);
+                closeDatabase();
+            }
+            return true;
+        } catch (RocksDBException unreadable) {
+            failure.addSuppressed(unreadable);
+            return false;
+        } finally {
+            lifetime.writeLock().unlock();
+        }
+    }
+
+    /** No reader finds it open without what it held. */
+    private void reopen() throws IOException {
+        lifetime.writeLock().lock();
+        try {
+            byte[] held = unflushed;
+            if (held != null) {
+                long count = writes.get();
+                try (var batch = new WriteBatch(held)) {
+                    openToWrite(false);
+                    use(db -> {
+                        db.write(UNLOGGED, batch);
+                        return db;
+                    });
+                    unflushed = null;
+                } catch (IOException e) {
+                    damage = e instanceof DamageException ? e.getMessage() : damage;
+                    closeDatabase();
+                    throw e;
+                } finally {
+                    writes.accumulateAndGet(count, Math::max);
+                }
+            }
+        } finally {
+            lifetime.writeLock().unlock();
         }
     }
 
@@ -402,6 +461,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
         synchronized (flushing) {
             use(db -> {
                 List<List<byte[]>> ranges = List.copyOf(seriesToDelete);
+                List<List<byte[]>> deleted = List.copyOf(deletedSinceFlush);
                 long covered = writes.get();
                 if (covered > provenWrites) {
                     db.flush(WAIT, families.subList(0, PROOF));
@@ -412,6 +472,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
                             ByteBuffer.allocate(Long.BYTES).putLong(covered).array());
                     db.flush(WAIT, families.get(PROOF));
                     provenWrites = covered;
+                    deleted.forEach(deletedSinceFlush::remove);
                 }
                 for (List<byte[]> range : ranges) {
                     db.deleteFilesInRanges(families.get(SERIES), range, false);
@@ -459,14 +520,20 @@ public final class RocksStore implements KeyValueStore, Closeable {
     public void close() {
         lifetime.writeLock().lock();
         try {
-            if (db != null) {
-                families.clear();
-                seriesToDelete.clear();
-                db.close();
-                db = null;
-            }
+            seriesToDelete.clear();
+            deletedSinceFlush.clear();
+            unflushed = null;
+            closeDatabase();
         } finally {
             lifetime.writeLock().unlock();
+        }
+    }
+
+    private void closeDatabase() {
+        if (db != null) {
+            families.clear();
+            db.close();
+            db = null;
         }
     }
 

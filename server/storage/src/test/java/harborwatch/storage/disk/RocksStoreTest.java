@@ -1,5 +1,7 @@
 package harborwatch.storage.disk;
 
+import java.time.Duration;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,6 +195,41 @@ final class RocksStoreTest {
             } catch (DamageException e) {
                 assertThat(tables(copy)).hasSameSizeAs(tables(sound));
             }
+        }
+    }
+
+    /** RocksDB treats a folder that is gone as it does a quota that is used up. */
+    @Test
+    void aStoreThatCannotBeWrittenWaitsAndThenHasLostNothing(@TempDir Path root) throws Exception {
+        Path real = Files.createDirectory(root.resolve("real"));
+        Path folder = Files.createSymbolicLink(root.resolve("store"), real);
+        long writes;
+        try (var store = new RocksStore(folder)) {
+            store.create();
+            IntStream.range(0, 4).forEach(era -> store.put(key(era), new byte[1]));
+            store.flush();
+            store.put(key(4), new byte[1]);
+            store.deleteRange(key(1), key(5));
+            store.put(key(2), new byte[1]);
+            store.series().put(key(7), new byte[1]);
+
+            Files.move(real, root.resolve("away"));
+            assertThatThrownBy(store::flush).isInstanceOf(IOException.class);
+            Thread writer = Thread.ofPlatform().start(() -> store.put(key(6), new byte[1]));
+            assertThat(writer.join(Duration.ofSeconds(1))).isFalse();
+            Files.move(root.resolve("away"), real);
+            writer.join();
+
+            assertThat(store.isOutOfRoom()).isFalse();
+            writes = store.writes();
+            store.flush();
+        }
+        try (var store = new RocksStore(folder)) {
+            store.open(writes);
+            var keys = new ArrayList<byte[]>();
+            store.scan(key(0), key(ERAS), (key, _) -> keys.add(key));
+            store.series().scan(key(0), key(ERAS), (key, _) -> keys.add(key));
+            assertThat(keys).containsExactly(key(0), key(2), key(6), key(7));
         }
     }
 
