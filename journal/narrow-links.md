@@ -62,6 +62,27 @@ What needs to be apart is what was not admitted: reports on their way to a worke
 
 **Moves.** Pacing them by their receipts would also have slowed the relief of a worker that is short of CPU, so they go by whether the links are full.
 
+## Moves on full links
+
+With 15% to spare on average, and a careless controller that moves a cell every 400 ms, one seed of `NarrowLinkTest` had a p99 of 4.0 s. **The wrong guess** was that the tracker's larger notes had broken it.
+The other seeds had 1.0 to 2.6 s, so it had only ever passed by a little. We listed each late report with the times at which it was admitted, applied and seen. The latest had been *admitted* after 3.2 to 3.8 s:
+they had waited at a cell's old owner, and the new one, which had no queue, took them at any age.
+
+A harsher case then showed two more causes. It has 77% of the bandwidth, steps that take four times as long, and moves throughout. Each row has the steps above it too, and gives p99 in seconds and the share saved, for seed 1.
+
+| step | 15% to spare | the harsher case |
+| --- | --- | --- |
+| 0.10.0 | 4.0, 96% | |
+| On full links a report waits for at most 1.7 s, less its commit. A move begins with 4,000 ids, not 25,000. | 2.0, 95% | 3.6, 54% |
+| A move stands still in a step that finds reports waiting | 2.1, 98% | 3.9, 61% |
+| Links count as full also while the leader waits for one full link, and the other is busy | 2.0, 99% | 3.1, 63% |
+| A move stands still for 2 s after such a step | **1.4, 99.6%** | **1.8, 84%** |
+
+The third step matters because a leader that waits for its worse link leaves the better one with room. The links then did not count as full, so summaries and moves began again, and the follower fell too far behind to be waited for.
+The fourth matters because a step that has refused its overdue rows finds an empty queue. A move that has stood still for a minute is dropped.
+
+A node that is paused for 5 s, and not killed, had been left out of the test, since p99 was 4.0 s. That was the simulated sensors, which waited 5 s for a frozen node. With the Java client's limit of 1 s it is 0.9 s.
+
 ## What is left
 
 - A gateway bounds what it passes on by sender, and not by link. A client that sends to any node was not measured on narrow links.

@@ -1,10 +1,9 @@
 # Moving many cells over links that have only 15% to spare delays reports by over 3 s
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: its test
-- Test: `NarrowLinkTest.movingCellsDoesNotTipThemOver`
+- Test: `NarrowLinkTest.movingCellsDoesNotTipThemOver`, `AllowanceTest.onFullLinksARowLeavesTimeToCrossThemTwiceMore`
 
-In the simulation, the p99 of the first 10 s is 4.0 s. The links do not collapse, and all is in time again once they are widened.
-
-The test passed when the byte windows were built, and fails since later changes to the tracker and the gateway. Which of them did it has not been traced. A track's notes make a moved cell larger, which may be the cause.
+In the simulation, the p99 of the first 10 s was 4.0 s. A report could wait for 2.6 s at its cell's old owner, and was then sent on to the new one, which had no queue and so took it at any age.
+And a move's bytes went ahead of the reports'. Now a report waits less on full links, and moves stand still while any does. [The journal](../narrow-links.md#moves-on-full-links) has each step.

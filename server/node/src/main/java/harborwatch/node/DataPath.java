@@ -1,6 +1,5 @@
 package harborwatch.node;
 
-import harborwatch.storage.disk.DiskSpace;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Backups;
@@ -15,6 +14,7 @@ import harborwatch.node.hosting.StreamNetwork;
 import harborwatch.picture.Picture;
 import harborwatch.picture.alerts.AlertPicture;
 import harborwatch.picture.port.PictureContext;
+import harborwatch.storage.disk.DiskSpace;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.gateway.Router;

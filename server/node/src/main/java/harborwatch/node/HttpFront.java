@@ -1,6 +1,5 @@
 package harborwatch.node;
 
-import harborwatch.storage.disk.DiskSpace;
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
@@ -40,6 +39,7 @@ import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
+import harborwatch.storage.disk.DiskSpace;
 import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.stream.message.Message.Submit;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -110,7 +110,13 @@ final class HttpFront implements AutoCloseable {
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(
-                        cluster.self(), disk::totalBytes, disk::freeBytes, data.history(), cluster.controller(), clock, metrics),
+                        cluster.self(),
+                        disk::totalBytes,
+                        disk::freeBytes,
+                        data.history(),
+                        cluster.controller(),
+                        clock,
+                        metrics),
                 new BackupEndpoints(
                         config.clusterId(),
                         ranBefore070,

@@ -52,12 +52,20 @@ final class Headroom {
         return majority == 1 ? onDisks : Math.min(onDisks, onLinks(majority - 1, nowMs));
     }
 
-    /** Whether no majority is reached without a link that is full. */
+    /** Whether a link is full, and no majority is reached without one that is full or nearly so. */
     boolean areLinksFull(int majority, long nowMs) {
-        long roomy = followers.stream()
-                .filter(follower -> follower.isVoter() && follower.isStreaming() && !follower.window.wasFull(nowMs))
-                .count();
-        return 1 + roomy < majority;
+        int roomy = 1;
+        int unfilled = 1;
+        boolean isAnyFull = false;
+        for (Replication follower : followers) {
+            if (follower.isVoter() && follower.isStreaming()) {
+                boolean isFull = follower.window.wasFull(nowMs);
+                isAnyFull |= isFull;
+                unfilled += isFull ? 0 : 1;
+                roomy += isFull || follower.window.wasBusy(nowMs) ? 0 : 1;
+            }
+        }
+        return (isAnyFull ? roomy : unfilled) < majority;
     }
 
     private long onLinks(int needed, long nowMs) {
@@ -71,12 +79,13 @@ final class Headroom {
         Replication last = bestFirst.get(needed - 1);
         // With two records under way, the link does not idle while the next is made.
         long room = Math.min(last.roomBytes(), last.window.bytes() / 2);
-        boolean areFull = areLinksFull(needed + 1, nowMs);
+        if (!areLinksFull(needed + 1, nowMs)) {
+            return room;
+        }
         for (Replication other : bestFirst.subList(needed, bestFirst.size())) {
-            boolean isNear = other.matched() >= newestOldIndex;
-            if (isNear && (areFull || (last.window.isBusy() && other.window.wasFull(nowMs)))) {
+            if (other.matched() >= newestOldIndex) {
                 room = Math.min(room, other.roomBytes() + other.window.bytes() / 2);
-            } else if (areFull && Math.floorMod(nowMs, REST_EVERY_MS) < REST_MS) {
+            } else if (Math.floorMod(nowMs, REST_EVERY_MS) < REST_MS) {
                 room = Math.min(room, 0);
             }
         }

@@ -22,6 +22,7 @@ final class SendWindow {
     private static final long UNKNOWN = Long.MAX_VALUE;
     private static final long GUESSED_BEST_MS = 50;
     private static final int LOOKS_REMEMBERED = 8;
+    private static final long BUSY_FOR_MS = 1_000;
     private static final long FULL_FOR_MS = 5_000;
 
     private record Sent(long lastIndex, long bytes, long atMs, long confirmedBefore) {}
@@ -33,6 +34,7 @@ final class SendWindow {
     private long carriedBytes = FIRST_BYTES;
     private long bestMs = UNKNOWN;
     private double busyShare;
+    private long busyUntilMs = Long.MIN_VALUE;
     private long fullUntilMs = Long.MIN_VALUE;
 
     SendWindow(long queueMs) {
@@ -67,7 +69,12 @@ final class SendWindow {
         busyShare += ((isCarrying ? 1 : 0) - busyShare) / LOOKS_REMEMBERED;
     }
 
-    boolean isBusy() {
+    /** A link whose leader waits for another is idle at times, though it could not carry much more. */
+    boolean wasBusy(long nowMs) {
+        return nowMs < busyUntilMs;
+    }
+
+    private boolean isBusy() {
         return busyShare >= 0.5;
     }
 
@@ -90,6 +97,7 @@ final class SendWindow {
 
     private void learn(long bytes, long tookMs, long nowMs) {
         boolean isBusy = isBusy();
+        busyUntilMs = isBusy ? nowMs + BUSY_FOR_MS : busyUntilMs;
         if (tookMs < bestMs && !(isBusy && bestMs == UNKNOWN)) {
             bestMs = Math.min(tookMs, LONGEST_BEST_MS);
         } else if (!isBusy && tookMs > budgetMs() && carriedBytes <= 2 * LEAST_BYTES) {

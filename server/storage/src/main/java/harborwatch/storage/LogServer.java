@@ -1,6 +1,5 @@
 package harborwatch.storage;
 
-import harborwatch.storage.disk.DiskSpace;
 import harborwatch.raft.Eras;
 import harborwatch.raft.LogEnd;
 import harborwatch.raft.Mark;
@@ -8,6 +7,7 @@ import harborwatch.raft.Progress;
 import harborwatch.raft.Room;
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskRoom;
+import harborwatch.storage.disk.DiskSpace;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.MarkFolder;
 import harborwatch.storage.disk.ProgressMark;

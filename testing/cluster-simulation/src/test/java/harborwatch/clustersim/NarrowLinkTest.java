@@ -3,7 +3,6 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.stream.cluster.Directory.Leader;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -35,7 +34,6 @@ class NarrowLinkTest {
     }
 
     @Test
-    @KnownBug("cell-moves-on-narrow-links-are-late")
     void movingCellsDoesNotTipThemOver() {
         int movesBefore = sites.cluster.record.cellMoves();
         sites.narrowTo(1.15);
@@ -49,10 +47,36 @@ class NarrowLinkTest {
     }
 
     @Test
+    void norDoEndlessMovesWhileLinksAndCoresAreBothShort() {
+        sites.narrowTo(0.77);
+        sites.cluster.hosts.forEach(host -> host.slowdown = 4);
+        Faults moves = Faults.onlyCellMoves(sites.cluster);
+        sites.cluster.scheduler.after(NARROW_MS, () -> {
+            moves.endAll();
+            sites.cluster.hosts.forEach(host -> host.slowdown = 1);
+        });
+
+        holdAndRecover();
+
+        assertInTimeAt(0.85 * 0.77, 1, 2, 3);
+    }
+
+    @Test
     void aNodeThatCatchesUpOverThemDoesNotTipThemOver() {
         sites.narrowTo(1.5);
         sites.cluster.host(3).kill();
         sites.cluster.scheduler.after(5_000, () -> sites.restart(3));
+
+        holdAndRecover();
+
+        assertInTimeAt(0.85 * 0.77, 1, 2);
+    }
+
+    @Test
+    void norDoesOneThatWakesFromAPause() {
+        sites.narrowTo(1.5);
+        sites.cluster.host(3).pause();
+        sites.cluster.scheduler.after(5_000, sites.cluster.host(3)::resume);
 
         holdAndRecover();
 

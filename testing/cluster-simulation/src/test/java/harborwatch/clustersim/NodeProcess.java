@@ -214,6 +214,10 @@ final class NodeProcess implements Directory, LocalShards {
         paused = true;
     }
 
+    boolean isPaused() {
+        return paused;
+    }
+
     void resume() {
         paused = false;
         List<Runnable> held = List.copyOf(heldByPause);

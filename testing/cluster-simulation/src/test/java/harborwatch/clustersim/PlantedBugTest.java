@@ -109,6 +109,12 @@ class PlantedBugTest {
                     "return true;",
                     "STAYS_LIVE"),
             new Bug(
+                    "a track that has just come is sent on",
+                    "tracking/edges/Edges.java",
+                    "changes.merge(track, twin);",
+                    "changes.merge(track, twin); } else { release(track, territory.self() ^ 1, 0);",
+                    "SETTLES"),
+            new Bug(
                     "no fence",
                     "stream/commit/Commit.java",
                     "epoch != term || sequence != previous.sequence() + 1",

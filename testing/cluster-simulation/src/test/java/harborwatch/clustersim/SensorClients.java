@@ -17,12 +17,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the simulator's reports to random nodes, resends as the interface says to, and judges each answer. */
 final class SensorClients {
     private static final long SEND_EVERY_MS = 100;
     private static final long PROMISED_MS = 3_000;
     private static final long PATIENCE_MS = 5_000;
+    /** The longest that the Java client waits for a node that says nothing at all. */
+    private static final long SILENCE_MS = 1_000;
+
     private static final long CLOCK_ERROR_MS = 1_000;
 
     /** Where reports have fallen. */
@@ -30,6 +34,9 @@ final class SensorClients {
 
     /** Whether the load can be more than the cluster takes. */
     boolean mayOverload;
+
+    /** Whether batches that a frozen node holds are sent again early, as the Java client does. */
+    boolean leavesFrozenNodes;
 
     double needlessResendShare = 0.3;
 
@@ -42,6 +49,7 @@ final class SensorClients {
     private Predicate<Host> mustAnswer = _ -> false;
     private final Set<ObservationId> neverAgain = new HashSet<>();
     private boolean sending = true;
+    private @Nullable NodeProcess silent;
     private final List<Observations> batches = new ArrayList<>();
     private final Set<Attempt> open = new HashSet<>();
 
@@ -156,7 +164,7 @@ final class SensorClients {
     void send(Observations batch) {
         var attempt = new Attempt(batch);
         open.add(attempt);
-        Host host = cluster.anyHost();
+        Host host = pickHost();
         if (mustAnswer.test(host)) {
             cluster.scheduler.after(
                     PROMISED_MS, () -> require(attempt.over, Promise.STAYS_LIVE, "node %d gave no answer", host.node));
@@ -172,6 +180,19 @@ final class SensorClients {
             });
         }
         cluster.scheduler.after(process == null ? 50 : PATIENCE_MS, attempt::resendIfUnanswered);
+        if (leavesFrozenNodes && process != null) {
+            cluster.scheduler.after(SILENCE_MS, () -> {
+                if (process.isPaused()) {
+                    silent = process;
+                    attempt.resendIfUnanswered();
+                }
+            });
+        }
+    }
+
+    private Host pickHost() {
+        Host host = cluster.anyHost();
+        return silent != null && silent.isPaused() && silent.node == host.node ? pickHost() : host;
     }
 
     private final class Attempt {

@@ -1,6 +1,5 @@
 package harborwatch.api.history;
 
-import java.util.function.LongSupplier;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Replies;
@@ -10,6 +9,7 @@ import harborwatch.history.History;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.InstantSource;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 

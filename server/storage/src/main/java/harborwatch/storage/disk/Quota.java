@@ -55,9 +55,8 @@ record Quota(long limitBytes, long usedBytes) {
 
     /** A {@code struct dqblk} begins with the hard and the soft limit in KiB, or 0 for none, and the bytes in use. A soft limit hardens in time. */
     static Quota of(long... dqblk) {
-        long limitKib = LongStream.of(dqblk[0], dqblk[1])
-                .filter(limit -> limit > 0)
-                .reduce(Long.MAX_VALUE >> 10, Math::min);
+        long limitKib =
+                LongStream.of(dqblk[0], dqblk[1]).filter(limit -> limit > 0).reduce(Long.MAX_VALUE >> 10, Math::min);
         return new Quota(limitKib << 10, dqblk[2]);
     }
 

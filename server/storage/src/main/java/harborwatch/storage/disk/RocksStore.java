@@ -1,7 +1,5 @@
 package harborwatch.storage.disk;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import harborwatch.stream.log.KeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -47,6 +45,8 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica's RocksDB. It has no write-ahead log: each checkpoint flushes it, and the replicated log has the rest.

@@ -22,6 +22,8 @@ final class CellMove {
     private static final int MOST_PASSES = 3;
 
     private static final long GIVE_UP_AFTER_MS = 10_000;
+    /** The newest ids pile up meanwhile. */
+    private static final long LONGEST_HOLD_MS = 60_000;
 
     final CellSet cells;
     final int receiver;
@@ -53,8 +55,8 @@ final class CellMove {
         ids.groupsIn(this::touches).forEach(group -> newestCount += newestIds.addGroup(ids, group));
     }
 
-    boolean isOverdue(long nowMs) {
-        return nowMs - progressAtMs > GIVE_UP_AFTER_MS;
+    boolean isOverdue(TransferSender outgoing, long nowMs) {
+        return nowMs - progressAtMs > (awaitsReceipt(outgoing) ? GIVE_UP_AFTER_MS : LONGEST_HOLD_MS);
     }
 
     boolean awaitsReceipt(TransferSender outgoing) {

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /**
  * A worker's moves that are under way. A large one goes in slices, so that no record is held up for long. All of them share a
- * window of ids, which doubles with each receipt unless the links are full. They then take longer, and not more of the links.
+ * window of ids, which doubles with each receipt unless the links are full. They then take longer, and stand still while reports wait.
  */
 final class CellMoves {
     private static final int MAX_MOVES = 128;
@@ -22,8 +22,8 @@ final class CellMoves {
     private static final int TRACKS_PER_MS = 5;
 
     private static final int CHUNK_BYTES_PER_RECORD = 200_000;
-    /** About 200 KB. */
-    private static final int LEAST_WINDOW_IDS = 25_000;
+    /** About 40 KB, since links that are nearly full show it only once a move has begun. */
+    private static final int LEAST_WINDOW_IDS = 4_000;
 
     private static final int MOST_WINDOW_IDS = 400_000;
     /** About a kilometre. */
@@ -81,8 +81,8 @@ final class CellMoves {
         for (Iterator<CellMove> each = moves.iterator(); each.hasNext(); ) {
             CellMove move = each.next();
             move.noteSaved(record.savedIds);
-            boolean isReady = !move.awaitsReceipt(outgoing);
-            if (!isReady && move.isOverdue(nowMs)) {
+            boolean isReady = !move.awaitsReceipt(outgoing) && !record.holdsMovesBack;
+            if (!isReady && move.isOverdue(outgoing, nowMs)) {
                 each.remove();
             } else if (isReady && move.hasChunks(windowIds)) {
                 if (freeIds > 0 && chunkBytes < CHUNK_BYTES_PER_RECORD) {

@@ -52,6 +52,8 @@ final class Intake {
     // The longest delays over the whole path. A burst that ends by itself may use most of the 3 s that are promised.
     private static final long LONGEST_MS = 2_600;
     private static final long LONGEST_STRAINED_MS = 1_200;
+    /** A row whose cell has moved, or whose track is a neighbour's, waits in the links' queues twice more. */
+    private static final long LONGEST_ON_FULL_LINKS_MS = 1_700;
     /** A growing wait is judged by what it will be so much later. Stale rows give up by that, so a flush costs no live report. */
     private static final long FORESIGHT_MS = 700;
     /** A longer step, or gap between steps, was a pause of the process or the log, which says nothing of capacity. */
@@ -119,6 +121,7 @@ final class Intake {
     private List<Slice> stepSlices = List.of();
     private int takenRows;
     private int allowedRows = Integer.MAX_VALUE;
+    private long allowedMs = Long.MAX_VALUE;
     private final SlowStart freshRows = new SlowStart();
     private final BirthRation ration = new BirthRation();
     /** For how long every step has left rows behind. */
@@ -187,8 +190,9 @@ final class Intake {
     }
 
     /** From now on a step saves at most so many rows, besides distress. The others wait, and are refused when their time is up. */
-    void allow(int mostRows) {
+    void allow(int mostRows, boolean areLinksFull) {
         allowedRows = mostRows;
+        allowedMs = areLinksFull ? LONGEST_ON_FULL_LINKS_MS : Long.MAX_VALUE;
     }
 
     Stream<Batch> waiting() {
@@ -218,7 +222,9 @@ final class Intake {
         freshRows.beginStep(nowMs < warmAtMs, nowMs);
         long longestWaitMs = !hasRoom
                 ? -1
-                : Math.min(longestMs - pathMs, slowStepMs == 0 ? Long.MAX_VALUE : LONGEST_MS - 2 * slowStepMs);
+                : Math.min(
+                        Math.min(longestMs, allowedMs) - pathMs,
+                        slowStepMs == 0 ? Long.MAX_VALUE : LONGEST_MS - 2 * slowStepMs);
         while (!urgent.isEmpty() && stepWork < MOST_STEP_ROWS / 4) {
             Batch batch = urgent.remove();
             batch.next = batch.rows();

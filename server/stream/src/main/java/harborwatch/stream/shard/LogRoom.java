@@ -12,7 +12,10 @@ final class LogRoom {
     /** A move crosses the links three times, and takes its bytes from reports. */
     private static final long MOVE_ON_FULL_LINKS_EVERY_MS = 10_000;
 
+    private static final long SHORT_FOR_MS = 2_000;
+
     private final ReplicatedLog log;
+    private long shortUntilMs = Long.MIN_VALUE;
     private long movedAtMs = Long.MIN_VALUE / 2;
 
     // These fade.
@@ -33,6 +36,15 @@ final class LogRoom {
         boolean allows = nowMs - movedAtMs >= MOVE_ON_FULL_LINKS_EVERY_MS || !log.areLinksFull();
         movedAtMs = allows ? nowMs : movedAtMs;
         return allows;
+    }
+
+    void onRowsLeftOut(long nowMs) {
+        shortUntilMs = log.areLinksFull() ? nowMs + SHORT_FOR_MS : shortUntilMs;
+    }
+
+    /** Whether reports have lately had to wait for full links. */
+    boolean wasShort(long nowMs) {
+        return nowMs < shortUntilMs;
     }
 
     void onAppended(int recordBytes, int savedRows) {

@@ -64,6 +64,9 @@ final class Pending {
     /** What can wait, or be left out, should. */
     boolean meetsFullLinks;
 
+    /** Reports are waiting for those links, so a move's bytes would be taken from theirs. */
+    boolean holdsMovesBack;
+
     ByteBuffer summaryPiece = ByteBuffer.allocate(0);
 
     @Nullable

@@ -332,6 +332,7 @@ final class Worker {
                 recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
         record.restored = restored;
         record.meetsFullLinks = log.areLinksFull();
+        record.holdsMovesBack = room.wasShort(lastRecordAtMs);
         if (record.meetsFullLinks) {
             summaries.drop();
         }
@@ -376,8 +377,11 @@ final class Worker {
         }
         long lagMs = publishingLagMs();
         boolean isHopeless = lagMs > HOPELESS_PUBLISHING_LAG_MS;
-        queue.allow(room.rows());
+        queue.allow(room.rows(), log.areLinksFull());
         List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
+        if (queue.isStrained() || !queue.isEmpty()) {
+            room.onRowsLeftOut(context.monotonicMs());
+        }
         excess.onStep(queue.takenRows(), context.directory().readersLagMs(), context.monotonicMs());
         return slices;
     }

@@ -22,7 +22,7 @@ class AllowanceTest {
 
     @Test
     void aStepSavesNoMoreThanIsAllowedAndTheRestIsRefusedInTime() {
-        intake.allow(10);
+        intake.allow(10, false);
         for (long nowMs = 0; nowMs < 10_000; nowMs += 100) {
             add(100, Identity.NONE, nowMs);
             step(nowMs);
@@ -34,8 +34,19 @@ class AllowanceTest {
     }
 
     @Test
+    void onFullLinksARowLeavesTimeToCrossThemTwiceMore() {
+        intake.allow(10, true);
+        for (long nowMs = 0; nowMs < 3_000; nowMs += 100) {
+            add(100, Identity.NONE, nowMs);
+            step(nowMs);
+            long stepAtMs = nowMs;
+            assertThat(intake.waiting()).allMatch(batch -> stepAtMs - batch.arrivedAtMs <= 1_700);
+        }
+    }
+
+    @Test
     void distressNeedsNoAllowance() {
-        intake.allow(0);
+        intake.allow(0, false);
         add(100, Identity.NONE, 0);
         add(1, Identity.mmsi(970_000_001), 0);
         step(0);
