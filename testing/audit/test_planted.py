@@ -192,6 +192,11 @@ def rename(record: Record, name: str | None, callsign: str | None = "SVQ", at: f
     record.labels.add(Label("snapshot", at, at + 0.1, SHIP, name, callsign))
 
 
+def name_early(record: Record, read: str, name: str) -> None:
+    rename(record, "THETIS")
+    record.labels.add(Label(read, 0.1, 0.2, SHIP, name, None))
+
+
 def search(record: Record, query: str, *changes: Json, at: float = 20.5, **reply: object) -> None:
     line = {"track": "a", "version": 21, "status": "live", "identity": SHIP, "name": "THETIS"}
     rename(record, "THETIS")
@@ -331,6 +336,8 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "old name shown": lambda r: rename(r, "ARGO"),
     "name lost": lambda r: rename(r, "THETIS", callsign=None),
     "name invented": lambda r: rename(r, "THETIS", at=5),
+    "name invented, a first one too early": lambda r: name_early(r, "snapshot", "ARGO"),
+    "name invented, a second one too early in playback": lambda r: name_early(r, "playback", "THETIS"),
     "not found": lambda r: search(r, "2400"),
     "not found, by name": lambda r: search(r, "heti"),
     "not found, by id": lambda r: search(r, "a"),
@@ -373,6 +380,7 @@ SOUND: dict[str, Callable[[Record], object]] = {
     "a new name": lambda r: rename(r, "THETIS"),
     "an old name, if the new one got no answer": lambda r: rename(r, "ARGO", saved=False),
     "a new name that got no answer": lambda r: rename(r, "THETIS", saved=False),
+    "a first name in a playback of the time before": lambda r: name_early(r, "playback", "ARGO"),
     "a search": lambda r: search(r, "heti", {}),
     "a search for an old name": lambda r: search(r, "argo"),
     "a search that says that it lacks a shard": lambda r: search(r, SHIP, missing_shards=[0]),

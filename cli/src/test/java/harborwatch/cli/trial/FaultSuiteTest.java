@@ -27,13 +27,16 @@ class FaultSuiteTest {
     @ParameterizedTest
     @CsvSource({"KILL, JSON", "KILL_ALL, BINARY", "PAUSE_1S, BINARY", "OLD_DISK_PEER_DOWN, BINARY"})
     void aFaultCostsTimeButNoRightAnswer(FaultCase faultCase, Format format, @TempDir Path folder) throws Exception {
+        playSmall(new FaultsCommand(), faultCase, format, folder);
+    }
+
+    static void playSmall(FaultsCommand command, FaultCase faultCase, Format format, Path folder) throws Exception {
         Scenario coast = Scenarios.named("tessaly", 300);
         var audience = new Audience(format, Scrutiny.FULL, Trial.harborOf(coast), List.of());
         var plan = new Plan(List.of(coast), audience, false, ReadBack.USUAL_LIMIT, 3, 2, 0, 0, FreePorts.base());
         var diary = new StringBuilder();
 
-        Report report = new FaultSuite(
-                        plan, new FaultsCommand(), line -> diary.append(line).append('\n'))
+        Report report = new FaultSuite(plan, command, line -> diary.append(line).append('\n'))
                 .run(faultCase, folder)
                 .report();
 

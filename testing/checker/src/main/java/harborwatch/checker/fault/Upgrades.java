@@ -18,6 +18,7 @@ final class Upgrades {
 
     static void amidKills(Stage stage) throws IOException, InterruptedException {
         replace(stage, 1, false);
+        replace(stage, 1, true);
         for (int node : stage.rig.nodes()) {
             stage.kill(List.of(node));
             stage.rig.setRelease(node, false);
