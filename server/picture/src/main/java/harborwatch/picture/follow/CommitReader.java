@@ -89,7 +89,7 @@ public final class CommitReader {
                 && tail.hasDropped(fetchedSequence() + 1)
                 && feeds.loop().nowMs() >= fetchAtMs) {
             fetchAtMs = Long.MAX_VALUE;
-            fetch(feeds.sources(shard), 0, 0);
+            fetch(feeds.logs(shard), 0, 0);
         }
         return fetched.isEmpty() ? tail.at(position.sequence() + 1) : fetched.getFirst();
     }
