@@ -21,7 +21,7 @@ If that commit's shard has no quorum, the choice is between hiding a live shard'
 1. Giving up on an earlier version after a fixed 1.5 s. One cut-off replica was enough to skip versions of a healthy shard, and each held change waited anew. It now gives up only when a barrier on that shard has had no answer for 2.5 s.
 2. Dropping a floor once the cursor passed the version before. A still older one could be waiting on a third shard; 4 of 900 runs showed a version going back. A floor now goes only when the cursor has passed a barrier on every shard.
 3. Taking a list's cursor to be closed. A copy runs on past its barrier, so the list can have a version whose forerunner the cursor does not cover. Such alerts start with a floor.
-4. Giving a returning shard's own table to a stream that began without it. An alert that was between two shards was in neither. The stream now repeats the whole list then.
+4. Giving a returning shard's own table to a stream that began without it. An alert that was between two shards was in neither. The stream then repeated the whole list, until it [learnt what its client lacks](joining-a-stream.md#alerts).
 
 After these, 600 seeds of each of the three scenes pass. `AlertPictureTest` runs 12, or more with `-Dseeds=`.
 

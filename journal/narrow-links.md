@@ -43,7 +43,7 @@ More than 77% is saved because summaries are left out, and because the need was 
 The third run of `faults narrow-links`, with both causes mended, passed: 91% was saved at a p99 of 2.3 s, but a reader that stayed with one node had 4.8 s.
 
 In one run each, the p99 through a freeze was 1.0 s in both builds, and through a kill 0.4 s. A second kill of this build had 0.9 s in the second of the takeover. Ten seconds later, as the node
-returned, every reader stalled for 3 s, with no election. That is not explained, and the machine was overloaded.
+returned, every reader stalled for 3 s, with no election. The machine was overloaded, and [its disk is the likely cause](bugs/readers-stall-as-a-node-returns.md).
 
 ## The design
 

@@ -1,12 +1,10 @@
 # A stream of alerts that began while a shard was missing gives some versions twice
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: a review of the documents
-- Test: `AlertPictureTest.aStreamThatBeginsWithoutAShardGivesNoVersionTwice`
+- Test: `AlertPictureTest.aStreamThatBeginsWithoutAShardGivesNoVersionTwice`, `AlertPictureTest.shardsThatReturnOneByOneBringWhatTheListLackedAndNothingElse`
 
-The stream should give every version once. Its cursor has no place in the log of a shard that was missing from the list, so when that shard returns, the stream
-[gives the whole list again](../alert-stream.md). No alert is lost and no version goes back. A client that acts on each line, as by paging someone, must drop the versions that it has had.
-The versions that the returning shard published before that list are not given.
+When the shard returned, the stream gave the whole list again. Until then it also gave an alert again each time that it moved.
 
-A fix would leave out of that list each version that the cursor's places in the other shards cover, unless it was on its way from or to the missing one.
+It now gives only what the list lacked, and what the shard has published since. See [How a missing shard joins a stream](../joining-a-stream.md#alerts), which also says what is left.

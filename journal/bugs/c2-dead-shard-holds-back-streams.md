@@ -23,6 +23,6 @@ This cure had been put aside because the receiver may get a new worker meanwhile
 newest epoch that its shard has had in that stream. The row was committed before that worker began, and is part of the state that it took over, so no
 deposed worker speaks. But two streams can name different epochs for that version.
 
-**What is left.** The cursor holds 200 ids, so that it fits an address. A commit that would bring more, as from a move of cells, [still waits](lost-shard-after-many-handoffs-holds-back-streams.md), and so does one that
-0.9.0 wrote. The held rows are read again from the logs, so after an outage longer than those reach back, the stream gets 410, as it did before.
+**What is left.** At first this held for [only 200 tracks](lost-shard-after-many-handoffs-holds-back-streams.md). A commit that
+0.9.0 wrote still waits. The held rows are read again from the logs, so after an outage longer than those reach back, the stream gets 410, as it did before.
 This was tested on simulated nodes, and not on real processes.

@@ -1,11 +1,11 @@
 # A shard that is lost just after it gave away over 200 tracks still holds back other shards in an open stream
 
-- State: open
+- State: fixed
 - Kind: stalls
 - Found by: a review of the documents
-- Test: `LostShardStreamTest.aShardThatIsLostWithManyHandoffsHoldsUpNoOther`
+- Test: `LostShardStreamTest.aShardThatIsLostWithManyHandoffsHoldsUpNoOther`, `LostShardStreamTest.aShortCursorResumesAnywhereHoweverManyTracksAreHeld`
 
-It is what is left of [the bug for any handoff](c2-dead-shard-holds-back-streams.md), and a move of cells is enough. A stream holds back the tracks that came from a lost shard, and keeps their ids in its cursor.
-That must fit an address, so a commit that would bring more than 200 waits, and in time the other shards wait for it. Nothing is lost or wrong meanwhile.
+It was what was left of [the bug for any handoff](c2-dead-shard-holds-back-streams.md). A stream kept the ids of the tracks that it held back in its cursor, which must fit an address.
 
-The cursor could name the commits that adopted those tracks, in place of their ids, and a resumed stream could read the ids from there. That was not tried.
+Beyond 200, the cursor now [names the commits that adopted them](../joining-a-stream.md#tracks-that-wait-for-a-lost-shard). A stream that resumes from it waits until some replica of those commits' shards answers.
+0.10.0 cannot read such a cursor, so the old limit holds until the cluster is finalized. This was tested on simulated nodes.

@@ -595,22 +595,26 @@ class UpdateStreamTest {
     }
 
     @Test
-void soDoesOneAtANodeThatIsTooBusyToKeepUpWithItsLeaders() {
-openAndClose();
-cluster.run(20_000);
-List.of(0, 1, 2, 3).forEach(shard -> cluster.node(1).lags.put(shard, 60));
-cluster.run(3_000);
-long due = cluster.world.observations();
-long logged = cluster.world.shards.stream().flatMap(shard -> shard.log.stream()).mapToLong(entry -> entry.bytes().remaining()).sum();
+    void soDoesOneAtANodeThatIsTooBusyToKeepUpWithItsLeaders() {
+        openAndClose();
+        cluster.run(20_000);
+        List.of(0, 1, 2, 3).forEach(shard -> cluster.node(1).lags.put(shard, 60));
+        cluster.run(3_000);
+        long due = cluster.world.observations();
+        long logged = cluster.world.shards.stream()
+                .flatMap(shard -> shard.log.stream())
+                .mapToLong(entry -> entry.bytes().remaining())
+                .sum();
 
-client.open(cluster.node(1));
-cluster.run(1_000);
+        client.open(cluster.node(1));
+        cluster.run(1_000);
 
-assertThat(client.applied.length()).isGreaterThan((int) due);
-assertThat(cluster.node(1).answeredBytes).isLessThan(logged / 5);
-}
+        assertThat(client.applied.length()).isGreaterThan((int) due);
+        assertThat(cluster.node(1).answeredBytes).isLessThan(logged / 5);
+    }
 
-@Test void aNodeWithoutReplicasFetchesEachCommitOnceForItsStreamsAndItsViews() {
+    @Test
+    void aNodeWithoutReplicasFetchesEachCommitOnceForItsStreamsAndItsViews() {
         client.open(cluster.node(4));
         cluster.run(1_000);
         long start = cluster.node(4).answeredBytes;

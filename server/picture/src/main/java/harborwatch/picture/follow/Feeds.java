@@ -213,15 +213,18 @@ public final class Feeds {
     }
 
     /**
- * A shard's replicas, this node's first however far behind it is. Else the readers that come back with a node would draw all
- * that they have missed from the leaders' disks and links, which have just sent it.
- */
-List<Integer> logs(int shard) {
-int self = loop.context().peers().self();
-return sources(shard).stream().sorted(Comparator.comparing(node -> node != self || feed(shard).silent.contains(self))).toList();
-}
+     * A shard's replicas, this node's first however far behind it is. Else the readers that come back with a node would draw all
+     * that they have missed from the leaders' disks and links, which have just sent it.
+     */
+    List<Integer> logs(int shard) {
+        int self = loop.context().peers().self();
+        return sources(shard).stream()
+                .sorted(Comparator.comparing(
+                        node -> node != self || feed(shard).silent.contains(self)))
+                .toList();
+    }
 
-/** A shard's replicas, those first that are likely to be current. Never empty. */
+    /** A shard's replicas, those first that are likely to be current. Never empty. */
     List<Integer> sources(int shard) {
         Directory directory = loop.context().directory();
         int self = loop.context().peers().self();
