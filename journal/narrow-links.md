@@ -81,6 +81,8 @@ A harsher case then showed two more causes. It has 77% of the bandwidth, steps t
 The third step matters because a leader that waits for its worse link leaves the better one with room. The links then did not count as full, so summaries and moves began again, and the follower fell too far behind to be waited for.
 The fourth matters because a step that has refused its overdue rows finds an empty queue. A move that has stood still for a minute is dropped.
 
+Seeds 1 to 10 now have 0.7 to 1.8 s, and save 93 to 100%. The price is that some moves end only once the links have room.
+
 A node that is paused for 5 s, and not killed, had been left out of the test, since p99 was 4.0 s. That was the simulated sensors, which waited 5 s for a frozen node. With the Java client's limit of 1 s it is 0.9 s.
 
 ## What is left

@@ -253,6 +253,10 @@ final class Keeper implements RunningLog.Owner {
             Status raft = run.status();
             boolean gateIsOpen = raft.waitingFor().isEmpty();
             noticeGate(raft);
+            if (folder.store().isOutOfRoom()) {
+                services.driver().onDiskTrouble();
+                run.resign(raft.term(), "its store cannot be written");
+            }
             if (!raft.behind() || raft.commitIndex() > advancedTo) {
                 advancedTo = raft.commitIndex();
                 advancedNs = System.nanoTime();

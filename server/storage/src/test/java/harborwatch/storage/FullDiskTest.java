@@ -6,6 +6,7 @@ import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,25 @@ class FullDiskTest extends LogFixture {
                         .filter(export -> Files.exists(export.resolve("checkpoint")))
                         .count()
                 : 0;
+    }
+
+    @Test
+    void aLeaderWhoseStoreCannotBeWrittenHandsOverAndLaterCatchesUp() throws Exception {
+        int stuck = leader();
+        Path store = nodes.data(stuck).resolve("group_" + GROUP).resolve("store");
+        Path away = Files.move(store, nodes.data(stuck).resolve("away"));
+        Files.createSymbolicLink(store, Path.of("nowhere"));
+        write(1, 100);
+        await("a failed flush", () -> replica(stuck).status().gate().startsWith("its checkpoint failed"));
+
+        written.add(1_000L);
+        assertThat(this.<Boolean>ask(stuck, ledger -> ledger.append(1_000, 100)))
+                .isTrue();
+        await("a handover", () -> !replica(stuck).status().leads());
+
+        Files.delete(store);
+        Files.move(away, store, StandardCopyOption.REPLACE_EXISTING);
+        awaitComplete(1, 2, 3);
     }
 
     @Test
