@@ -6,7 +6,6 @@ import harborwatch.model.Correction.Action;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -278,7 +277,6 @@ class LastingCorrectionsTest {
     }
 
     @Test
-    @KnownBug("correction-lost-when-its-boat-cannot-be-traced")
     void anEndOutlastsAnOutageInWhichItsBoatTurnsBesideAnother() {
         endAnEcho(5);
         desk.play(40, 60, second -> {
@@ -292,6 +290,51 @@ class LastingCorrectionsTest {
         });
 
         assertThat(desk.liveRows()).noneMatch(row -> desk.missM(row, 300, -540) < 40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"35,60,300", "70,100,200", "70,180,400", "120,150,600", "120,30,150", "180,120,900"})
+    void whileTheShipsAroundItAreShown(int downS, double turnDeg, double apartM) {
+        endAnEcho(5);
+        IntConsumer others = second -> {
+            plot(second, 5 * second, apartM);
+            plot(second, 800 - 5 * second, apartM + 200);
+            plot(second, 0, apartM + 400);
+        };
+        desk.play(40, 60, others.andThen(this::farBoats).andThen(second -> plot(second, 5 * second, 0)));
+        double eastMps = 5 * Math.cos(Math.toRadians(turnDeg));
+        double northMps = -5 * Math.sin(Math.toRadians(turnDeg));
+
+        desk.failOver(1_000L * downS);
+        desk.play(
+                60 + downS,
+                100 + downS,
+                others.andThen(this::farBoats)
+                        .andThen(second -> plot(second, 300 + eastMps * (second - 60), northMps * (second - 60))));
+
+        assertThat(desk.liveRows())
+                .hasSize(5)
+                .noneMatch(row -> desk.missM(row, 300 + eastMps * (downS + 38), northMps * (downS + 38)) < 40);
+    }
+
+    /** The ended boat and its neighbour could each have gone to either place. */
+    @Test
+    void neitherOfTwoBoatsIsHiddenIfBothHaveTurned() {
+        endAnEcho(5);
+        desk.play(40, 60, second -> {
+            plot(second, 5 * second, 0);
+            plot(second, 5 * second, 200);
+        });
+
+        desk.failOver(70_000);
+        desk.play(130, 170, second -> {
+            plot(second, 300 + 5 * (second - 85), 100);
+            plot(second, 300 - 5 * (second - 85), 100);
+        });
+
+        assertThat(desk.liveRows())
+                .filteredOn(row -> desk.missM(row, 300, 100) < 500)
+                .hasSize(2);
     }
 
     @Test

@@ -306,6 +306,62 @@ class TransponderTest {
         });
     }
 
+    @ParameterizedTest(name = "by {1} m/s at {0} m/s, every {2} s")
+    @CsvSource({"6,1,10", "6,4,10", "3,2,30", "12,3,6", "0,3,10"})
+    void aShipWhoseFixesAreLedSlowlyAwayIsLiveOnceWhereRadarSeesIt(float speedMps, float driftMps, int periodS) {
+        play(0, 300, 1, second -> {
+            scan(second, speedMps * second, 0);
+            float northMps = second < 60 ? 0 : driftMps;
+            if (second % periodS == 0) {
+                float courseDeg = (float) Math.toDegrees(Math.atan2(speedMps, northMps));
+                ship(
+                        NAME,
+                        speedMps * second,
+                        northMps * (second - 60),
+                        (float) Math.hypot(speedMps, northMps),
+                        courseDeg);
+            }
+        });
+
+        assertThat(desk.missM(onlyLive(), speedMps * 298, 0)).isLessThan(60);
+    }
+
+    /** A boat with no echo, which a nameless ship leaves behind, gives these very reports. So the name stays on the screen. */
+    @Test
+    void aPositionThatFreezesAtTheBerthIsInDoubtUntilRadarSeesSomethingThere() {
+        IntConsumer sensors = second -> {
+            scan(second, 4 * Math.max(0, second - 80), 0);
+            if (second % 10 == 0) {
+                report(NAME, Kind.VESSEL, 0, 0, 0, 0);
+            }
+        };
+
+        play(0, 400, 1, sensors);
+        assertThat(desk.missM(onlyLive(), 4 * 318, 0)).isLessThan(60);
+        assertThat(desk.unconfirmedRows()).singleElement().matches(row -> isNamed(row) && desk.missM(row, 0, 0) < 30);
+
+        play(400, 440, 2, sensors.andThen(second -> scan(second, 0, 0)));
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @ParameterizedTest(name = "{0} m and then {1} m/s off, going on at {2} m/s")
+    @CsvSource({"0,4,50", "0,0,0", "20000,0,50"})
+    void aFlightWithTwoIdentitiesIsLiveOnceWhenOneGoesAstray(double jumpM, double driftMps, float onwardMps) {
+        play(0, 180, 1, second -> {
+            int astrayS = Math.max(0, second - 60);
+            report("icao:4600aa", Kind.AIRCRAFT, 50 * second + noise(3), noise(3), 50, 90);
+            report(
+                    "icao:~2b0001",
+                    Kind.AIRCRAFT,
+                    50 * (second - astrayS) + onwardMps * astrayS,
+                    astrayS == 0 ? 0 : jumpM + driftMps * astrayS,
+                    astrayS == 0 ? 50 : onwardMps,
+                    90);
+        });
+
+        assertThat(desk.missM(onlyLive(), 50 * 179, 0)).isLessThan(150);
+    }
+
     /** Holds the picture to the promise of ten seconds. */
     private void play(int fromS, int toS, int craft, IntConsumer sensors) {
         desk.play(fromS, toS, second -> {

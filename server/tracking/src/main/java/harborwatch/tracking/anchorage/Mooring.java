@@ -4,6 +4,7 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ public final class Mooring {
     private static final long HOLDS_MS = 15_000;
     private static final long SPARE_MS = 3_000;
     private static final double SHARP_REACH_M = 50;
+
+    /** A fix that lies this far from its track is not wild. The track has settled on a neighbour. */
+    private static final double NEXT_BERTH_M = 70;
 
     final Track track;
     final CrowdedArea area;
@@ -56,6 +60,10 @@ public final class Mooring {
         var mooring = new Mooring(track, area);
         track.mooring = mooring;
         area.moorings.add(mooring);
+        Course last = track.transponder.fix;
+        if (last != null) {
+            mooring.hear(last, true, track.transponder.reachM);
+        }
         return mooring;
     }
 
@@ -68,13 +76,17 @@ public final class Mooring {
     }
 
     public void hear(Report report) {
-        boolean atRest = report.hasVelocity() && report.velocity.length() < Tuning.AT_REST_MPS;
-        movingFixMs = report.hasVelocity() && !atRest ? report.timeMs : Long.MIN_VALUE;
-        if (!atRest || report.reachM() > SHARP_REACH_M) {
+        hear(Course.of(report, track), report.hasVelocity(), report.reachM());
+    }
+
+    private void hear(Course last, boolean hasVelocity, double reachM) {
+        boolean atRest = hasVelocity && last.speedMps() < Tuning.AT_REST_MPS;
+        movingFixMs = hasVelocity && !atRest ? last.timeMs() : Long.MIN_VALUE;
+        if (!atRest || reachM > SHARP_REACH_M) {
             stillFixMs = Long.MIN_VALUE;
-        } else if (!track.lastFixWasFarOff) {
-            stillFixMs = report.timeMs;
-            fix.set(report.position.latE7, report.position.lonE7);
+        } else if (!track.lastFixWasFarOff || last.distanceTo(track) < NEXT_BERTH_M) {
+            stillFixMs = last.timeMs();
+            fix.set(last.latE7(), last.lonE7());
         }
     }
 

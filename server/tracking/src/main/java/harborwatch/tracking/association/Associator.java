@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,7 @@ public final class Associator {
     private final Wins wins;
     private final Copies copies;
     private final NamelessRelays relays = new NamelessRelays();
+    private final LongFunction<@Nullable Track> heirs = this::heirOf;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
     private final IntArrayList strays = new IntArrayList();
@@ -161,17 +163,12 @@ public final class Associator {
     }
 
     private boolean isCopy(Report plot) {
-        if (relayedTrack(plot) != null) {
+        if (relays.firstTaker(plot, heirs) != null) {
             return true;
         }
         long id = copies.hear(plot);
         // One that we sent on can come back.
         return id != Copies.NO_COPY && (id == Copies.UNDECIDED || !edges.wasForwarded(plot) || isOurs(id));
-    }
-
-    private @Nullable Track relayedTrack(Report plot) {
-        long id = relays.firstTaker(plot);
-        return id == NamelessRelays.NO_REPEAT ? null : heirOf(id);
     }
 
     private @Nullable Track heirOf(long id) {
@@ -186,7 +183,7 @@ public final class Associator {
 
     /** A copy is listed with its first reception, and is evidence of nothing. */
     private void listCopy(Report copy) {
-        Track relayed = relayedTrack(copy);
+        Track relayed = relays.firstTaker(copy, heirs);
         Track track = relayed == null ? heirOf(copies.hear(copy)) : relayed;
         // A ghost's owner may not have heard the first reception of a relay's message, and would take it for news.
         if (track != null && edges.mayTake(track, copy) && (relayed == null || !track.isGhost())) {

@@ -1,7 +1,9 @@
 package harborwatch.tracking.edges;
 
 import com.google.common.primitives.Ints;
+import harborwatch.model.Identity;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.identity.Partners;
 import harborwatch.tracking.identity.Transponder.Credit;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -36,6 +38,12 @@ final class Inquiries {
                 && tracks.holders.namesake(track) == null) {
             waiting.add(track.identity);
         }
+        long partner = track.transponder.partner;
+        boolean seeksPartner =
+                Partners.isMissing(track) || (partner != Identity.NONE && track.transponder.credit != Credit.SOUND);
+        if (seeksPartner && tracks.holders.first(partner) == null) {
+            waiting.add(partner);
+        }
     }
 
     /** The identities to ask for now. */
@@ -62,11 +70,15 @@ final class Inquiries {
 
     /** Adds the owners of a track's rivals to those who are shown it. */
     int[] withRivals(Track track, int[] audience) {
+        int[] all = track.mayHaveNamesake ? withOwners(track, track.identity, audience) : audience;
+        return track.transponder.partner == Identity.NONE ? all : withOwners(track, track.transponder.partner, all);
+    }
+
+    private int[] withOwners(Track track, long identity, int[] audience) {
         int[] all = audience;
-        for (Track other = track.mayHaveNamesake ? tracks.holders.first(track.identity) : null;
-                other != null;
-                other = other.nextWithIdentity) {
-            boolean areKnownTwo = track.transponder.isShared && other.transponder.isShared;
+        for (Track other = tracks.holders.first(identity); other != null; other = other.nextWithIdentity) {
+            boolean areKnownTwo =
+                    track.transponder.isShared && other.transponder.isShared && !Partners.wereOne(track, other);
             if (other.isGhost() && !areKnownTwo && !Ints.contains(all, other.ghostOf)) {
                 all = Ints.concat(all, new int[] {other.ghostOf});
             }

@@ -15,6 +15,7 @@ import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class Corrections {
     private final Pair pair;
     private final Relics relics;
     private final Counterparts counterparts;
+    private final Muster muster;
 
     public Corrections(Tracks tracks, ScanQueue queue, Changes changes, Edges edges, Births births, AwakeClock clock) {
         this.tracks = tracks;
@@ -53,6 +55,7 @@ public final class Corrections {
         this.clock = clock;
         pair = new Pair(tracks);
         counterparts = new Counterparts(tracks);
+        muster = new Muster(tracks);
         relics = new Relics(tracks, changes, clock);
     }
 
@@ -73,6 +76,19 @@ public final class Corrections {
             seekHeir(track, removal);
         } else if (removal.survivorId != 0 && !track.isOverdue(clock.awakeMs())) {
             watchSurvivor(track, removal);
+        } else if (!removal.rivals.isEmpty()) {
+            seekBoat(track, removal);
+        }
+    }
+
+    private void seekBoat(Track track, Removal removal) {
+        Track heir = Dormancy.holds(track) ? muster.heirOf(track, removal.rivals) : null;
+        if (heir != null) {
+            track.wasGivenUp = false;
+            changes.mergeInto(heir, track, true);
+        }
+        if (!Dormancy.holds(track)) {
+            removal.rivals = List.of();
         }
     }
 

@@ -72,14 +72,18 @@ public final class Dormancy {
         double reachM = Math.min(Blindness.reachM(dormant, track.timeMs), WIDEST_REACH_M) + ERRORS * track.errM;
         double partingSquared = square(track.eastMps - dormant.eastMps) + square(track.northMps - dormant.northMps);
         double errMps = Math.hypot(track.errMps, dormant.speedMps() < Tuning.AT_REST_MPS ? 0 : dormant.errMps);
+        return mayCarryOn(track, dormant)
+                && ((missM(track, dormant) < reachM
+                                && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps))
+                        || (dormant.wasAloneInOutage && mayHaveTurned(track, dormant)));
+    }
+
+    static boolean mayCarryOn(Track track, Track dormant) {
         return (!track.wasEverLive || beganWhileDown(track, dormant))
                 && !track.hasIdentity()
                 && dormant.bars(track)
                 && !track.differsInNatureFrom(dormant)
-                && !Identities.awaitsFix(dormant, track.timeMs)
-                && ((missM(track, dormant) < reachM
-                                && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps))
-                        || mayHaveTurned(track, dormant));
+                && !Identities.awaitsFix(dormant, track.timeMs);
     }
 
     /** A neighbour that comes back from an outage sooner has no ghost of the dormant track, and shows its object. */
@@ -91,12 +95,11 @@ public final class Dormancy {
                 && track.label == null;
     }
 
-    /** True for a boat that is there as an outage ends, where a lone one at its speed can have got to by turning. */
-    private static boolean mayHaveTurned(Track track, Track dormant) {
+    /** True for a boat that is there as an outage ends, where one at its speed can have got to by turning. */
+    static boolean mayHaveTurned(Track track, Track dormant) {
         double slackMps = SAME_VELOCITY_MPS + VELOCITY_ERRORS * Math.hypot(track.errMps, dormant.errMps);
         double runM = dormant.speedMps() * (track.timeMs - dormant.timeMs) * 1e-3;
-        return dormant.wasAloneInOutage
-                && track.birthMs - dormant.timeMs < dormant.downtimeMs + SOON_AFTER_MS
+        return track.birthMs - dormant.timeMs < dormant.downtimeMs + SOON_AFTER_MS
                 && Math.abs(track.speedMps() - dormant.speedMps()) < slackMps
                 && Course.of(dormant).distanceTo(dormant.timeMs, track.latE7, track.lonE7) < runM + WIDEST_REACH_M;
     }

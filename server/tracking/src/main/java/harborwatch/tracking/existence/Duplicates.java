@@ -439,7 +439,9 @@ final class Duplicates {
     private boolean leavesItToTheFix(Track one, Track other) {
         Track ship = one.hasIdentity() ? one : other;
         Track boat = ship == one ? other : one;
-        if (boat.hasIdentity() || !Identities.isOffCourseOf(ship, boat.timeMs, boat.latE7, boat.lonE7, boat.errM)) {
+        if (boat.hasIdentity()
+                || !(pasts.isBystander(boat, ship)
+                        || Identities.isOffCourseOf(ship, boat.timeMs, boat.latE7, boat.lonE7, boat.errM))) {
             return false;
         }
         ship.doubtedAwakeMs = clock.awakeMs();

@@ -397,8 +397,14 @@ public final class Lifecycle {
             track.distinctUntilMs = tracing.distinctUntilMs(track);
         });
         tracing.inDoubt().forEach(changes::doubtId);
-        tracing.endedAndAlone().forEach(ended -> ended.wasAloneInOutage = true);
+        tracing.noteRivalsOfTheEnded();
         lost.forEach(this::giveUp);
+        // Reviews take a second to come round, and a name that has coasted so far may lie on another ship.
+        tracks.forEach(track -> {
+            if (track.hasIdentity() && track.isPublishedLive() && !track.isGhost() && wasLostInAnOutage(track)) {
+                classify(track);
+            }
+        });
     }
 
     /** Call it before a report is listed on one of our tracks. */

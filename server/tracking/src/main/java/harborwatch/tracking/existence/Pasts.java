@@ -4,6 +4,7 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.Leap;
 import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -20,6 +21,9 @@ public final class Pasts {
     private static final double ERRORS = 3;
     private static final double PACE_MARGIN = 1.3;
     private static final double GAINED_MPS = 3;
+
+    private static final long TRAIL_MS = 28_000;
+    private static final double BESIDE_M = 20;
 
     private final Tracks tracks;
     private final Gaussian then = new Gaussian();
@@ -57,5 +61,32 @@ public final class Pasts {
         }
         double runM = isOnItsTrail ? 0 : later.speedMps() * (later.timeMs - last.timeMs()) * 1e-3;
         return Math.hypot(gap.east - then.x, gap.north - then.y) > marginM + Tuning.OFF_COURSE_SHARE * runM;
+    }
+
+    /** True for a nameless track that had an object elsewhere when a ship was last heard, and is not where that fix leads. */
+    boolean isBystander(Track boat, Track ship) {
+        Course fix = ship.transponder.fix;
+        if (fix == null
+                || !boat.wasEverLive
+                || boat.birthMs > fix.timeMs()
+                || boat.timeMs < fix.timeMs()
+                || ship.transponder.isParted
+                || !Identities.hasSharpFixes(ship)
+                || !Identities.isFresh(ship, ship.timeMs)
+                || !ship.believesVelocities()
+                || Identities.liesWhereFixLeads(boat, ship)) {
+            return false;
+        }
+        long thenMs = Math.max(fix.timeMs(), boat.timeMs - TRAIL_MS);
+        if (!tracks.trails.locate(boat, thenMs, 0, then)) {
+            return false;
+        }
+        gap.between(boat.latE7, boat.lonE7, ship.latE7, ship.lonE7);
+        gap.east -= then.x;
+        gap.north -= then.y;
+        double hullM = Hull.isKnownLong(ship) ? Hull.reachM(ship) : ship.echoM();
+        return tracks.trails.locate(ship, thenMs, 0, then)
+                ? Math.hypot(gap.east + then.x, gap.north + then.y) > BESIDE_M + hullM + ERRORS * boat.errM
+                : thenMs >= ship.timeMs && gap.length() > BESIDE_M + hullM + ERRORS * boat.errM;
     }
 }

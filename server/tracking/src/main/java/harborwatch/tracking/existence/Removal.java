@@ -1,6 +1,7 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.tracking.state.Track;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Why a track is suppressed; see {@link Corrections}. */
@@ -28,6 +29,9 @@ public final class Removal {
     public double eastM = Double.NaN;
 
     public double northM;
+
+    /** The ships that could have met its boat in the last outage. None if that is not known, as after a takeover. */
+    List<Rivals.Rival> rivals = List.of();
 
     public Removal(long removedId, long survivorId, int survivorShard, boolean isRelic) {
         this.removedId = removedId;

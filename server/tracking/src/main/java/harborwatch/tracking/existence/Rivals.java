@@ -3,6 +3,7 @@ package harborwatch.tracking.existence;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
+import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -35,6 +36,13 @@ final class Rivals {
     private final long nowMs;
     private double widestM;
 
+    /** A ship's track, and how that was before the downtime. */
+    record Rival(Track track, Course course) {
+        boolean reaches(long timeMs, Track place, double slackM) {
+            return course.distanceTo(course.timeMs(), place.latE7, place.lonE7) < reachM(course, timeMs) + slackM;
+        }
+    }
+
     Rivals(Tracks tracks, long nowMs) {
         this.nowMs = nowMs;
         tracks.forEach(track -> {
@@ -42,7 +50,7 @@ final class Rivals {
                 shipsByTile
                         .computeIfAbsent(TILING.tileAt(track.latE7, track.lonE7), _ -> new ArrayList<>())
                         .add(track);
-                widestM = Math.max(widestM, reachM(track));
+                widestM = Math.max(widestM, reachM(Course.of(track), nowMs));
             }
         });
     }
@@ -50,36 +58,41 @@ final class Rivals {
     /** True if another ship can have come to where a track's course leads. */
     boolean reach(Track track) {
         track.positionAt(nowMs, place);
-        if (anyReaches(TILING.tileAt(place.latE7, place.lonE7), track, 0)) {
+        if (anyReaches(TILING.tileAt(place.latE7, place.lonE7), track)) {
             return true;
         }
         TILING.cover(place.latE7, place.lonE7, widestM, widestM, tiles);
-        return tiles.longStream().anyMatch(tile -> anyReaches(tile, track, 0));
+        return tiles.longStream().anyMatch(tile -> anyReaches(tile, track));
     }
 
-    /** True if another ship can have come to any place that a track's own can. */
-    boolean meet(Track track) {
-        place.set(track.latE7, track.lonE7);
-        double ownM = reachM(track);
-        TILING.cover(place.latE7, place.lonE7, widestM + ownM, widestM + ownM, tiles);
-        return tiles.longStream().anyMatch(tile -> anyReaches(tile, track, ownM));
+    /** The other ships that can have come to any place that a track's own can. */
+    List<Rival> meeting(Track track) {
+        double ownM = reachM(Course.of(track), nowMs);
+        TILING.cover(track.latE7, track.lonE7, widestM + ownM, widestM + ownM, tiles);
+        return tiles.longStream()
+                .mapToObj(tile -> shipsByTile.getOrDefault(tile, List.of()))
+                .flatMap(List::stream)
+                .filter(other -> other != track)
+                .map(other -> new Rival(other, Course.of(other)))
+                .filter(rival -> rival.reaches(nowMs, track, ownM))
+                .toList();
     }
 
-    private boolean anyReaches(long tile, Track track, double slackM) {
+    private boolean anyReaches(long tile, Track track) {
         for (Track other : shipsByTile.getOrDefault(tile, List.of())) {
             if (other != track
                     && gap.between(place.latE7, place.lonE7, other.latE7, other.lonE7)
                                     .length()
-                            < reachM(other) + slackM) {
+                            < reachM(Course.of(other), nowMs)) {
                 return true;
             }
         }
         return false;
     }
 
-    private double reachM(Track ship) {
-        double seconds = (nowMs - ship.timeMs) * 1e-3;
+    private static double reachM(Course ship, long timeMs) {
+        double seconds = (timeMs - ship.timeMs()) * 1e-3;
         double gainedM = Math.min(GAINED_MPS * seconds, MOST_GAINED_M);
-        return Math.min(FURTHEST_M, ERRORS * ship.errM + ship.speedMps() * seconds + gainedM);
+        return Math.min(FURTHEST_M, ERRORS * ship.errM() + ship.speedMps() * seconds + gainedM);
     }
 }

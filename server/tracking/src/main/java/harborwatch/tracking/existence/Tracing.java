@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * No trail may hold two objects' points. A nameless track that has gone unseen for long is found again by its place
@@ -32,6 +33,9 @@ final class Tracing {
     private static final double SWERVE_SHARE = 0.75;
 
     private static final double FAST_SHIP_MPS = 15;
+
+    /** In busier water, a track that no known ship explains is as likely to be a newcomer's. */
+    private static final int MOST_RIVALS = 12;
 
     private final Tracks tracks;
     private final AwakeClock clock;
@@ -67,8 +71,8 @@ final class Tracing {
         return unseen;
     }
 
-    /** The ended boats that may have turned unseen, far from any other. Call it as {@link #inDoubt}. */
-    List<Track> endedAndAlone() {
+    /** Notes which ships could be taken for each ended boat that may have turned unseen. Call it as {@link #inDoubt}. */
+    void noteRivalsOfTheEnded() {
         var ended = new ArrayList<Track>();
         tracks.forEach(track -> {
             if (track.removal != null
@@ -83,9 +87,13 @@ final class Tracing {
             }
         });
         if (!ended.isEmpty()) {
-            ended.removeIf(new Rivals(tracks, clock.nowMs())::meet);
+            var rivals = new Rivals(tracks, clock.nowMs());
+            for (Track track : ended) {
+                List<Rivals.Rival> near = rivals.meeting(track);
+                track.wasAloneInOutage = near.isEmpty();
+                Objects.requireNonNull(track.removal).rivals = near.size() <= MOST_RIVALS ? near : List.of();
+            }
         }
-        return ended;
     }
 
     private boolean goesByPlace(Track track) {

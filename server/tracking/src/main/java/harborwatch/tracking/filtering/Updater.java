@@ -19,6 +19,7 @@ import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.identity.NamelessRelays;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Rhythm;
@@ -92,6 +93,9 @@ public final class Updater {
         }
         lifecycle.doubtIfSwapped(track, report);
         changes.apply(track, report);
+        if (NamelessRelays.isOutdated(report, track)) {
+            return;
+        }
         Rhythm rhythm = report.sensor.rhythm;
         if (report.teaches) {
             rhythm.learn(intervalMs);
@@ -110,6 +114,9 @@ public final class Updater {
         }
         if (track.timeMs - report.timeMs >= Trails.PAST_MS) {
             lateReports.addToTrail(track, report, contest);
+            if (!report.hasIdentity()) {
+                track.sight.note(report);
+            }
             return;
         }
         if (!tally(track, report, contest) && !isPremature(track, report)) {

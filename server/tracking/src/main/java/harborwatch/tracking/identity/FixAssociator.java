@@ -54,6 +54,8 @@ public final class FixAssociator {
     /** The fix in hand is one that its track took long ago, and so says nothing of where the ship is. */
     private boolean isSurelyOld;
 
+    private boolean isLateRepeat;
+
     public FixAssociator(Tracks tracks, Changes changes, Edges edges, Updater updater, Births births) {
         this.tracks = tracks;
         this.changes = changes;
@@ -77,8 +79,9 @@ public final class FixAssociator {
         if (isFrozen(fix) || isAtAStation(fix)) {
             return;
         }
-        isRelayed = isSurelyOld = false;
+        isRelayed = isSurelyOld = isLateRepeat = false;
         Track track = bestTrack(fix, newTrackCost);
+        fix.sensor.noteMessage(isLateRepeat);
         if (track == null && (fix.signals() || fix.cancels())) {
             track = callerOf(fix);
             isRelayed = true;
@@ -200,18 +203,29 @@ public final class FixAssociator {
             if (isSettled && !Identities.isEcho(holder, fix) && Relays.lags(holder, fix)) {
                 isRelayed = true;
                 isSurelyOld = holder.isFlying() && fix.hasVelocity() && holder.believesVelocities();
+                isLateRepeat = Relays.isFromAStranger(holder, fix) && tracks.relays.isRepeat(holder, fix);
                 joinLaggards(holder, fix);
                 return holder;
             }
         }
         for (Track holder = first; holder != null; holder = holder.nextWithIdentity) {
             if (Identities.isEcho(holder, fix) && holder.isLive() && edges.mayTake(holder, fix)) {
-                holder.transponder.receivers |= fix.sensor.bit();
+                // Any old fix of a ship at rest is much like its last.
+                holder.transponder.receivers |= fix.fingerprint == holder.transponder.lastPrint
+                                || fix.speedMps > Motion.ANCHORED_MPS
+                        ? fix.sensor.bit()
+                        : 0;
                 fix.sensor.isPrompt |= fix.velocity.length() > Motion.ANCHORED_MPS;
                 return holder;
             }
             if (holder.transponder.isParted && isOffItsEcho(holder, fix)) {
                 continue;
+            }
+            if (holder.isLive()
+                    && holder.lastSensorKey == fix.sensor.key
+                    && FrozenFixes.repeats(holder, fix)
+                    && edges.mayTake(holder, fix)) {
+                return holder;
             }
             if (!fix.statesError && holder == first && holder.nextWithIdentity == null) {
                 gate.compare(holder, fix);
@@ -223,10 +237,13 @@ public final class FixAssociator {
             boolean isPlain = follows && movesAlike(holder, fix);
             boolean isStrangers = Relays.isFromAStranger(holder, fix) && !fix.sensor.isPrompt;
             if ((isStrangers || !(isPlain || carriesOn(holder, fix))) && tracks.relays.isRepeat(holder, fix)) {
-                holder.transponder.relayedFix = Course.of(fix, holder);
-                holder.transponder.relayKey = fix.sensor.key;
+                isLateRepeat = Relays.noteRepeat(holder, fix);
                 isSurelyOld = !follows && !fix.sensor.isPrompt && holder.lastSensorKey != fix.sensor.key;
                 isRelayed = true;
+                return holder;
+            }
+            if (Relays.isOutdatedBy(holder, fix)) {
+                isRelayed = isSurelyOld = true;
                 return holder;
             }
             if (!follows

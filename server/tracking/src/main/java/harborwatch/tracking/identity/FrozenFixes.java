@@ -17,6 +17,9 @@ final class FrozenFixes {
     /** Of the way that it should have made. */
     private static final double STANDING_SHARE = 0.2;
 
+    private static final double HARDEST_BRAKING_MPS2 = 6;
+    private static final double LOST_FIXES_S = 15;
+
     private FrozenFixes() {}
 
     /** True for a new fix that stands where the last did, though that one was under way. */
@@ -27,6 +30,9 @@ final class FrozenFixes {
             return false;
         }
         double wayM = last.distanceTo(last.timeMs(), fix.position.latE7, fix.position.lonE7);
+        if (stopsDead(track, last, fix) && wayM < last.speedMps() * LOST_FIXES_S) {
+            return true;
+        }
         if (own.stuckMs != 0) {
             return wayM < (fix.speedMps > Motion.ANCHORED_MPS ? SIGMAS * fix.errorM : SAME_PLACE_M);
         }
@@ -35,6 +41,18 @@ final class FrozenFixes {
                 && fix.timeMs - last.timeMs() >= Identities.ECHO_MS
                 && (track.believesVelocities() || own.lastPrint != own.printBefore)
                 && wayM < Math.max(SAME_PLACE_M, Math.min(SIGMAS * fix.errorM, STANDING_SHARE * runM));
+    }
+
+    /** The fix that a flight repeats may have been lost or rounded at first. But no flight comes to rest so fast. */
+    private static boolean stopsDead(Track track, Course last, Report fix) {
+        return last.speedMps() > Motion.FASTEST_VESSEL_MPS
+                && fix.hasVelocity()
+                && fix.speedMps < Motion.ANCHORED_MPS
+                && track.believesVelocities()
+                && (track.transponder.stuckMs != 0
+                        || last.speedMps() > HARDEST_BRAKING_MPS2 * (fix.timeMs - last.timeMs()) * 1e-3)
+                && (track.transponder.stuckMs != 0
+                        || last.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7) > SIGMAS * fix.errorM);
     }
 
     /** Notes a fix that {@link #repeats}, and returns true if it must not move its track. */

@@ -408,7 +408,7 @@ public final class Identities {
                 || (track.transponder.receivers & other.transponder.receivers) != 0;
     }
 
-    static boolean hasSharpFixes(Track track) {
+    public static boolean hasSharpFixes(Track track) {
         return track.transponder.reachM < RESOLUTION_M && !flies(track.kind, track.identity);
     }
 
@@ -525,6 +525,7 @@ public final class Identities {
     public static void note(Track track, Report fix) {
         Transponder own = track.transponder;
         own.receivers |= fix.sensor.bit();
+        Partners.note(track, fix);
         if (fix.timeMs >= own.heardMs) {
             own.stuckMs = FrozenFixes.repeats(track, fix) ? own.stuckMs : 0;
             own.hear(Course.of(fix, track));

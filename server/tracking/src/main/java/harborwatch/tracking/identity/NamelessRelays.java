@@ -1,14 +1,20 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.sensor.Sensor;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * As {@link Relays}, for a transponder that sends no identity. No other craft under way gives the very same position and
  * velocity, so a second sensor that does so later repeats the message.
  */
 public final class NamelessRelays {
-    public static final long NO_REPEAT = 0;
 
     /** A new message takes the place of any other. */
     private static final int REMEMBERED = 1 << 16;
@@ -24,15 +30,21 @@ public final class NamelessRelays {
     /** For a position with five decimals or fewer, which a feed may have rounded. */
     private static final long ROUNDED = Long.MAX_VALUE;
 
+    /** A slow ship's next message can round to the same. */
+    private static final long LEAST_LAG_MS = 15_000;
+
+    private static final int LEAST_RUN = 3;
+
     private long[] entries = {};
 
     /** Call it once a report has gone to its track. */
     public void remember(Report report) {
-        if (isTelling(report)) {
+        if (mayBeAMessage(report)) {
+            report.sensor.noteMessage(false);
             if (entries.length == 0) {
                 entries = new long[REMEMBERED * WORDS];
             }
-            long message = Relays.hash(report);
+            long message = Relays.roughHash(report);
             int at = entryOf(message);
             entries[at + MESSAGE] = message;
             entries[at + TRACK] = report.takerId;
@@ -42,26 +54,41 @@ public final class NamelessRelays {
         }
     }
 
-    /** The id of the track that took this message when it was new. */
-    public long firstTaker(Report report) {
-        if (entries.length == 0 || !isTelling(report) || report.signals()) {
-            return NO_REPEAT;
+    /** The track that took this message when it was new, if it is a repeat. The function follows an id through merges. */
+    public @Nullable Track firstTaker(Report report, LongFunction<@Nullable Track> heirOf) {
+        if (entries.length == 0 || !mayBeAMessage(report) || report.signals()) {
+            return null;
         }
-        long message = Relays.hash(report);
+        long message = Relays.roughHash(report);
         int at = entryOf(message);
         long place = exactPlace(report);
+        boolean isExact = entries[at + PLACE] == place && place != ROUNDED;
         long delayMs = report.timeMs - entries[at + TIME];
-        return entries[at + MESSAGE] == message
-                        && entries[at + SENSOR] != report.sensor.key
-                        && (entries[at + PLACE] == place || entries[at + PLACE] == ROUNDED || place == ROUNDED)
-                        && delayMs > Identities.ECHO_MS
-                        && delayMs < 1_000 * Relays.LONGEST_DELAY_S
-                ? entries[at + TRACK]
-                : NO_REPEAT;
+        if (entries[at + MESSAGE] != message
+                || entries[at + SENSOR] == report.sensor.key
+                || !(isExact || entries[at + PLACE] == ROUNDED || place == ROUNDED)) {
+            return null;
+        }
+        boolean isUnderWay = report.speedMps >= Motion.ANCHORED_MPS;
+        report.sensor.isPrompt |= isUnderWay && isExact && Math.abs(delayMs) <= Identities.ECHO_MS;
+        if (delayMs <= Identities.ECHO_MS
+                || delayMs > 1_000 * (isUnderWay ? Relays.LONGEST_DELAY_S : Relays.USUAL_DELAY_S)) {
+            return null;
+        }
+        Track taker = heirOf.apply(entries[at + TRACK]);
+        boolean hasGoneOn = isUnderWay || (taker != null && taker.speedMps() >= Motion.ANCHORED_MPS);
+        if (hasGoneOn && delayMs > LEAST_LAG_MS && (isExact || report.hasVelocity())) {
+            report.sensor.noteMessage(true);
+        }
+        // The messages of a ship at rest are all alike, so they keep its track going once the first sensor has ceased
+        // to.
+        boolean mayBeNews = !hasGoneOn && taker != null && report.timeMs - taker.timeMs > 2 * taker.overdueMs();
+        return mayBeNews ? null : taker;
     }
 
-    private static boolean isTelling(Report report) {
-        return report.speedMps >= Motion.ANCHORED_MPS && report.hasVelocity();
+    /** A sensor that scans does not say so much of a ship. */
+    private static boolean mayBeAMessage(Report report) {
+        return report.hasVelocity() || (report.kind == Kind.VESSEL && report.scan == Observations.NO_SCAN);
     }
 
     private static long exactPlace(Report report) {
@@ -70,5 +97,22 @@ public final class NamelessRelays {
 
     private static int entryOf(long message) {
         return ((int) message & (REMEMBERED - 1)) * WORDS;
+    }
+
+    /** True for a nameless track that only a late relay feeds. Its ship may have another, where it is now. */
+    static boolean feedAlone(Track track, Tracks tracks) {
+        if (track.hasIdentity() || track.kind != Kind.VESSEL || track.sensorRun < LEAST_RUN) {
+            return false;
+        }
+        Sensor sensor = tracks.sensors.withKey(track.lastSensorKey);
+        return sensor != null && sensor.isLateRelay();
+    }
+
+    /** True for a late relay's report on a track that another sensor keeps up to date. */
+    public static boolean isOutdated(Report report, Track track) {
+        return report.sensor.isLateRelay()
+                && !report.hasIdentity()
+                && track.lastSensorKey != report.sensor.key
+                && report.timeMs - track.timeMs < 2 * track.overdueMs();
     }
 }

@@ -40,7 +40,7 @@ public final class Namesakes {
 
     /** True if a live track, which no radar sees, may be a second one of a namesake's object. */
     public static boolean doubt(Track track, Tracks tracks, long awakeMs) {
-        if (track.transponder.credit != Transponder.Credit.SOUND) {
+        if (track.transponder.credit != Transponder.Credit.SOUND || NamelessRelays.feedAlone(track, tracks)) {
             return true;
         }
         Track namesake = tracks.holders.namesake(track);

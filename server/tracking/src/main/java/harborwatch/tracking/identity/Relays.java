@@ -17,6 +17,7 @@ public final class Relays {
     private static final int REMEMBERED = 1 << 18;
 
     static final double LONGEST_DELAY_S = 1_800;
+    static final double USUAL_DELAY_S = 200;
     private static final double LEAST_LAG_S = 1.5;
     private static final double OFF_SIGMAS = 3;
     private static final double DELAY_SPREAD_S = 8;
@@ -32,6 +33,7 @@ public final class Relays {
     private static final int STEP_E7 = 1_000;
 
     private static final double ROUGH_SIGMAS = 4;
+    private static final double GAINED_MPS = 3;
     private static final double WAKE_M = 50;
     private static final double WAKE_SPREAD = 0.15;
     /** A tenth of a minute, as long-range AIS gives it, or three decimals of a degree. */
@@ -48,13 +50,19 @@ public final class Relays {
         if (fixes.length == 0) {
             fixes = new long[REMEMBERED];
         }
-        long hash = hash(fix);
-        fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track, fix);
+        remember(roughHash(fix), track, fix);
+        if (!fix.statesVelocity) {
+            remember(hash(fix, fix.position.latE7, fix.position.lonE7, false), track, fix);
+        }
         Wake.note(track, fix);
         if (isAtRest(fix)) {
             long berth = berth(track, fix.position.latE7, fix.position.lonE7);
             fixes[(int) berth & (REMEMBERED - 1)] = berth;
         }
+    }
+
+    private void remember(long hash, Track track, Report fix) {
+        fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track, fix);
     }
 
     /** True if a track that is being heard has taken this very fix before. */
@@ -66,6 +74,27 @@ public final class Relays {
                 && Identities.isUpToDate(holder, fix)
                 && !Identities.isEcho(holder, fix)
                 && wasTakenBy(holder, fix);
+    }
+
+    /** Call it for a fix that {@link #isRepeat}. Returns true if it shows its sensor to be late, since the ship has gone on. */
+    static boolean noteRepeat(Track holder, Report fix) {
+        Transponder own = holder.transponder;
+        own.relayedFix = Course.of(fix, holder);
+        own.relayKey = fix.sensor.key;
+        return own.fix != null
+                && isFromAStranger(holder, fix)
+                && own.fix.distanceTo(own.fix.timeMs(), fix.position.latE7, fix.position.lonE7) > WAKE_M;
+    }
+
+    /** True for a late relay's fix from where a ship that another sensor hears can have been. It need not be known again. */
+    static boolean isOutdatedBy(Track holder, Report fix) {
+        if (!fix.sensor.isLateRelay() || fix.signals() || !holder.isOnScreen()) {
+            return false;
+        }
+        double runM = (Math.max(holder.transponder.route.fastestMps(), fix.speedMps) + GAINED_MPS) * USUAL_DELAY_S;
+        return (holder.transponder.receivers & ~fix.sensor.bit()) != 0
+                && Identities.isBeingHeard(holder, fix.timeMs)
+                && Course.of(holder).distanceTo(holder.timeMs, fix.position.latE7, fix.position.lonE7) < runM;
     }
 
     /** The fixes of a ship at rest are all alike, and a rough one in between does not show that it has left. */
@@ -186,10 +215,14 @@ public final class Relays {
         int lonE7 = fix.position.lonE7;
         int lowLatE7 = Math.floorMod(latE7, STEP_E7) == STEP_E7 / 2 ? latE7 - 1 : latE7;
         int lowLonE7 = Math.floorMod(lonE7, STEP_E7) == STEP_E7 / 2 ? lonE7 - 1 : lonE7;
-        return isRemembered(hash(fix), track, fix)
-                || (lowLatE7 != latE7 && isRemembered(hash(fix, lowLatE7, lonE7), track, fix))
-                || (lowLonE7 != lonE7 && isRemembered(hash(fix, latE7, lowLonE7), track, fix))
-                || (lowLatE7 != latE7 && lowLonE7 != lonE7 && isRemembered(hash(fix, lowLatE7, lowLonE7), track, fix));
+        // With no velocity to tell messages apart, a ship that comes back to a place would seem to repeat one.
+        boolean isRough = fix.statesVelocity || (isFromAStranger(track, fix) && !fix.sensor.isPrompt);
+        return isRemembered(hash(fix, latE7, lonE7, isRough), track, fix)
+                || (lowLatE7 != latE7 && isRemembered(hash(fix, lowLatE7, lonE7, isRough), track, fix))
+                || (lowLonE7 != lonE7 && isRemembered(hash(fix, latE7, lowLonE7, isRough), track, fix))
+                || (lowLatE7 != latE7
+                        && lowLonE7 != lonE7
+                        && isRemembered(hash(fix, lowLatE7, lowLonE7, isRough), track, fix));
     }
 
     private boolean isRemembered(long hash, Track track, Report fix) {
@@ -249,13 +282,13 @@ public final class Relays {
                                 < speedMps / 2);
     }
 
-    /** Feeds round a position differently, so where a velocity tells messages apart, four decimals must do. */
-    static long hash(Report fix) {
-        return hash(fix, fix.position.latE7, fix.position.lonE7);
+    /** Feeds round a position differently, so four decimals must do. */
+    static long roughHash(Report fix) {
+        return hash(fix, fix.position.latE7, fix.position.lonE7, true);
     }
 
-    private static long hash(Report fix, int latE7, int lonE7) {
-        long message = fix.statesVelocity
+    private static long hash(Report fix, int latE7, int lonE7, boolean isRough) {
+        long message = isRough
                 ? (long) Report.fingerprint(
                                         Math.floorDiv(latE7 + STEP_E7 / 2, STEP_E7),
                                         Math.floorDiv(lonE7 + STEP_E7 / 2, STEP_E7))

@@ -34,6 +34,9 @@ public final class Rivalry {
     /** A renamed ship's two tracks lie no further apart than this. */
     private static final double RENAMED_M = 150;
 
+    /** A feed may cut its times to whole seconds. */
+    private static final long CUT_MS = 1_000;
+
     private static final long BRIEFLY_AWAITED_MS = 3_000;
     private static final long AWAITED_MS = 20_000;
     private static final double POOR_FIX_M = 200;
@@ -84,6 +87,7 @@ public final class Rivalry {
 
     /** Call it for each ghost. It may have begun where a track of ours was due. */
     public static void noteGhost(Track ghost, Tracks tracks) {
+        Partners.introduce(ghost, tracks);
         long alias = ghost.transponder.alias;
         Track forerunner = alias == Identity.NONE ? null : tracks.holders.first(alias);
         if (forerunner != null && !forerunner.isGhost() && succeeds(ghost, forerunner)) {
@@ -146,6 +150,8 @@ public final class Rivalry {
         return track.hasIdentity()
                 && (track.mayHaveNamesake
                         || track.transponder.alias != Identity.NONE
+                        || track.transponder.partner != Identity.NONE
+                        || track.transponder.lostEcho != null
                         || track.transponder.credit != Credit.SOUND);
     }
 
@@ -155,7 +161,12 @@ public final class Rivalry {
             return;
         }
         Transponder own = track.transponder;
-        credit = Credit.SOUND;
+        credit = isFree(track) && Partings.contests(track, tracks) ? Credit.CONTESTED : Credit.SOUND;
+        if (own.partner != Identity.NONE) {
+            Partners.introduce(track, tracks);
+            weighSplit(track, track.identity);
+            weighSplit(track, own.partner);
+        }
         for (Track other = firstWith(track.identity); other != null; other = other.nextWithIdentity) {
             own.isShared |= other.transponder.isShared;
             if (!own.isShared && mayCompete(track, other)) {
@@ -190,7 +201,9 @@ public final class Rivalry {
     private boolean awaitsRival(Track track) {
         Transponder own = track.transponder;
         long nowMs = tracks.clock.nowMs();
-        boolean isInView = tracks.holders.namesake(track) != null || firstWith(own.alias) != null;
+        boolean isInView = tracks.holders.namesake(track) != null
+                || firstWith(own.alias) != null
+                || firstWith(own.partner) != null;
         own.rivalledMs = isInView || own.rivalledMs == 0 ? nowMs : own.rivalledMs;
         return !isInView
                 && own.credit != Credit.SOUND
@@ -246,6 +259,26 @@ public final class Rivalry {
         return !track.isInDistress() && !track.isOnlyCalled && !track.isSuppressed() && track.label == null;
     }
 
+    /** Of two tracks that were one aircraft's, the one that scans hold is live, or else the one that moves on, or the older. */
+    private void weighSplit(Track track, long identity) {
+        for (Track other = firstWith(identity); other != null; other = other.nextWithIdentity) {
+            if (!mayCompete(track, other) || !other.isLive() || !Partners.wereOne(track, other)) {
+                continue;
+            }
+            if (Partners.turnApart(track, other)) {
+                track.transponder.partner = other.transponder.partner = Identity.NONE;
+            } else {
+                long nowMs = Math.max(track.timeMs, other.timeMs);
+                boolean isStuck = track.transponder.stuckMs != 0;
+                boolean yields = other.isSeenAt(nowMs)
+                        || (isStuck == (other.transponder.stuckMs != 0)
+                                ? other.isPublishedLive() && (!track.isPublishedLive() || other.outranks(track))
+                                : isStuck);
+                lower(yields && !track.isSeenAt(nowMs) ? Credit.CONTESTED : Credit.SOUND);
+            }
+        }
+    }
+
     private void weighNamesake(Track track, Track other) {
         boolean isSuccessor = succeeds(track, other);
         Track forerunner = isSuccessor ? other : track;
@@ -296,7 +329,7 @@ public final class Rivalry {
         Course opening = track.transponder.opening;
         Course earlier = other.transponder.opening;
         return opening != null
-                && other.transponder.heardMs <= opening.timeMs()
+                && other.transponder.heardMs < opening.timeMs() + CUT_MS
                 && (earlier == null || earlier.timeMs() < opening.timeMs());
     }
 
@@ -316,7 +349,9 @@ public final class Rivalry {
         // A false velocity, or an antenna far from the echo, also keeps fixes from their track.
         boolean isAboard = Course.of(held).distanceTo(newest.timeMs(), newest.latE7(), newest.lonE7())
                 < SIGMAS * (held.errM + newest.errM()) + (held.isFlying() ? held.speedMps() : Hull.reachM(held));
-        if (!from.isParted && (isAboard || Dissent.leadsTo(last, next))) {
+        boolean mayHaveTurned =
+                Dissent.leadsTo(last, next) && !(held.isFlying() && newest.speedMps() < held.speedMps() / 2);
+        if (!from.isParted && (isAboard || mayHaveTurned)) {
             return false;
         }
         if (from.isParted

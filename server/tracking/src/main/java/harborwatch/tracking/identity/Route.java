@@ -7,6 +7,7 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Where a transponder's fixes have put it, as a few straight legs. A fix that lies on one tells how late it is. */
 final class Route {
@@ -74,6 +75,20 @@ final class Route {
             }
         }
         return Double.NaN;
+    }
+
+    double fastestMps() {
+        return Arrays.stream(legs).mapToDouble(Course::speedMps).max().orElse(0);
+    }
+
+    /** The leg of a time, or else the oldest. */
+    @Nullable
+    Course legAt(long timeMs) {
+        int index = legs.length - 1;
+        while (index > 0 && legs[index].timeMs() > timeMs) {
+            index--;
+        }
+        return index < 0 ? null : legs[index];
     }
 
     /** True if a track lies on a leg that had begun by a time, and that the fixes have since turned away from. */

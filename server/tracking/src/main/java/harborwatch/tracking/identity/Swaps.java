@@ -38,6 +38,7 @@ public final class Swaps {
                 return false;
             }
             changes.disown(track, heir);
+            Partings.noteDisowned(track, namesake);
             return true;
         }
         Track leftBehind = track.wasEverLive ? leftAtItsBerth(track) : null;

@@ -40,8 +40,14 @@ public final class Transponder {
     public boolean isParted;
     /** They left it by degrees, as would those of a boat with no echo that had lain alongside. */
     boolean wasLedAway;
-    /** The nameless track that has carried on from its track's last plot, while that may still be on the same hull. */
-    long echoId;
+    /** Set while scans miss its track, and see another that has carried on from it. */
+    @Nullable
+    LostEcho lostEcho;
+    /** A second identity that its aircraft has sent, and when each of the two was last heard; see {@link Partners}. */
+    public long partner = Identity.NONE;
+
+    long partnerMs;
+    long ownMs;
 
     /** The fix with which it began, or took the word again from a namesake. */
     @Nullable
@@ -109,7 +115,7 @@ public final class Transponder {
 
     /** False while it is in question, so that each change of it must be in the row at once. */
     public boolean isRoutine() {
-        return credit == Credit.SOUND && !isParted && stuckMs == 0 && alias == Identity.NONE;
+        return credit == Credit.SOUND && !isParted && stuckMs == 0 && alias == Identity.NONE && lostEcho == null;
     }
 
     /** True if it should have been heard again by a time. */
@@ -135,5 +141,10 @@ public final class Transponder {
         stuckMs = other.stuckMs;
         route = other.route;
         delayS = other.delayS;
+        if (partner == Identity.NONE) {
+            partner = other.partner;
+            partnerMs = other.partnerMs;
+            ownMs = other.ownMs;
+        }
     }
 }

@@ -14,7 +14,7 @@ import harborwatch.tracking.state.Track;
  * is in the notes. Other places and times are written as differences from the last fix.
  */
 public final class TransponderNotes implements MemoPiece {
-    private static final Course NOWHERE = new Course(0, 0, 0, 0, 0, 0);
+    static final Course NOWHERE = new Course(0, 0, 0, 0, 0, 0);
     private static final Credit[] CREDITS = Credit.values();
 
     // The lowest bits hold the credit.
@@ -39,8 +39,7 @@ public final class TransponderNotes implements MemoPiece {
             }
             return;
         }
-        boolean isTroubled =
-                own.spokeMs != own.heardMs || (own.alias | own.stuckMs | own.echoId) != 0 || own.delayS != 0;
+        boolean isTroubled = own.spokeMs != own.heardMs || (own.alias | own.stuckMs) != 0 || own.delayS != 0;
         out.putVarint(own.credit.ordinal()
                 | (own.movesAsSaid ? MOVES_AS_SAID : 0)
                 | (own.hasFitted ? 0 : OFF_ITS_TRACK)
@@ -58,7 +57,7 @@ public final class TransponderNotes implements MemoPiece {
         }
         if (isTroubled) {
             out.putSignedVarint(own.spokeMs - own.heardMs).putLong(own.alias).putVarint(own.stuckMs);
-            out.putVarint(own.echoId).putFloat(own.delayS);
+            out.putVarint(0).putFloat(own.delayS);
         }
         out.putVarint(own.route.legs.length);
         for (Course leg : own.route.legs) {
@@ -99,7 +98,8 @@ public final class TransponderNotes implements MemoPiece {
         own.spokeMs = own.heardMs + (isTroubled ? in.getSignedVarint() : 0);
         own.alias = isTroubled ? in.getLong() : Identity.NONE;
         own.stuckMs = isTroubled ? in.getVarint() : 0;
-        own.echoId = isTroubled ? in.getVarint() : 0;
+        // 0.10.0 has the id of a lost echo here. A search finds that again.
+        var _ = isTroubled ? in.getVarint() : 0;
         own.delayS = isTroubled ? in.getFloat() : 0;
         own.route.legs = new Course[in.getCount()];
         for (int leg = 0; leg < own.route.legs.length; leg++) {
@@ -108,7 +108,7 @@ public final class TransponderNotes implements MemoPiece {
     }
 
     /** Speeds are in 1/64 m/s, and the error in 1/4 m. */
-    private static void write(Course course, Course base, ByteWriter out) {
+    static void write(Course course, Course base, ByteWriter out) {
         out.putSignedVarint(course.timeMs() - base.timeMs())
                 .putSignedVarint(course.latE7() - base.latE7())
                 .putSignedVarint(course.lonE7() - base.lonE7())
@@ -117,7 +117,7 @@ public final class TransponderNotes implements MemoPiece {
                 .putVarint(Math.round(4 * course.errM()));
     }
 
-    private static Course read(Course base, ByteReader in) {
+    static Course read(Course base, ByteReader in) {
         return new Course(
                 base.timeMs() + in.getSignedVarint(),
                 base.latE7() + (int) in.getSignedVarint(),

@@ -15,6 +15,11 @@ public final class Sensor {
     /** A scan's pieces can overtake each other by this much. */
     private static final double REORDERING_MS = 900;
 
+    // One repeat casts doubt on the next three messages, and a run of them on eight.
+    private static final float REPEAT_GAIN = 0.25f;
+    private static final float RELAY_SHARE = 0.1f;
+    private static final float LEAST_SHARE = 0.001f;
+
     /** A scan's time is foreseen no better than this. */
     private static final int TIMING_MS = 100;
 
@@ -76,6 +81,8 @@ public final class Sensor {
 
     /** True once it has reported a moving transponder at the same time as another sensor, which no late relay does. */
     public boolean isPrompt;
+    /** The recent share of its transponders' messages that another sensor had reported long before. */
+    private float repeatShare;
 
     public final Bearings bearings = new Bearings();
 
@@ -147,6 +154,15 @@ public final class Sensor {
     /** Its place in a set of sensors that is kept in one word. Two sensors may share one. */
     public long bit() {
         return 1L << (key >>> 1);
+    }
+
+    /** True if its reports are old, whatever their times say. */
+    public boolean isLateRelay() {
+        return repeatShare > RELAY_SHARE && !isPrompt;
+    }
+
+    public void noteMessage(boolean isLateRepeat) {
+        repeatShare += REPEAT_GAIN * ((isLateRepeat ? 1 : LEAST_SHARE) - repeatShare);
     }
 
     /** The time of its newest report. */

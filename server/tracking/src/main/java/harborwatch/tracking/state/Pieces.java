@@ -3,6 +3,7 @@ package harborwatch.tracking.state;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
+import harborwatch.tracking.identity.SplitNotes;
 import harborwatch.tracking.identity.TransponderNotes;
 import harborwatch.tracking.identity.Wake;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ final class Pieces {
                 .with(1, new AlarmNotes())
                 .with(2, new RemovalNotes())
                 .with(30, new TransponderNotes())
-                .with(50, new Wake.Notes());
+                .with(50, new Wake.Notes())
+                .with(80, new SplitNotes());
     }
 
     private Pieces with(int tag, MemoPiece piece) {

@@ -2,6 +2,7 @@ package harborwatch.tracking.state;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.sensor.Report;
 
 /** A track's newest plot, and how steadily plots have come. Fixes do not count, so it says where scans have the object. */
@@ -68,7 +69,7 @@ public final class Sight {
             if (fields.flag(track.hasIdentity())) {
                 sight.gapMs = fields.real(sight.gapMs, 0);
                 sight.errorM = fields.real(sight.errorM, 0);
-                sight.latE7 = (int) fields.whole(sight.latE7, track.latE7);
+                sight.latE7 = Math.clamp(fields.whole(sight.latE7, track.latE7), -Earth.POLE_E7, Earth.POLE_E7);
                 sight.lonE7 = (int) fields.whole(sight.lonE7, track.lonE7);
             }
         }

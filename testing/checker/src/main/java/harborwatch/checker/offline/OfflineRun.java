@@ -51,14 +51,19 @@ public final class OfflineRun {
             if (scenario.suffers(Mishap.OUTAGE, nowMs - START_MS)) {
                 sitOutOutage();
                 endMs += nowMs - START_MS - Mishap.START_MS;
+                step(onlooker);
             }
             simulation.advanceTo(nowMs, this::admit, truths.andThen(scorer::sample));
-            trackers.step(nowMs, step -> {
-                scorer.published(step.changes(), step.lineage(), nowMs);
-                onlooker.accept(step);
-            });
+            step(onlooker);
         }
         return this;
+    }
+
+    private void step(Consumer<Step> onlooker) {
+        trackers.step(nowMs, step -> {
+            scorer.published(step.changes(), step.lineage(), nowMs);
+            onlooker.accept(step);
+        });
     }
 
     public TrackerGroup trackers() {

@@ -54,7 +54,6 @@ class ShortfallsTest {
         assertThat(play("hot-spot-jumps", 2_000, 120).screen().spells()).noneMatch(spell -> spell.seconds() > 10);
     }
 
-    @KnownBug("b10-name-passes-between-ships")
     @Test
     void noNameIsShownOnAnotherShipAfterAnOutage() {
         assertThat(play("outage", 1_000, 120).names().wrong()).isZero();

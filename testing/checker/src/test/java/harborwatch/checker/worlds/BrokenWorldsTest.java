@@ -113,7 +113,6 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, 522_659, "craft-1 late-relay lost-fixes radar-1 receiver-0 relay");
     }
 
-    @KnownBug("b13-late-relay-shows-ship-again")
     @ParameterizedTest
     @CsvSource({
         "520242,craft-13 late-relay no-velocity receiver-0 relay rounding turns",
@@ -133,7 +132,6 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
-    @KnownBug("false-fixes-still-double-some-craft")
     @ParameterizedTest
     @CsvSource({
         "541038,antenna-offset craft-2 drifting-fixes misses on-a-boat radar-1 receiver-0 stragglers whole-seconds",

@@ -1,0 +1,235 @@
+package harborwatch.tracking.identity;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.existence.Hull;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Sight;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the nameless track that has carried on the echo of a named one, which scans have begun to miss. */
+final class EchoSearch {
+    /** The named track's last plots may have come while the other was beginning. */
+    private static final long OVERLAP_MS = 15_000;
+
+    private static final long LONGEST_OVERLAP_MS = 30_000;
+    private static final long SOON_MS = 14_000;
+    private static final double SOON_SCANS = 3.5;
+    /** A slow radar takes this long to begin a track. */
+    private static final long LONGEST_GAP_MS = 50_000;
+
+    private static final long LONGEST_SEARCH_MS = 90_000;
+    private static final double SCANS_MISSED = 1.5;
+    private static final int SIGHTINGS_TO_LOSE = 5;
+    private static final int SIGHTINGS_TO_FIND = 3;
+    private static final int SIGHTINGS_BEFORE = 8;
+    private static final int SIGHTINGS_SINCE = 4;
+    private static final double MARGIN_M = 15;
+    private static final double ABOARD_M = 50;
+    private static final double ERRORS = 3;
+    private static final double SAME_ECHO_SQUARED = 12;
+    private static final double SIGMAS = 5;
+    /** With another track this near, plots may as well have gone to that. */
+    private static final double CLEAR_M = 120;
+
+    private static final double SEARCH_MPS = 25;
+    /** Flights that keep this near each other fly in formation, and scans then see both. */
+    private static final double FORMATION_M = 2_000;
+
+    private static final double FORMATION_MPS = 6;
+
+    private final Tracks tracks;
+    private final Position place = new Position();
+    private final Measurement gap = new Measurement();
+    private final Offset offset = new Offset();
+    private final Gaussian belief = new Gaussian();
+
+    EchoSearch(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    static boolean isFree(Track track) {
+        return !track.hasIdentity() && !track.isSuppressed() && track.label == null && !track.isInDistress();
+    }
+
+    /** True if scans have gone on seeing one track, and have missed the other. */
+    static boolean hasSeenOnly(Track echo, Track ship) {
+        return echo.sight.timeMs - ship.sight.timeMs
+                > Math.max(2.0 * Identities.ECHO_MS, SCANS_MISSED * ship.sight.gapMs);
+    }
+
+    /** Echoes of the shore come and go around a ship at its berth. */
+    static boolean eitherMoves(Track echo, Track ship) {
+        return Math.max(ship.speedMps(), echo.speedMps() - echo.errMps) > Motion.ANCHORED_MPS;
+    }
+
+    /** False once an echo has been lost for too long. */
+    boolean mayFind(long lostMs) {
+        return tracks.clock.nowMs() - lostMs < LONGEST_SEARCH_MS;
+    }
+
+    @Nullable
+    Track find(Track ship) {
+        if (tracks.clock.nowMs() - ship.sight.timeMs < 2 * Identities.ECHO_MS
+                || !ship.isOnScreen()
+                || ship.mooring != null) {
+            return null;
+        }
+        LostEcho lost = ship.transponder.lostEcho;
+        Track echo = lost != null && mayFind(lost.course.timeMs()) ? heirOf(lost.course, ship) : null;
+        if (echo == null
+                && ship.sight.count >= SIGHTINGS_TO_LOSE
+                && mayFind(ship.sight.timeMs)
+                && !hadABoatsEcho(ship)) {
+            echo = heirOf(lastSeen(ship), ship);
+        }
+        return echo == null && ship.isFlying() ? wingmanOf(ship) : echo;
+    }
+
+    /** True if its plots only kept station on fixes that hold one course, and so show no sign of being false. */
+    private static boolean hadABoatsEcho(Track ship) {
+        Course[] legs = ship.transponder.route.legs;
+        Sight sight = ship.sight;
+        return legs.length == 1
+                && legs[0].speedMps() > Motion.ANCHORED_MPS
+                && legs[0].distanceTo(sight.timeMs, sight.latE7, sight.lonE7) > ABOARD_M + ERRORS * sight.errorM;
+    }
+
+    /** Its last plot, and how its fixes had it move shortly before. */
+    private static Course lastSeen(Track ship) {
+        Sight sight = ship.sight;
+        Course leg = ship.transponder.route.legAt(sight.timeMs - OVERLAP_MS / 3);
+        Course then = leg == null ? Course.of(ship) : leg;
+        return new Course(sight.timeMs, sight.latE7, sight.lonE7, then.eastMps(), then.northMps(), sight.errorM);
+    }
+
+    private @Nullable Track heirOf(Course last, Track ship) {
+        IntArrayList slots = around(last);
+        Track echo = null;
+        double nearest = 1;
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            double share = other != null && mayBeItsEcho(other, ship) && other.birthMs < last.timeMs() + LONGEST_GAP_MS
+                    ? shareOfReach(other, last, ship)
+                    : 1;
+            if (share < nearest) {
+                nearest = share;
+                echo = other;
+            }
+        }
+        return echo;
+    }
+
+    /** A flight's fixes may have been false before any scan saw it. */
+    private @Nullable Track wingmanOf(Track flight) {
+        long nowMs = tracks.clock.nowMs();
+        gap.spread(square(FORMATION_M), 0, square(FORMATION_M));
+        IntArrayList slots = tracks.index.near(flight.positionAt(nowMs, place), nowMs, gap, 1);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null
+                    && mayBeItsEcho(other, flight)
+                    && Math.hypot(other.eastMps - flight.eastMps, other.northMps - flight.northMps)
+                            < FORMATION_MPS + 2 * other.errMps) {
+                return other;
+            }
+        }
+        return null;
+    }
+
+    private IntArrayList around(Course last) {
+        long nowMs = tracks.clock.nowMs();
+        Course due = last.at(nowMs);
+        double radiusM = CLEAR_M + Math.max(SEARCH_MPS, last.speedMps()) * (nowMs - last.timeMs()) * 1e-3;
+        return tracks.index.near(
+                place.set(due.latE7(), due.lonE7()), nowMs, gap.spread(square(radiusM), 0, square(radiusM)), 1);
+    }
+
+    /** A track that has long been shown beside the ship's has an echo of its own. */
+    private static boolean mayBeItsEcho(Track track, Track ship) {
+        return isFree(track)
+                && track.isOnScreen()
+                && track.sight.count >= SIGHTINGS_TO_FIND
+                && hasSeenOnly(track, ship)
+                && eitherMoves(track, ship)
+                && track.birthMs > ship.sight.timeMs - LONGEST_OVERLAP_MS
+                && !track.differsInNatureFrom(ship);
+    }
+
+    /** How near a track's past comes to the echo's. The ship's last plots may be false, so its trail before them counts too. */
+    private double shareOfReach(Track track, Course last, Track ship) {
+        double share = wayFrom(last, track).length() / reachM(track, ship, last.timeMs());
+        long firstMs = Math.min(track.birthMs, ship.sight.timeMs);
+        for (long thenMs = firstMs; thenMs >= firstMs - OVERLAP_MS; thenMs -= OVERLAP_MS / 3) {
+            if (tracks.trails.locate(ship, thenMs, 0, belief)) {
+                place.set(ship.latE7, ship.lonE7).move(belief.x, belief.y);
+                share = Math.min(share, wayFrom(place, thenMs, track).length() / reachM(track, ship, thenMs));
+            }
+        }
+        return share;
+    }
+
+    private static double reachM(Track echo, Track ship, long thenMs) {
+        double unseenS = Math.max(0, echo.birthMs - thenMs) * 1e-3;
+        return MARGIN_M
+                + ERRORS * Math.hypot(ship.sight.errorM, echo.sight.errorM)
+                + Math.max(ship.echoM(), Hull.isKnownLong(ship) ? Hull.reachM(ship) / 2 : 0)
+                + (2 * echo.errMps + Tuning.OFF_COURSE_SHARE * echo.speedMps()) * unseenS;
+    }
+
+    /** True if a track began on a ship's very last plot, in clear water, and has kept a course that the fixes have left. */
+    boolean hasKeptCourse(Track echo, Track ship) {
+        Sight sight = ship.sight;
+        Course last = lastSeen(ship);
+        return mayFind(sight.timeMs)
+                && echo.sight.count >= SIGHTINGS_SINCE
+                && sight.count >= SIGHTINGS_BEFORE
+                && ship.leap == null
+                && echo.timeMs - sight.timeMs > 3 * Identities.ECHO_MS
+                && echo.birthMs > sight.timeMs - OVERLAP_MS
+                && echo.birthMs - sight.timeMs < Math.max((double) SOON_MS, SOON_SCANS * sight.gapMs)
+                && ship.transponder.heardMs > sight.timeMs - OVERLAP_MS
+                && ship.transponder.route.wasKeptOnlyBy(echo, sight.timeMs)
+                && wayFrom(last, echo).distanceSquared() < SAME_ECHO_SQUARED
+                && gap.length() < SIGMAS * sight.errorM + echo.speedMps() * Math.max(sight.gapMs, 2_500) * 1e-3
+                && wasInClearWater(last, ship, echo);
+    }
+
+    private boolean wasInClearWater(Course last, Track ship, Track echo) {
+        IntArrayList slots = around(last);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null
+                    && other != ship
+                    && other != echo
+                    && other.wasEverLive
+                    && other.timeMs >= last.timeMs()
+                    && wayFrom(last, other).length() < CLEAR_M) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Measurement wayFrom(Course from, Track track) {
+        return wayFrom(place.set(from.latE7(), from.lonE7()), from.timeMs(), track);
+    }
+
+    /** To where a track was at a time. */
+    private Measurement wayFrom(Position from, long thenMs, Track track) {
+        tracks.locate(track, thenMs, belief);
+        offset.between(from.latE7, from.lonE7, track.latE7, track.lonE7);
+        double variance = square(track.lastErrorM);
+        return gap.at(offset.east + belief.x, offset.north + belief.y)
+                .spread(belief.xx + variance, belief.xy, belief.yy + variance);
+    }
+}
