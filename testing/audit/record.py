@@ -193,6 +193,14 @@ class AlertAction(NamedTuple):
         return self.alert == alert and self.order["action"] == "close"
 
 
+class Drill(NamedTuple):
+    story: str
+    identity: str
+    began: float
+    at: float
+    finished: bool
+
+
 class Naming(NamedTuple):
     identity: str
     parts: dict[str, str]
@@ -259,6 +267,7 @@ class Record:
     alert_lists: list[AlertList] = field(default_factory=list)
     alert_streams: list[AlertStream] = field(default_factory=list)
     alert_actions: list[AlertAction] = field(default_factory=list)
+    drills: list[Drill] = field(default_factory=list)
     namings: list[Naming] = field(default_factory=list)
     labels: set[Label] = field(default_factory=set)
     searches: list[Search] = field(default_factory=list)
@@ -324,6 +333,8 @@ def load(folder: Path) -> Record:
             case "alert-action":
                 result = event["at"], event["status"], next(iter(event["lines"]), None)
                 record.alert_actions.append(AlertAction(event["alert"], event["order"], event["asked"], *result))
+            case "drill":
+                record.drills.append(Drill(*map(event.__getitem__, Drill._fields)))
             case "naming":
                 record.namings.append(Naming(event["identity"], event["parts"], event["asked"], event["at"], event["saved"]))
             case "search":

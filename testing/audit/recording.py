@@ -9,6 +9,7 @@ from pathlib import Path
 from audit.api import Api
 from audit.clients.archivist import Archivist
 from audit.clients.caller import Caller
+from audit.clients.driller import Driller
 from audit.clients.feeder import Feeder
 from audit.clients.lookout import Lookout
 from audit.clients.mover import Mover
@@ -60,6 +61,7 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     newest_binary = 1 if release.version < (0, 5) else 2
     sender = start("sender", Sender(api, Log(folder, "sender"), seed, newest_binary).run, stop_sending)
     caller = start("caller", Caller(api, Log(folder, "caller")).run, stop_sending, release)
+    driller = start("driller", Driller(api, Log(folder, "driller")).run, stop_sending, release)
     others = [
         start("registrar", Registrar(api, Log(folder, "registrar")).run, stop_sending, release),
         start("supervisor", Supervisor(api, Log(folder, "supervisor")).run, stop_sending, release),
@@ -74,6 +76,7 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     stop_sending.set()
     sender.join()
     caller.join()
+    driller.join()
     Lookout(api, Log(folder, "lookout-last"), 0).last_look(began)
     Watchkeeper(api, Log(folder, "watchkeeper-last"), 0).last_look()
     time.sleep(DRAIN_S)
@@ -83,7 +86,7 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
         asker.join()
     time.sleep(HEAD_START_S)
     stop_reading.set()
-    for client in (sender, caller, *others, *askers, *readers):
+    for client in (sender, caller, driller, *others, *askers, *readers):
         client.join()
         if client.exitcode:
             raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")

@@ -13,6 +13,8 @@ DRONE_PREFIX = "uas:AUDIT"
 CALL_SENSOR = "audit-calls"
 CASUALTIES = Place(-55, -45)
 """Where the caller's first craft is in distress."""
+DRILL_PREFIX = "mmsi:28"
+DRILLS = Place(-50, -135)
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from audit.binary_view import BinaryView
 from audit.clients.reader import is_kept
 from audit.geo import Box
 from audit.judges.evidence import Evidence
-from audit.record import AlertAction, AlertList, AlertStream
+from audit.record import AlertAction, AlertList, AlertStream, Drill
 from audit.record import Call, Correction, Fed, Flood, Json, Label, Listing, Lookup, Marks, Naming, Picture, Playback, Post
 from audit.record import ReadBack, Record, Reuse, Row, Search, Stream, Update, add_view
 from audit.verdict import PROMISES
@@ -180,6 +180,12 @@ def ignore_an_action(record: Record) -> None:
     record.alert_actions.append(AlertAction("x", {"action": "note", "version": 3, "note": "more"}, 11, 11.1, 200, alert(3)))
 
 
+def drill(record: Record, story: str, last_kind: str = "distress", finished: bool = True) -> None:
+    versions = [alert(1, emergency="distress"), alert(2, emergency="distress"), alert(3, emergency=last_kind)]
+    record.alert_streams.append(AlertStream("roaming", 0, [], [(2.0 + k, one) for k, one in enumerate(versions)], whole_at=30))
+    record.drills.append(Drill(story, SHIP, 1, 200, finished))
+
+
 def lose_a_call(record: Record) -> None:
     alerted(record)
     record.calls.append(Call("mmsi:240000002", "distress", 1, 1.1, "listed"))
@@ -333,6 +339,10 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "two alerts for one call": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y")]),
     "call with no alert": lose_a_call,
     "alert late": lambda r: alerted(r, delay_s=3),
+    "drill left other alerts": lambda r: drill(r, "call_after_a_close"),
+    "drill left other alerts, too many": lambda r: drill(r, "cancel_first"),
+    "drill never finished": lambda r: drill(r, "fly", finished=False),
+    "acknowledgement outlived its kind of emergency": lambda r: drill(r, "change_kind", last_kind="epirb"),
     "old name shown": lambda r: rename(r, "ARGO"),
     "name lost": lambda r: rename(r, "THETIS", callsign=None),
     "name invented": lambda r: rename(r, "THETIS", at=5),
@@ -389,6 +399,7 @@ SOUND: dict[str, Callable[[Record], object]] = {
         r, SHIP, {}, {"track": "b", "status": "ended"}, {"track": "c", "status": "tentative"}
     ),
     "an acknowledged alert": alerted,
+    "a drill": lambda r: drill(r, "fly"),
     "a playback": lambda r: play_back(r, {}),
     "a playback of empty water": lambda r: play_back(r, box=Box(2, 2, 3, 3)),
     "a playback of an alarm": lambda r: play_back_an_alarm(r, 10_000),

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-from audit.judges import access, alerts, corrections, distress, duplicates, exactly_once, fencing, lookups, names
+from audit.judges import access, alerts, corrections, distress, drills, duplicates, exactly_once, fencing, lookups, names
 from audit.judges import overload, playback, reads, search, sensors, stored, timeliness, versions, views
 from audit.judges.evidence import Breach, Evidence, verdicts
 from audit.record import Flood, Record
@@ -30,6 +30,7 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "5. a replaced worker is silent": fencing.judge,
     "distress is raised, and lasts": distress.judge,
     "one alert a call, and it keeps what was done": alerts.judge,
+    "alerts change as the manual says": drills.judge,
     "names are shown as saved": names.judge,
     "search finds what matches": search.judge,
     "playback is what was shown": playback.judge,
@@ -88,6 +89,7 @@ def _print_counts(evidence: Evidence) -> None:
         "viewed": dict(Counter(form for form, _, _ in record.viewed)),
         "distress": f"{len(record.listings)} lists, and calls {dict(Counter(call.outcome for call in record.calls))}",
         "alerts": _alerts(record),
+        "drills": dict(Counter(drill.story for drill in record.drills if drill.finished)),
         "names": f"{sum(one.saved for one in record.namings)} saved, read in {dict(Counter(one.read for one in record.labels))}",
         "searches": f"{len(record.searches)}, with {sum(len(one.reply['tracks']) for one in record.searches)} tracks",
         "playbacks": f"{len(record.playbacks)}, with {sum(len(one.reply['tracks']) for one in record.playbacks)} tracks",

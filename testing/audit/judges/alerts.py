@@ -133,10 +133,11 @@ def _judge_lives(record: Record, seen: Sightings, casualties: dict[str, Casualty
 
 def _judge_casualties(record: Record, seen: Sightings, casualties: dict[str, Casualty]) -> Iterator[Breach]:
     by_identity = defaultdict(list)
+    callers = casualties.keys() | {drill.identity for drill in record.drills}
     for id in seen.versions:
         last = seen.history(id)[-1]
         by_identity[last.get("identity")].append(last)
-        if last.get("identity") not in casualties and not STORM_LATITUDES[0] < last.get("lat", 0) < STORM_LATITUDES[1]:
+        if last.get("identity") not in callers and not STORM_LATITUDES[0] < last.get("lat", 0) < STORM_LATITUDES[1]:
             yield Breach("false alert", str(last))
     began = min(listing.answered for listing in record.alert_lists)
     for identity, casualty in casualties.items():

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from audit.judges.evidence import Breach, Evidence
 from audit.judges.timeliness import DEADLINE_S
+from audit.scenes import DRILL_PREFIX
 
 LIST_LAG_S = DEADLINE_S + 2
 LASTS_S = 14 * 60
@@ -63,15 +64,16 @@ def casualties_in(evidence: Evidence) -> dict[str, Casualty]:
     for call in evidence.record.calls:
         confirmed = call.answered if call.outcome else math.inf
         casualties[call.identity].note(call.emergency == "cancelled", call.asked, confirmed, call.dated)
-    return dict(casualties)
+    return {identity: casualty for identity, casualty in casualties.items() if not identity.startswith(DRILL_PREFIX)}
 
 
 def _judge_streams(evidence: Evidence, casualties: dict[str, Casualty]) -> Iterator[Breach]:
     record = evidence.record
+    callers = casualties.keys() | {drill.identity for drill in record.drills}
     signalling = {
         fate.row.source
         for id, fate in evidence.fates.items()
-        if "emergency" in (report := record.reports.get(id, {})) or report.get("identity") in casualties
+        if "emergency" in (report := record.reports.get(id, {})) or report.get("identity") in callers
     }
     for history in evidence.histories.values():
         alarmed: Casualty | None = None
