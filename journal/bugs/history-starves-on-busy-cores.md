@@ -1,0 +1,14 @@
+# On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes
+
+- State: open
+- Kind: overload
+- Found by: the audit
+- Test: none in the suite; `audit local --storm 1000 --seed 418300 --upgrade-from OLD --faults backup upgrade kill backup` on three cores showed it in one run
+
+For the nine minutes between the upgrade to 0.10.0 and the end of the load, none of the archivist's reads of `/v1/observations` was complete, with 2 s allowed for each page. Two single reads, each of 0.6 s of reports,
+had neither a reply nor a refusal after 15 s. At that time the shards were under 50 ms behind. The second backup wrote nothing for over three minutes, and took about four for 29 MB. Reads were answered again once the load stopped.
+
+In a dump of one node's threads, about twenty searches waited for their shards, while the only `history-areas` thread rested in `SpareTime`. After each task it rests six times as long as the task waited for a core, up to 1 s, however
+many are queued. That is the likely cause. 0.9.0 rests in the same way, but the audit asks it for no playbacks or searches before an upgrade, so this run does not compare the two.
+
+No judge names this, since the archivist records only the short reads that are answered.
