@@ -1,10 +1,13 @@
 package harborwatch.tracking;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
-import harborwatch.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -122,9 +125,50 @@ final class MisalignedRadarTest {
     }
 
     @Test
-    @KnownBug("crowd-known-in-part-taken-for-a-knock")
     void norIsItTakenForKnocked() {
         assertThat(biasesBesideAPartlyKnownCrowd(0, 9, 2_500)).noneMatch(deg -> Math.abs(deg) > 1);
+    }
+
+    /** Its rows are as sharp a match as any. The radar may have been seeing the known part, until its other plots were let in. */
+    @ParameterizedTest(name = "{0} m apart")
+    @ValueSource(ints = {50, 70, 100, 140, 200, 300})
+    void norHoweverTheCrowdLies(int gapM) {
+        var turned = new ArrayList<String>();
+        for (int seed = 0; seed < Integer.getInteger("seeds", 8); seed++) {
+            launch(gapM + seed, 0, 0, 1);
+            int knownRows = 1 + random.nextInt(3);
+            int rows = knownRows + 1 + random.nextInt(6);
+            double westM = random.nextDouble(2_000, 8_000);
+            double jitterM = seed % 4 < 2 ? 0 : 0.1 * gapM;
+            boolean isSwept = seed % 8 < 6;
+            List<Ship> all = IntStream.range(0, 20 * rows)
+                    .mapToObj(number -> new Ship(
+                            number,
+                            westM + gapM * (number % 20) + jitterM * random.nextGaussian(),
+                            gapM * Math.floorDiv(number, 20) + jitterM * random.nextGaussian(),
+                            0,
+                            0,
+                            number < 20 * knownRows))
+                    .toList();
+            // Whatever moves the radar's plots moves this boat's track.
+            var witness = new Ship(all.size(), westM + 10 * gapM, rows * gapM + 1_000, 0, 0, false);
+            ships = Stream.concat(all.stream(), Stream.of(witness)).toList();
+            play(seed % 2 * 40, () -> sweepOnly(Ship::isNamed, isSwept));
+            play(50, () -> sweepOnly(ship -> !ship.isNamed, isSwept));
+            if (desk.bearingBiasesDeg().stream().anyMatch(deg -> Math.abs(deg) > 1)
+                    || desk.liveRows().stream().noneMatch(row -> desk.missM(row, witness.eastM, witness.northM) < 60)) {
+                turned.add("seed %d, with %d of %d rows known: %s".formatted(seed, knownRows, rows, desk.bearingBiasesDeg()));
+            }
+        }
+
+        assertThat(turned).isEmpty();
+    }
+
+    private void sweepOnly(Predicate<Ship> isLetIn, boolean isSwept) {
+        List<Ship> all = ships;
+        ships = all.stream().filter(isLetIn).toList();
+        sweep("radar", 0, isSwept);
+        ships = all;
     }
 
     private List<Float> biasesBesideAPartlyKnownCrowd(int seed, int firstKnownRow, double westM) {
@@ -139,12 +183,8 @@ final class MisalignedRadarTest {
                         number / 25 >= firstKnownRow))
                 .toList();
         ships = all;
-        play(90, () -> {
-            // The known part's own plots are being refused.
-            ships = all.stream().filter(ship -> !ship.isNamed).toList();
-            sweep("radar", 0, true);
-            ships = all;
-        });
+        // The known part's own plots are being refused.
+        play(90, () -> sweepOnly(ship -> !ship.isNamed, true));
         return desk.bearingBiasesDeg();
     }
 

@@ -162,7 +162,7 @@ public final class Aligner {
         Position origin = new Position().set(first.latE7(), first.lonE7());
         Measurement site =
                 sensor.radar == null ? null : place(origin, sensor.radar.site.latE7, sensor.radar.site.lonE7);
-        List<TurnSearch.Plot> plots = bearings.sample().stream()
+        List<Coincidence.Plot> plots = bearings.sample().stream()
                 .map(plot -> withShips(plot, origin, site))
                 .filter(plot -> !plot.inReach().isEmpty() && plot.inReach().size() <= MOST_IN_REACH)
                 .toList();
@@ -229,7 +229,7 @@ public final class Aligner {
         bearings.restUntil((clock.awakeMs() / everyMs + 1) * everyMs);
     }
 
-    private TurnSearch.Plot withShips(Sampled plot, Position origin, @Nullable Measurement site) {
+    private Coincidence.Plot withShips(Sampled plot, Position origin, @Nullable Measurement site) {
         Measurement error = plot.error();
         Measurement place = place(origin, plot.latE7(), plot.lonE7()).spread(error.ee, error.en, error.nn);
         double rangeM = site == null ? FURTHEST_M : Math.hypot(place.east - site.east, place.north - site.north);
@@ -242,24 +242,24 @@ public final class Aligner {
         if (site != null) {
             double slackM = RANGE_SLACK_M + 3 * Math.sqrt(error.ee + error.nn);
             near.removeIf(ship -> {
-                TurnSearch.Ship there = at(plot.timeMs(), ship, origin, 0);
+                Coincidence.Ship there = at(plot.timeMs(), ship, origin, 0);
                 return Math.abs(Math.hypot(there.east() - site.east, there.north() - site.north) - rangeM) > slackM;
             });
         }
-        return new TurnSearch.Plot(
+        return new Coincidence.Plot(
                 place,
                 near.stream()
                         .map(ship -> at(plot.timeMs(), ship, origin, aroundPerM2))
                         .toList());
     }
 
-    private TurnSearch.Ship at(long timeMs, Heard ship, Position origin, double aroundPerM2) {
+    private Coincidence.Ship at(long timeMs, Heard ship, Position origin, double aroundPerM2) {
         Course course = ship.course;
         double seconds = course.speedMps() < AT_REST_MPS ? 0 : (timeMs - course.timeMs()) * 1e-3;
         offset.between(origin.latE7, origin.lonE7, course.latE7(), course.lonE7());
         // A turn towards where ships merely lie thicker must gain nothing.
         int neighbours = counts.get(COUNTED.tileAt(course.latE7(), course.lonE7())) - 1;
-        return new TurnSearch.Ship(
+        return new Coincidence.Ship(
                 ship.id,
                 offset.east + course.eastMps() * seconds,
                 offset.north + course.northMps() * seconds,

@@ -1,5 +1,10 @@
 package harborwatch.tracking.sensor;
 
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.gating.Search;
+import java.util.stream.IntStream;
+import java.util.Collections;
 import harborwatch.tracking.geometry.Measurement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -11,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Detects a sudden change of a sensor's bias, as when a radar is knocked. Its plots then miss their gates, so nothing is
  * learnt from them. This is a generalised likelihood ratio test: of all the shifts that put some plot on some track, the
- * best must explain a sample of plots far better than no shift does.
+ * best must explain a sample of plots far better than no shift does, and be no {@link Coincidence}.
  */
 final class BiasJump {
     private static final double MISFIT_GAIN = 0.1;
@@ -27,7 +32,7 @@ final class BiasJump {
     private static final int PROPOSING_SAMPLES = 4;
     private static final double MATCHED_SHARE = 0.7;
     private static final double MATCH_SQUARED = 9;
-    private static final double SHARP_MATCH = 0.5;
+    private static final double SHARP_RATIO = 1.9;
 
     private static final double LIKENESS = 0.5;
     private static final long KNOWN_FOR_MS = 600_000;
@@ -43,6 +48,7 @@ final class BiasJump {
 
     private final List<Sample> samples = new ArrayList<>(0);
     private final LongArrayList objects = new LongArrayList(0);
+    private final Position origin = new Position();
     /** The samples' log likelihood ratio with no shift, and about what the right shift would give. */
     private double unshifted;
 
@@ -72,18 +78,26 @@ final class BiasJump {
      * @param nearestId tells this plot's object from the others'
      * @param tracksPerM2 how densely those tracks lie
      */
-    record Sample(ErrorModel.Axes axes, List<Measurement> residuals, double tracksPerM2, long nearestId) {
+    record Sample(Coincidence.Plot plot, ErrorModel.Axes axes, List<Measurement> residuals, double tracksPerM2, long nearestId) {
         Shift shiftOnto(Measurement residual) {
             return new Shift(axes.first().share(residual), axes.second().share(residual));
         }
 
+        Coincidence.Moved moved(Shift shift) {
+            return new Coincidence.Moved(plot, plot.place().east - eastM(shift), plot.place().north - northM(shift));
+        }
+
+        private double eastM(Shift shift) {
+            return shift.first * axes.first().east() + shift.second * axes.second().east();
+        }
+
+        private double northM(Shift shift) {
+            return shift.first * axes.first().north() + shift.second * axes.second().north();
+        }
+
         double distanceSquared(Measurement residual, Shift shift) {
-            double east = residual.east
-                    - shift.first * axes.first().east()
-                    - shift.second * axes.second().east();
-            double north = residual.north
-                    - shift.first * axes.first().north()
-                    - shift.second * axes.second().north();
+            double east = residual.east - eastM(shift);
+            double north = residual.north - northM(shift);
             return residual.weigh(east, north, east, north);
         }
 
@@ -130,6 +144,15 @@ final class BiasJump {
         }
         startAwakeMs = searches++ == 0 ? awakeMs : startAwakeMs;
         return true;
+    }
+
+    /** A plot's place and error, measured from the first of its test. */
+    Measurement placeOf(Report plot) {
+        if (samples.isEmpty()) {
+            origin.set(plot.position.latE7, plot.position.lonE7);
+        }
+        Offset way = new Offset().between(origin.latE7, origin.lonE7, plot.position.latE7, plot.position.lonE7);
+        return new Measurement().at(way.east, way.north).spread(plot.error.ee, plot.error.en, plot.error.nn);
     }
 
     /** Returns the jump once the samples show one. */
@@ -189,12 +212,14 @@ final class BiasJump {
                 .map(shift -> new Scored(shift, logRatio(shift)))
                 .max(Comparator.comparingDouble(Scored::logRatio))
                 .map(best -> refine(refine(best.shift)))
-                .filter(shift -> logRatio(shift) > bar && matchesMost(shift))
+                .filter(shift -> logRatio(shift) > bar && isNoCoincidence(shift, gainNeeded))
                 .orElse(null);
     }
 
-    private boolean matchesMost(Shift shift) {
-        return samples.stream().filter(one -> one.logRatio(shift) > SHARP_MATCH).count() > samples.size() / 2;
+    private boolean isNoCoincidence(Shift shift, double evidenceNeeded) {
+        var coincidence = Coincidence.ofEach(samples.stream().map(sample -> sample.moved(shift)).toList());
+        return coincidence.matches().stream().filter(match -> match.ratio() > SHARP_RATIO).count() > samples.size() / 2
+                && coincidence.evidence() > evidenceNeeded;
     }
 
     /** The mean of the shifts that agree with one, each weighted by what it says of each component. */

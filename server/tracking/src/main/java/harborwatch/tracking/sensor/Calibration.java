@@ -1,5 +1,7 @@
 package harborwatch.tracking.sensor;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -34,7 +36,6 @@ public final class Calibration {
     private final Measurement jumpReach = new Measurement();
     private final AwakeClock clock;
     private boolean hasEstablishedTracks;
-    private long nearestId;
 
     public Calibration(Tracks tracks, AwakeClock clock) {
         this.clock = clock;
@@ -97,48 +98,56 @@ public final class Calibration {
         for (ErrorModel.Axis axis : List.of(axes.first(), axes.second())) {
             jumpReach.widenAlong(axis.east(), axis.north(), square(axis.reach()));
         }
-        List<Measurement> residuals = residualsWithinJump(plot);
-        if (!residuals.isEmpty()) {
-            double tracksPerM2 = residuals.size() / (Math.PI * Math.sqrt(jumpReach.determinant()));
-            if (Math.exp(-residuals.getFirst().cost(0)) < LEAST_CONTRAST * tracksPerM2) {
-                return;
-            }
-            BiasJump.Shift shift = model.jump()
-                    .offer(new BiasJump.Sample(axes, residuals, tracksPerM2, nearestId), known, clock.awakeMs());
-            if (shift != null) {
-                model.shift(shift, clock.awakeMs());
-                plot.sensor.bearings.restUntil(clock.awakeMs() + FRESH_MS);
-            }
+        BiasJump.Sample sample = sample(plot, model.jump().placeOf(plot), axes);
+        BiasJump.Shift shift = sample == null ? null : model.jump().offer(sample, known, clock.awakeMs());
+        if (shift != null) {
+            model.shift(shift, clock.awakeMs());
+            plot.sensor.bearings.restUntil(clock.awakeMs() + FRESH_MS);
         }
     }
 
-    /** Against the tracks whose places are beyond doubt. Sets {@link #nearestId}. */
-    private List<Measurement> residualsWithinJump(Report plot) {
+    /** Holds a plot against the tracks whose places are beyond doubt. Null if that says nothing. */
+    private BiasJump.@Nullable Sample sample(Report plot, Measurement place, ErrorModel.Axes axes) {
         var residuals = new ArrayList<Measurement>();
+        var ids = new LongArrayList();
+        long nearestId = 0;
         double nearestM = Double.MAX_VALUE;
         IntArrayList slots = tracks.index.near(plot.position, plot.timeMs, jumpReach, 1);
         // A search that was cut short may lack the plot's own track.
         for (int i = 0; i < slots.size() && slots.size() < Search.MOST_FOUND; i++) {
             Track track = tracks.at(slots.getInt(i));
-            if (track != null && track.wasEverLive && !track.isFlying() && track.spanMs() > ESTABLISHED_MS) {
+            if (track != null && (track.wasEverLive || track.isWithheld()) && !track.isFlying() && track.spanMs() > ESTABLISHED_MS) {
                 strayGate.compare(track, plot);
                 Measurement residual = strayGate.residual;
                 if (Math.abs(plot.timeMs - track.timeMs) >= FRESH_MS) {
                     // The plot may be this track's, and without it a neighbour would seem the best match.
                     if (strayGate.distanceSquared < square(Gate.SEARCH_SIGMAS)) {
-                        residuals.clear();
-                        break;
+                        return null;
                     }
                 } else if (jumpReach.weigh(residual.east, residual.north, residual.east, residual.north) < 1) {
                     nearestId = residual.length() < nearestM ? track.id : nearestId;
                     nearestM = Math.min(nearestM, residual.length());
+                    ids.add(track.id);
                     residuals.add(new Measurement()
                             .at(residual.east, residual.north)
                             .spread(residual.ee, residual.en, residual.nn));
                 }
             }
         }
-        return residuals;
+        double tracksPerM2 = residuals.size() / (Math.PI * Math.sqrt(jumpReach.determinant()));
+        if (residuals.isEmpty() || Math.exp(-residuals.getFirst().cost(0)) < LEAST_CONTRAST * tracksPerM2) {
+            return null;
+        }
+        var ships = new ArrayList<Coincidence.Ship>();
+        for (Measurement residual : residuals) {
+            ships.add(new Coincidence.Ship(
+                    ids.getLong(ships.size()),
+                    place.east - residual.east,
+                    place.north - residual.north,
+                    (residual.ee + residual.nn - place.ee - place.nn) / 2,
+                    tracksPerM2));
+        }
+        return new BiasJump.Sample(new Coincidence.Plot(place, ships), axes, residuals, tracksPerM2, nearestId);
     }
 
     private static boolean hasUnknownScatter(Report report) {

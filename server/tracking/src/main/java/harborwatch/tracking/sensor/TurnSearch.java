@@ -1,5 +1,9 @@
 package harborwatch.tracking.sensor;
 
+import harborwatch.tracking.sensor.Coincidence.Ship;
+import harborwatch.tracking.sensor.Coincidence.Plot;
+import harborwatch.tracking.sensor.Coincidence.Moved;
+import harborwatch.tracking.sensor.Coincidence.Match;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.geometry.Measurement;
@@ -23,7 +27,6 @@ final class TurnSearch {
 
     private static final int BINS = 161;
     private static final double BIN_RAD = 2 * WIDEST_RAD / (BINS - 1);
-    private static final double MATCH_SQUARED = 12;
     /** How far a surveyed site may lie from the point about which the plots are turned. */
     private static final double SITE_DOUBT_M = 600;
 
@@ -31,13 +34,6 @@ final class TurnSearch {
     private static final int MOST_VOTES = 2_000_000;
     private static final int REFINED_GUESSES = 3;
     private static final int REFINEMENTS = 3;
-    /** It is not known what share of a sensor's plots is of ships that have a transponder. */
-    private static final double[] NAMED_SHARES = {0.05, 0.2, 0.5, 0.9};
-
-    /** Where a ship was at a plot's time, how well that is known in m2, and how densely ships lie there. */
-    record Ship(long id, double east, double north, double variance, double perM2) {}
-
-    record Plot(Measurement place, List<Ship> inReach) {}
 
     /** Clockwise about the origin, and then east and north. */
     record Motion(double rad, double east, double north) {
@@ -46,6 +42,11 @@ final class TurnSearch {
         static Motion taking(double fromEast, double fromNorth, double toEast, double toNorth, double rad) {
             var turn = new Motion(rad, 0, 0);
             return new Motion(rad, toEast - turn.east(fromEast, fromNorth), toNorth - turn.north(fromEast, fromNorth));
+        }
+
+        Moved move(Plot plot) {
+            Measurement place = plot.place();
+            return new Moved(plot, east(place.east, place.north), north(place.east, place.north));
         }
 
         double east(double fromEast, double fromNorth) {
@@ -65,11 +66,8 @@ final class TurnSearch {
 
     private record Guess(Motion motion, double votes) {}
 
-    private record Match(Plot plot, Measurement residual, double ratio) {}
-
     private final List<Plot> plots;
     private final @Nullable Measurement site;
-    private final Measurement scratch = new Measurement();
 
     TurnSearch(List<Plot> plots, @Nullable Measurement site) {
         this.plots = plots;
@@ -78,7 +76,7 @@ final class TurnSearch {
 
     /** The log likelihood ratio, against chance, of the plots as they lie. */
     double evidenceUnturned() {
-        return evidence(match(Motion.NONE));
+        return under(Motion.NONE).againstChance();
     }
 
     @Nullable
@@ -90,10 +88,10 @@ final class TurnSearch {
             List<Plot> voters = IntStream.range(0, Math.min(plots.size(), VOTING_PLOTS))
                     .mapToObj(voter -> plots.get(voter * plots.size() / Math.min(plots.size(), VOTING_PLOTS)))
                     .toList();
-            int pairs = voters.stream().mapToInt(plot -> plot.inReach.size()).sum();
+            int pairs = voters.stream().mapToInt(plot -> plot.inReach().size()).sum();
             for (Plot plot : voters) {
-                if ((long) (guesses.size() + plot.inReach.size()) * pairs <= MOST_VOTES) {
-                    plot.inReach.forEach(ship -> guesses.add(vote(plot.place, ship, voters)));
+                if ((long) (guesses.size() + plot.inReach().size()) * pairs <= MOST_VOTES) {
+                    plot.inReach().forEach(ship -> guesses.add(vote(plot.place(), ship, voters)));
                 }
             }
         }
@@ -110,27 +108,27 @@ final class TurnSearch {
     private Guess vote(Measurement anchor, Ship anchored, List<Plot> voters) {
         double[] votes = new double[BINS];
         for (Plot plot : voters) {
-            double east = plot.place.east - anchor.east;
-            double north = plot.place.north - anchor.north;
+            double east = plot.place().east - anchor.east;
+            double north = plot.place().north - anchor.north;
             double rangeM = Math.sqrt(east * east + north * north) + 1;
-            double along = along(plot.place, east, north) + along(anchor, east, north) + anchored.variance;
-            double across = along(plot.place, north, -east) + along(anchor, north, -east) + anchored.variance;
-            for (Ship ship : plot.inReach) {
-                double toEast = ship.east - anchored.east;
-                double toNorth = ship.north - anchored.north;
+            double along = along(plot.place(), east, north) + along(anchor, east, north) + anchored.variance();
+            double across = along(plot.place(), north, -east) + along(anchor, north, -east) + anchored.variance();
+            for (Ship ship : plot.inReach()) {
+                double toEast = ship.east() - anchored.east();
+                double toNorth = ship.north() - anchored.north();
                 double squared =
-                        square(Math.sqrt(toEast * toEast + toNorth * toNorth) - rangeM) / (along + ship.variance);
-                if (squared < MATCH_SQUARED && ship.id != anchored.id) {
+                        square(Math.sqrt(toEast * toEast + toNorth * toNorth) - rangeM) / (along + ship.variance());
+                if (squared < Coincidence.MATCH_SQUARED && ship.id() != anchored.id()) {
                     double rad = Math.atan2(north * toEast - east * toNorth, east * toEast + north * toNorth);
-                    double areaM2 = 2 * Math.PI * Math.sqrt((along + ship.variance) * (across + ship.variance));
-                    double gain = -Math.log(areaM2 * ship.perM2) - squared / 2;
-                    spread(votes, rad, Math.sqrt(across + ship.variance) / rangeM, gain);
+                    double areaM2 = 2 * Math.PI * Math.sqrt((along + ship.variance()) * (across + ship.variance()));
+                    double gain = -Math.log(areaM2 * ship.perM2()) - squared / 2;
+                    spread(votes, rad, Math.sqrt(across + ship.variance()) / rangeM, gain);
                 }
             }
         }
         int bin = Numbers.indexOfLargest(votes);
         double rad = bin * BIN_RAD - WIDEST_RAD;
-        return new Guess(Motion.taking(anchor.east, anchor.north, anchored.east, anchored.north, rad), votes[bin]);
+        return new Guess(Motion.taking(anchor.east, anchor.north, anchored.east(), anchored.north(), rad), votes[bin]);
     }
 
     private static void spread(double[] votes, double rad, double sigmaRad, double gain) {
@@ -152,12 +150,13 @@ final class TurnSearch {
     private @Nullable Found refine(Motion first) {
         Motion motion = first;
         for (int round = 1; ; round++) {
-            List<Match> matches = match(motion);
+            Coincidence coincidence = under(motion);
+            List<Match> matches = coincidence.matches();
             if (matches.size() < 2) {
                 return null;
             }
             var fit = new Normals();
-            matches.forEach(match -> fit.add(match.plot.place, match.residual));
+            matches.forEach(match -> fit.add(match.moved().plot().place(), match.residual()));
             if (site != null) {
                 double doubt = square(SITE_DOUBT_M * motion.rad) + 1;
                 var stays = new Measurement()
@@ -169,7 +168,7 @@ final class TurnSearch {
             }
             if (round > REFINEMENTS) {
                 double freedom = Math.log1p(WIDEST_RAD / fit.sigmaRad()) + (site == null ? meanLogRatio(matches) : 0);
-                return new Found(motion, evidence(matches) - freedom, fit.sigmaRad(), matches.size());
+                return new Found(motion, coincidence.evidence() - freedom, fit.sigmaRad(), matches.size());
             }
             motion = fit.improve(motion);
         }
@@ -178,47 +177,14 @@ final class TurnSearch {
     /** Some shift puts any one plot on a ship. */
     private static double meanLogRatio(List<Match> matches) {
         return matches.stream()
-                        .mapToDouble(match -> Math.log1p(match.ratio))
+                        .mapToDouble(match -> Math.log1p(match.ratio()))
                         .average()
                         .orElseThrow()
                 + 1;
     }
 
-    /** A ship counts once, since one that lies by chance under a plot does so in every scan. */
-    private List<Match> match(Motion motion) {
-        Map<Long, Match> byShip = new HashMap<>();
-        for (Plot plot : plots) {
-            Measurement place = plot.place;
-            double east = motion.east(place.east, place.north);
-            double north = motion.north(place.east, place.north);
-            Match best = null;
-            long bestId = 0;
-            for (Ship ship : plot.inReach) {
-                scratch.at(ship.east - east, ship.north - north)
-                        .spread(place.ee + ship.variance, place.en, place.nn + ship.variance);
-                double squared = scratch.distanceSquared();
-                double ratio = squared < MATCH_SQUARED ? Math.exp(-scratch.cost(squared)) / ship.perM2 : 0;
-                if (ratio > (best == null ? 0 : best.ratio)) {
-                    var residual = new Measurement().at(scratch.east, scratch.north);
-                    best = new Match(plot, residual.spread(scratch.ee, scratch.en, scratch.nn), ratio);
-                    bestId = ship.id;
-                }
-            }
-            if (best != null) {
-                byShip.merge(bestId, best, (one, other) -> one.ratio > other.ratio ? one : other);
-            }
-        }
-        return List.copyOf(byShip.values());
-    }
-
-    private double evidence(List<Match> matches) {
-        return Arrays.stream(NAMED_SHARES)
-                .map(share -> (plots.size() - matches.size()) * Math.log(1 - share)
-                        + matches.stream()
-                                .mapToDouble(match -> Math.log(1 - share + share * match.ratio))
-                                .sum())
-                .max()
-                .orElseThrow();
+    private Coincidence under(Motion motion) {
+        return Coincidence.of(plots.stream().map(motion::move).toList());
     }
 
     /** The normal equations for a change of the shift and the angle. */
