@@ -26,9 +26,18 @@ class Cluster:
     def pid(self, node: int) -> int:
         return int((self.folder / f"node-{node}.pid").read_text())
 
+    def command(self, launcher: str, *words: str) -> None:
+        subprocess.run([launcher, *words, "--data", self.folder], check=True, stdout=subprocess.DEVNULL)
+
     def get(self, node: int, path: str) -> HTTPResponse:
+        return self._ask(node, path, None, {})
+
+    def post(self, node: int, observations: bytes) -> HTTPResponse:
+        return self._ask(node, "/v1/observations", observations, {"Content-Type": "application/vnd.harborwatch.observations"})
+
+    def _ask(self, node: int, path: str, body: bytes | None, headers: dict[str, str]) -> HTTPResponse:
         url = "http://" + re.findall(r"(?m)^  http: (\S+)", (self.folder / f"node-{node}.yaml").read_text())[0]
-        request = urllib.request.Request(url + path, headers={"Authorization": "Bearer " + self.token})
+        request = urllib.request.Request(url + path, body, headers | {"Authorization": "Bearer " + self.token})
         reply: HTTPResponse = urllib.request.urlopen(request, timeout=20)
         return reply
 

@@ -13,6 +13,8 @@ public final class Budget {
     static final int GHOST = 600;
 
     public static final int REFILTER = 2_000;
+    /** Of a track that has been taken over. */
+    static final int READING = 800;
 
     private static final long WORK_PER_MS = 100_000;
     private static final long LONGEST_MS = 1_000;

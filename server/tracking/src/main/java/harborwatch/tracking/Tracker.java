@@ -5,6 +5,7 @@ import static harborwatch.tracking.Tuning.REVIEW_MS;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
 import harborwatch.model.alert.Fleet;
 import harborwatch.tracking.association.Associator;
 import harborwatch.tracking.association.Births;
@@ -29,7 +30,6 @@ import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Outage;
 import harborwatch.tracking.state.OwnFleet;
-import harborwatch.tracking.state.RestoreOrder;
 import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -37,7 +37,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * The tracker. Each step reviews a share of the tracks that are due, so that none waits over a second, and then
@@ -48,6 +50,10 @@ public final class Tracker implements Tracking {
     private static final long FOLLOW_UP_MS = 150;
 
     private static final long SNAPSHOT_MS = 5_000;
+    /** Fewer are all read within a step's usual time. */
+    private static final int FEW_TRACKS = 5_000;
+
+    private static final int READ_AT_ONCE = 2_000;
 
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
@@ -68,6 +74,9 @@ public final class Tracker implements Tracking {
     private final Associator associator;
     private long reviewedUntilMs;
     private boolean wasOutageOver = true;
+    /** The reports that waited for a takeover come before any review. */
+    private long catchesUpUntilAwakeMs;
+
     private long snapshotAwakeMs;
     private Outage snapshotOutage = Outage.NONE;
 
@@ -105,6 +114,35 @@ public final class Tracker implements Tracking {
 
     @Override
     public void restore(TrackRows rows, byte[] sensorModels, long stoppedMs, long nowMs) {
+        IntStream.range(0, rows.size()).forEach(resume(rows, sensorModels, stoppedMs, nowMs));
+    }
+
+    @Override
+    public void takeOver(TrackTable table, byte[] sensorModels, long stoppedMs, long nowMs) {
+        if (table.rows().size() < FEW_TRACKS) {
+            restore(table.rows(), sensorModels, stoppedMs, nowMs);
+            return;
+        }
+        IntConsumer reader = resume(table.rows(), sensorModels, stoppedMs, nowMs);
+        tracks.inherit(table, reader.andThen(_ -> budget.spend(Budget.READING)));
+        if (nowMs - stoppedMs <= Lifecycle.OUTAGE_MS) {
+            // Only an outage has all tracks judged before the first report.
+            reviewedUntilMs = clock.awakeMs();
+            catchesUpUntilAwakeMs = clock.awakeMs() + REVIEW_MS;
+        } else {
+            tracks.readAll();
+        }
+    }
+
+    @Override
+    public boolean useSpareTime() {
+        catchesUpUntilAwakeMs = 0;
+        tracks.readSome(READ_AT_ONCE);
+        return tracks.unread() != null;
+    }
+
+    /** Takes over all but the tracks, and returns what makes the track of a row. */
+    private IntConsumer resume(TrackRows rows, byte[] sensorModels, long stoppedMs, long nowMs) {
         enter(nowMs);
         TrackerSnapshot snapshot = TrackerSnapshot.of(sensorModels);
         SensorSnapshot.read(snapshot.sensors(), sensors, clock.awakeMs());
@@ -116,14 +154,11 @@ public final class Tracker implements Tracking {
         edges.awaitGhosts();
         var codec = new RowCodec(tracks);
         clock.resume(stoppedMs, snapshot.outage());
-        tracks.expect(rows.size());
-        int[] order = RestoreOrder.of(rows);
-        for (int place = 0; place < order.length; place++) {
-            tracks.prefetch.forRestore(rows, order, place);
-            Track track = codec.read(rows, order[place], clock);
+        return row -> {
+            Track track = codec.read(rows, row, clock);
             track.patch = watched.get(Patch.TILING.tileAt(track.latE7, track.lonE7));
             Steadiness.resume(track, clock.awakeAt(track.transponder.heardMs));
-        }
+        };
     }
 
     @Override
@@ -174,6 +209,7 @@ public final class Tracker implements Tracking {
     @Override
     public Step finishStep(long nowMs) {
         enter(nowMs);
+        tracks.readOwed();
         fleet.publishMarks();
         tracks.index.followSilentTracks();
         reviewWhatIsDue();
@@ -250,12 +286,14 @@ public final class Tracker implements Tracking {
             lifecycle.endUntraceable();
         }
         if (edges.haveMoved() || wasDown || clock.isOutageOver() != wasOutageOver) {
-            tracks.forEach(tracks.timers::wake);
+            tracks.forEachRead(tracks.timers::wake);
         }
         wasOutageOver = clock.isOutageOver();
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);
-        tracks.rota.forDue(clock.awakeMs(), this::review);
+        if (clock.awakeMs() >= catchesUpUntilAwakeMs) {
+            tracks.rota.forDue(clock.awakeMs(), this::review);
+        }
     }
 
     /** Returns false once the budget is used up. */

@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
 import harborwatch.model.alert.Fleet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.List;
  */
 public interface Tracking {
     /** Beyond this many of its own, a tracker is full: see {@link #hasRoomFor}. */
-    int MOST_TRACKS = 500_000;
+    int MOST_TRACKS = 850_000;
 
     /** For how long a supervisor's merge or end holds. It runs out in case the supervisor was wrong. */
     long CORRECTION_MS = 600_000;
@@ -25,6 +26,19 @@ public interface Tracking {
      * @param stoppedMs the time of that tracker's last step
      */
     void restore(TrackRows tracks, byte[] sensorModels, long stoppedMs, long nowMs);
+
+    /**
+     * As {@link #restore}, but may leave most rows to be read in the next seconds, so a faulty one can fail a later step. From
+     * now on the table must change only by this tracker's own steps, and between its calls.
+     */
+    default void takeOver(TrackTable tracks, byte[] sensorModels, long stoppedMs, long nowMs) {
+        restore(tracks.rows(), sensorModels, stoppedMs, nowMs);
+    }
+
+    /** Call it between steps, while no reports wait. It does a little of what a takeover has left, and returns true if there is more. */
+    default boolean useSpareTime() {
+        return false;
+    }
 
     /** Says that a track goes on under a new id, for the sake of those that a supervisor has merged into it. Each new tracker is told again. */
     default void noteNewId(long oldId, long newId) {}

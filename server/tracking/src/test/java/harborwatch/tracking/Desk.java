@@ -191,16 +191,16 @@ final class Desk {
     void failOver(long outageMs) {
         nowMs += outageMs;
         for (int number = 0; number < trackers.size(); number++) {
-            var own = new TrackRows();
+            var own = new TrackTable();
             for (int row = 0; row < picture.rows().size(); row++) {
                 if (holders.getOrDefault(picture.rows().id(row), -1) == number) {
-                    own.add(picture.rows(), row);
+                    own.put(picture.rows(), row);
                 }
             }
             trackers.set(number, newTracker(number));
-            watches.failOver(number, own);
+            watches.failOver(number, own.rows());
             trackers.get(number)
-                    .restore(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
+                    .takeOver(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
         }
         // A shard keeps these for each new worker.
         renumbered.forEach(

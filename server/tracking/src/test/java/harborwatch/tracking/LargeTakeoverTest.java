@@ -2,9 +2,14 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.CellSet;
+import harborwatch.model.Cells;
+import harborwatch.model.Correction;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
+import harborwatch.model.TrackTable;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -18,7 +23,7 @@ class LargeTakeoverTest {
     @Test
     void everyTrackIsFoundAgainByItsPlace() {
         int ships = 25_000;
-        Tracker tracker = restored(rows(ships));
+        Tracker tracker = takenOver(table(ships));
         var plots = new Observations();
         for (int ship = 0; ship < ships; ship += 25) {
             int row = plots.add("radar", ship, NOW_MS + 100, latE7(ship), lonE7(ship));
@@ -34,24 +39,75 @@ class LargeTakeoverTest {
                 .allMatch(id -> id <= ships && id % 25 == 1);
     }
 
-    /** Of the promised 3 s, a frozen worker takes half a second to notice, and the election and commits up to as much again. */
     @Test
-    @KnownBug(value = "full-worker-slow-to-take-over", intermittent = true)
-    void aFullWorkerIsRestoredInTime() {
-        TrackRows rows = rows(Tracking.MOST_TRACKS);
-        long startNs = System.nanoTime();
-        var _ = restored(rows).finishStep(NOW_MS + 100);
+    void andByItsIdentityAndItsIdWhereverItLies() {
+        TrackTable table = table(25_000);
+        Tracker tracker = takenOver(table);
 
-        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(2));
+        assertThat(tracker.fleet().answeringTo(table.rows().identity(7))).hasSize(1);
+        assertThat(tracker.fleet().craft(9)).isNotNull();
+        tracker.restate(table.rows().identity(11), NOW_MS);
+        assertThat(tracker.finishStep(NOW_MS).changes().id(0)).isEqualTo(12);
     }
 
-    private static Tracker restored(TrackRows rows) {
-        var tracker = new Tracker(Territory.EVERYWHERE, new AtomicLong(rows.size())::incrementAndGet);
-        tracker.restore(rows, new byte[0], NOW_MS, NOW_MS);
+    /** The table still has them, until their release is committed. */
+    @Test
+    void tracksThatHaveLeftAreNotReadAgain() {
+        Tracker tracker = takenOver(table(25_000));
+        var order =
+                new Correction(Correction.Action.END, new Correction.Target(5, 0), new Correction.Target(0, 0), null);
+        tracker.observe(order.toObservation("test", 0, NOW_MS, latE7(4), lonE7(4)), NOW_MS);
+        var _ = tracker.finishStep(NOW_MS);
+        assertThat(tracker.fleet().craft(5)).isNull();
+
+        tracker.releaseCells(CellSet.of(Cells.parent(Cells.leafAt(latE7(0), lonE7(0)), 0)), 1, NOW_MS + 40);
+        TrackRows sent = tracker.finishStep(NOW_MS + 40)
+                .parcels()
+                .firstEntry()
+                .getValue()
+                .tracks();
+        assertThat(IntStream.range(0, sent.size()).mapToLong(sent::id))
+                .doesNotContain(5L)
+                .doesNotHaveDuplicates()
+                .hasSize(25_000);
+    }
+
+    /** It is timed by its thread, since a busy machine is no fault of the tracker's. */
+    @Test
+    void aFullWorkerIsRestoredInTime() {
+        TrackTable table = table(Tracking.MOST_TRACKS);
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startNs = threads.getCurrentThreadUserTime();
+        Tracker tracker = takenOver(table);
+        for (int step = 0, ship = 0; step < 60; step++) {
+            long nowMs = NOW_MS + 150L * step;
+            var fixes = new Observations();
+            for (; ship < 1_000 * (step + 1); ship++) {
+                int row = fixes.add("ais", ship, nowMs, latE7(ship), lonE7(ship));
+                fixes.identity[row] = table.rows().identity(table.rowOf(ship + 1L));
+            }
+            tracker.observe(fixes, nowMs);
+            Step done = tracker.finishStep(nowMs);
+
+            assertThat(Duration.ofNanos(threads.getCurrentThreadUserTime() - startNs))
+                    .isLessThan(Duration.ofSeconds(1));
+            assertThat(done.lineage().size()).isEqualTo(fixes.size());
+            table.apply(done.changes());
+            startNs = threads.getCurrentThreadUserTime();
+        }
+
+        assertThat(tracker.useSpareTime()).as("some are still unread").isFalse();
+        assertThat(table.rows().size()).isEqualTo(Tracking.MOST_TRACKS);
+    }
+
+    private static Tracker takenOver(TrackTable table) {
+        var tracker =
+                new Tracker(Territory.EVERYWHERE, new AtomicLong(table.rows().size())::incrementAndGet);
+        tracker.takeOver(table, new byte[0], NOW_MS - 100, NOW_MS);
         return tracker;
     }
 
-    private static TrackRows rows(int ships) {
+    private static TrackTable table(int ships) {
         var fix = new Observations();
         fix.setIdentity(fix.add("ais", 0, NOW_MS, latE7(0), lonE7(0)), "mmsi:240000000");
         fix.errM[0] = 10;
@@ -69,7 +125,9 @@ class LargeTakeoverTest {
             rows.setIdentity(row, model.identity(0) + ship, null);
             rows.complete(row, model, 0);
         }
-        return rows;
+        var table = new TrackTable();
+        table.apply(rows);
+        return table;
     }
 
     private static int latE7(int ship) {

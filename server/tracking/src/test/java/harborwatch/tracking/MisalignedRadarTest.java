@@ -1,18 +1,18 @@
 package harborwatch.tracking;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MisalignedRadarTest {
     private static final int STEP_MS = 250;
@@ -134,7 +134,7 @@ final class MisalignedRadarTest {
     @ValueSource(ints = {50, 70, 100, 140, 200, 300})
     void norHoweverTheCrowdLies(int gapM) {
         var turned = new ArrayList<String>();
-        for (int seed = 0; seed < Integer.getInteger("seeds", 8); seed++) {
+        for (int seed = 0; seed < 8; seed++) {
             launch(gapM + seed, 0, 0, 1);
             int knownRows = 1 + random.nextInt(3);
             int rows = knownRows + 1 + random.nextInt(6);
@@ -157,7 +157,8 @@ final class MisalignedRadarTest {
             play(50, () -> sweepOnly(ship -> !ship.isNamed, isSwept));
             if (desk.bearingBiasesDeg().stream().anyMatch(deg -> Math.abs(deg) > 1)
                     || desk.liveRows().stream().noneMatch(row -> desk.missM(row, witness.eastM, witness.northM) < 60)) {
-                turned.add("seed %d, with %d of %d rows known: %s".formatted(seed, knownRows, rows, desk.bearingBiasesDeg()));
+                turned.add("seed %d, with %d of %d rows known: %s"
+                        .formatted(seed, knownRows, rows, desk.bearingBiasesDeg()));
             }
         }
 

@@ -45,8 +45,12 @@ public final class CommittedTracks implements Backlog.Table {
 
     /** The table itself, not a copy. */
     public TrackRows rows() {
+        return table().rows();
+    }
+
+    public TrackTable table() {
         unapplied.flush();
-        return table.rows();
+        return table;
     }
 
     /** Writes the rows and the finished tracks as they are now, on any thread. */

@@ -82,6 +82,7 @@ final class Composer {
     private @Nullable Watch watch;
     private @Nullable Tracking tracker;
     private @Nullable TrackRows onTrial;
+    private @Nullable RuntimeException failureBetweenSteps;
     private ShardCounters received;
     private CellMap recordedOwnership;
     private long logTime;
@@ -89,6 +90,7 @@ final class Composer {
     private ShardCounters dependencies;
     private boolean published;
     private boolean forgetsSensors;
+    private boolean followsAFailure;
 
     Composer(int shard, long epoch, ShardState state, ShardContext context, TransferSender outgoing, LoadMeter meter) {
 
@@ -216,6 +218,12 @@ final class Composer {
         return Rewrite.of(faulty, LongSets.emptySet(), 1, _ -> Status.ENDED);
     }
 
+    /** Has every track read at once, so that a faulty one fails the first step, and no report is blamed for it. */
+    Composer afterAFailure() {
+        followsAFailure = true;
+        return this;
+    }
+
     /** For a trial of some of the committed tracks. Only before the first step. */
     Composer restoringOnly(TrackRows tracks) {
         forgetsSensors = true;
@@ -254,6 +262,16 @@ final class Composer {
         }
     }
 
+    /** See {@link Tracking#useSpareTime}. A failure is left for the next step, which knows what to do about one. */
+    boolean useSpareTime() {
+        try {
+            return tracker != null && failureBetweenSteps == null && tracker.useSpareTime();
+        } catch (RuntimeException failure) {
+            failureBetweenSteps = failure;
+            return false;
+        }
+    }
+
     long tracksBorn() {
         return tracksBorn;
     }
@@ -285,11 +303,18 @@ final class Composer {
     }
 
     private Tracking tracker() {
+        if (failureBetweenSteps != null) {
+            throw failureBetweenSteps;
+        }
         if (tracker == null) {
             tracker = context.trackers().apply(territory, this::newTrackId);
             TrackRows tracks = onTrial == null ? state.tracks() : onTrial;
             watch().resume(tracks);
-            tracker.restore(tracks, forgetsSensors ? new byte[0] : state.sensorModels, stoppedAt, logTime);
+            if (followsAFailure) {
+                tracker.restore(tracks, forgetsSensors ? new byte[0] : state.sensorModels, stoppedAt, logTime);
+            } else {
+                tracker.takeOver(state.trackTable(), state.sensorModels, stoppedAt, logTime);
+            }
             state.newIds.tell(tracker);
         }
         return tracker;

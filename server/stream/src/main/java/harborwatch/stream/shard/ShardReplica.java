@@ -86,7 +86,8 @@ public final class ShardReplica implements LogMachine {
         if (worker != null && (worker.isStalled() || worker.isAheadOfTime())) {
             resign();
         }
-        return worker == null ? STANDBY_POLL_MS : worker.poll();
+        long waitMs = worker == null ? STANDBY_POLL_MS : worker.poll();
+        return worker != null && worker.useSpareTime() ? 0 : waitMs;
     }
 
     @Override

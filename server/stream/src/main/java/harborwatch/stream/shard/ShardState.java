@@ -8,6 +8,7 @@ import harborwatch.model.Sections;
 import harborwatch.model.TableChanges;
 import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommittedTracks;
@@ -92,6 +93,10 @@ final class ShardState {
     /** The newest row of each track. The table itself, not a copy. */
     TrackRows tracks() {
         return tracks.rows();
+    }
+
+    TrackTable trackTable() {
+        return tracks.table();
     }
 
     /** The rows of all tables, in the order of their keys. A view. */

@@ -52,7 +52,7 @@ final class Stepper {
         this.shard = shard;
         this.state = state;
         this.context = context;
-        this.composers = () -> composers.get().withholding(withheld);
+        this.composers = () -> composers.get().withholding(withheld).afterAFailure();
         quarantine = new Quarantine(shard, context.evidence());
         incoming = new TransferReceiver(state.received);
         composer = composers.get();

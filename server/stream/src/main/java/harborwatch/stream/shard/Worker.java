@@ -142,6 +142,11 @@ final class Worker {
         return Math.max(0, nextRecordAtMs() - context.monotonicMs());
     }
 
+    /** Returns true if it has more to do with spare time. */
+    boolean useSpareTime() {
+        return !queue.hasFullStep() && stepper.composer().useSpareTime();
+    }
+
     /** A tracker cannot go back in time, so it takes a new worker to do so. */
     boolean isAheadOfTime() {
         return context.time().disproves(stepper.composer().logTime());

@@ -10,6 +10,7 @@ import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -28,6 +29,8 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QuarantineTest {
     private static final long POISON = 777;
@@ -42,6 +45,7 @@ class QuarantineTest {
     };
 
     private int bytesPerRow;
+    private boolean failsInSpareTime;
     private final ShardRig rig = new ShardRig((territory, ids) -> faulty(new Tracker(territory, ids)));
 
     @Test
@@ -192,14 +196,18 @@ class QuarantineTest {
                         commit.tracks().size() == 10 && commit.tracks().status(9) == Status.ENDED);
     }
 
-    @Test
-    void oneTrackThatNoTrackerCanRestoreEndsAlone() {
+    @ParameterizedTest(name = "first read in spare time: {0}")
+    @ValueSource(booleans = {false, true})
+    void oneTrackThatNoTrackerCanRestoreEndsAlone(boolean isReadLater) {
         rig.replica.onLeader(1);
         rig.submit(1, rig.reports("ais", 0, 100, 0));
         rig.verdicts(1, 1, 100);
         long faulty = rig.replica.snapshot().tracks().id(37);
-        bug = (_, argument) -> {
+        failsInSpareTime = isReadLater;
+        bug = (call, argument) -> {
+            failsInSpareTime &= !call.equals("restore");
             if (argument instanceof TrackRows rows
+                    && !(isReadLater && call.equals("takeOver"))
                     && IntStream.range(0, rows.size()).anyMatch(row -> rows.id(row) == faulty)) {
                 throw new IllegalStateException("planted");
             }
@@ -208,6 +216,8 @@ class QuarantineTest {
         rig.submit(2, rig.reports("ais", 100, 1, 0));
 
         assertThat(rig.verdicts(2, 2, 1)).containsOnly(Verdict.SAVED);
+        rig.submit(3, rig.reports("ais", 101, 1, 0));
+        assertThat(rig.verdicts(2, 3, 1)).containsOnly(Verdict.SAVED);
         assertThat(rig.commits.stream()
                         .map(Commit::tracks)
                         .flatMap(rows -> IntStream.range(0, rows.size())
@@ -251,7 +261,10 @@ class QuarantineTest {
         return (Tracking) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Tracking.class}, (_, method, arguments) -> {
                     for (Object argument : Objects.requireNonNullElse(arguments, new Object[0])) {
-                        bug.accept(method.getName(), argument);
+                        bug.accept(method.getName(), argument instanceof TrackTable table ? table.rows() : argument);
+                    }
+                    if (failsInSpareTime && method.getName().equals("useSpareTime")) {
+                        throw new IllegalStateException("planted");
                     }
                     try {
                         Object result = method.invoke(real, arguments);

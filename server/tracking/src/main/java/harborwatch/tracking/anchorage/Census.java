@@ -143,7 +143,7 @@ public final class Census {
         areas.removeIf(area -> !byTile.containsValue(area));
         if (hasGrown) {
             hasGrown = false;
-            tracks.forEach(track -> enrol(track, TILING.tileAt(track.latE7, track.lonE7)));
+            tracks.forEachRead(track -> enrol(track, TILING.tileAt(track.latE7, track.lonE7)));
         }
         keptPlots = 0;
         for (CrowdedArea area : areas) {

@@ -9,6 +9,7 @@ import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.floats.FloatArrays;
 import java.util.Arrays;
 
 /**
@@ -65,7 +66,7 @@ public final class Filters {
     private double stillness;
 
     public void reserve(int slots) {
-        states = Arrays.copyOf(states, slots * STRIDE);
+        states = FloatArrays.ensureCapacity(states, slots * STRIDE);
     }
 
     /** Sets every model from one belief, centred on the track's position. */

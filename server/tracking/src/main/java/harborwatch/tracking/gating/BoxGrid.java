@@ -51,19 +51,16 @@ final class BoxGrid {
         return size > 2 * buckets.length && buckets.length < 1 << (Long.SIZE - 1 - Tiling.PIECE_BITS);
     }
 
-    /** While it is empty. */
-    void expect(int boxes) {
-        int count = USUAL_PIECES_A_BOX * boxes;
+    void clearAndGrow(int expectedBoxes) {
+        int count = Math.max(size, USUAL_PIECES_A_BOX * expectedBoxes);
         int length = buckets.length;
         while (count > 2 * length) {
             length *= 4;
         }
         buckets = new long[length];
-        entries = new long[4 * count + length];
-    }
-
-    void clearAndGrow() {
-        buckets = new long[4 * buckets.length];
+        if (expectedBoxes > 0) {
+            entries = new long[4 * count + length];
+        }
         used = size = 0;
         Arrays.fill(boxesAt, 0);
     }

@@ -140,7 +140,7 @@ final class Listings {
                 (int) Numbers.clamp(halfHeightM + Math.abs(northMps) * aheadS / 2 + slackM, 1, LARGEST_M);
         list(number);
         if (grid.isCrowded()) {
-            listAllAgain();
+            listAllAgain(0);
         }
         return reachM + slackM < mostM ? Numbers.least(aheadS, slackM / spreadMps) : aheadS;
     }
@@ -156,8 +156,8 @@ final class Listings {
         grid.add(number, boxOf(number), number & 1, levelOf(number));
     }
 
-    private void listAllAgain() {
-        grid.clearAndGrow();
+    void listAllAgain(int expectedBoxes) {
+        grid.clearAndGrow(expectedBoxes);
         for (int number = 0; number < words.length / STRIDE; number++) {
             if (isListed(number)) {
                 list(number);

@@ -54,6 +54,7 @@ public final class Search {
         float ee;
         float en;
         float nn;
+        boolean isInThePastToo;
         int probesEnd;
         int numbersEnd;
     }
@@ -67,7 +68,7 @@ public final class Search {
         isFound = new long[Math.ceilDiv(slots, Long.SIZE)];
     }
 
-    /** Adds an ellipse. The listings must not change from here until {@link #run}. */
+    /** Adds an ellipse. */
     void aim(Position at, long atMs, Measurement error, double sigmas, boolean inThePastToo) {
         Ellipse ellipse = ellipses[aimed++];
         ellipse.latE7 = at.latE7;
@@ -76,9 +77,13 @@ public final class Search {
         ellipse.ee = (float) (error.ee * sigmas * sigmas);
         ellipse.en = (float) (error.en * sigmas * sigmas);
         ellipse.nn = (float) (error.nn * sigmas * sigmas);
-        box.around(at.latE7, at.lonE7, halfSizeM(ellipse.ee), halfSizeM(ellipse.nn));
+        ellipse.isInThePastToo = inThePastToo;
+    }
+
+    private void findProbes(Ellipse ellipse) {
+        box.around(ellipse.latE7, ellipse.lonE7, halfSizeM(ellipse.ee), halfSizeM(ellipse.nn));
         listings.grid.aim(box, Listings.PRESENT, probes);
-        if (inThePastToo) {
+        if (ellipse.isInThePastToo) {
             listings.grid.aim(box, Listings.PAST, probes);
         }
         ellipse.probesEnd = probes.size();
@@ -86,6 +91,9 @@ public final class Search {
 
     /** Lists the slots for each ellipse in turn, up to {@code ends[1]} and so on. Returns the work, in units of 3 ns. */
     int run(IntArrayList slots, int[] ends) {
+        for (int i = 0; i < aimed; i++) {
+            findProbes(ellipses[i]);
+        }
         listings.grid.fetch(probes.elements(), probes.size());
         int read = findBoxes();
         int boxes = ellipses[aimed - 1].numbersEnd;
@@ -185,7 +193,7 @@ public final class Search {
         return kept;
     }
 
-    private static double halfSizeM(float squared) {
+    static double halfSizeM(double squared) {
         return Numbers.clamp(Math.sqrt(squared), 0, WIDEST_M);
     }
 }

@@ -1,5 +1,9 @@
 package harborwatch.tracking.gating;
 
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.TrackRows;
+import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.geometry.Box;
 import harborwatch.tracking.geometry.Numbers;
@@ -27,6 +31,10 @@ public final class Sweep {
     /** A transponder's own reports find its track wherever it is, and they can be minutes apart. */
     private static final double LARGEST_TRANSPONDER_REACH_M = 250;
 
+    private static final double LONGEST_ECHO_M = 200;
+    private static final double SHOWN_ERROR_MPS = 3;
+    private static final double SHOWN_AFTER_S = 3;
+
     int latE7;
     int lonE7;
     long timeMs;
@@ -42,11 +50,27 @@ public final class Sweep {
 
     /** How fast the region that a track may be in grows. A fast object can turn, or be timed by a wrong clock. */
     public static double spreadMps(Track track) {
-        return 2.5 * track.errMps + 0.35 * track.speedMps();
+        return spreadMps(track.errMps, track.speedMps());
+    }
+
+    private static double spreadMps(double errMps, double speedMps) {
+        return 2.5 * errMps + 0.35 * speedMps;
     }
 
     static double mostGrowthM(Track track) {
         return track.hasIdentity() && !track.isFlying() ? LARGEST_TRANSPONDER_REACH_M : LARGEST_REACH_M;
+    }
+
+    /** The most that {@link TrackIndex} lets the track of a row reach after some seconds. Only its memo has its speed's error. */
+    public static double mostReachM(TrackRows rows, int row, double speedMps, double seconds) {
+        boolean isShip = speedMps < Motion.FASTEST_VESSEL_MPS;
+        double errMps = rows.isOnScreen(row)
+                ? SHOWN_ERROR_MPS + rows.errM(row) / SHOWN_AFTER_S
+                : Motion.birthSpeedMps(rows.kind(row), rows.kind(row) == Kind.AIRCRAFT || rows.altM(row) > 0);
+        double growthM = spreadMps(errMps, speedMps) * seconds;
+        boolean isHeard = isShip && rows.identity(row) != Identity.NONE;
+        double mostM = isHeard ? LARGEST_TRANSPONDER_REACH_M : LARGEST_REACH_M;
+        return SIGMAS * rows.errM(row) + Numbers.least(growthM, mostM) + (isHeard ? LONGEST_ECHO_M : 0);
     }
 
     /** From just before the track's own time, or from the oldest admissible report's, to just after now. */

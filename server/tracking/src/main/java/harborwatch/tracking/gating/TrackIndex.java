@@ -13,6 +13,7 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.state.Unread;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,9 +74,8 @@ public final class TrackIndex {
         search.reserve(slots);
     }
 
-    /** Before the first track. */
     public void expect(int count) {
-        listings.grid.expect(BoxGrid.LAYERS * count);
+        listings.listAllAgain(BoxGrid.LAYERS * count);
     }
 
     /** Call it when a track's course has changed. */
@@ -206,8 +206,13 @@ public final class TrackIndex {
                 && (!listings.isListed(number) || Math.abs((int) track.timeMs - listings.timeMs(number)) >= TRAIL_MS);
     }
 
-    /** Adds a search to the next {@link #run}, up to {@link #SEARCHES_AT_ONCE}. No track may change meanwhile. */
+    /** Adds a search to the next {@link #run}, up to {@link #SEARCHES_AT_ONCE}. */
     public void aim(Position position, long timeMs, Measurement error, double sigmas) {
+        Unread unread = tracks.unread();
+        if (unread != null) {
+            double squared = sigmas * sigmas;
+            unread.readAround(position, Search.halfSizeM(squared * error.ee), Search.halfSizeM(squared * error.nn));
+        }
         search.aim(position, timeMs, error, sigmas, clock.nowMs() - timeMs > Tuning.LATE_MS);
     }
 

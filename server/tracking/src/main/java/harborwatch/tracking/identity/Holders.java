@@ -3,6 +3,7 @@ package harborwatch.tracking.identity;
 import harborwatch.model.Identity;
 import harborwatch.tracking.state.Track;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the tracks that go by an identity. An identity is evidence, never a key: several tracks can hold one. */
@@ -12,12 +13,19 @@ public final class Holders {
 
     private final Long2ObjectOpenHashMap<Track> firstHolders = new Long2ObjectOpenHashMap<>();
 
+    private final LongConsumer beforeLookUp;
+
+    public Holders(LongConsumer beforeLookUp) {
+        this.beforeLookUp = beforeLookUp;
+    }
+
     public void reserve(int identities) {
         firstHolders.ensureCapacity(identities);
     }
 
     /** The rest follow by {@link Track#nextWithIdentity}. */
     public @Nullable Track first(long identity) {
+        beforeLookUp.accept(identity);
         return firstHolders.get(identity);
     }
 
@@ -48,6 +56,7 @@ public final class Holders {
         if (identity == Identity.NONE) {
             return;
         }
+        beforeLookUp.accept(identity);
         track.nextWithIdentity = firstHolders.put(identity, track);
         if (track.nextWithIdentity != null) {
             // Any further holders know already.

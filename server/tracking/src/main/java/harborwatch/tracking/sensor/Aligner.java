@@ -92,7 +92,7 @@ public final class Aligner {
         if (sensor.rhythm.isDoubted() || clock.downtimeSince(clock.awakeMs() - FRESH_MS) > SHORT_OUTAGE_MS) {
             // After an overload or an outage, plots and ships are each known only in part, and not in the same part.
             sensor.bearings.restUntil(clock.awakeMs() + FRESH_MS);
-        } else if (sensor.bearings.isDue(clock.awakeMs()) || isOffCentre(sensor)) {
+        } else if (tracks.unread() == null && (sensor.bearings.isDue(clock.awakeMs()) || isOffCentre(sensor))) {
             plots.forEach(sensor.bearings::offer);
             if (sensor.bearings.hasSample(sensor.rhythm.periodMs())) {
                 if (sensor.rhythm.periodMs() == 0 || sensor.rhythm.periodMs() > FASTEST_TURN_MS) {

@@ -1,11 +1,8 @@
 package harborwatch.tracking.sensor;
 
-import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.gating.Search;
-import java.util.stream.IntStream;
-import java.util.Collections;
 import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,7 +75,12 @@ final class BiasJump {
      * @param nearestId tells this plot's object from the others'
      * @param tracksPerM2 how densely those tracks lie
      */
-    record Sample(Coincidence.Plot plot, ErrorModel.Axes axes, List<Measurement> residuals, double tracksPerM2, long nearestId) {
+    record Sample(
+            Coincidence.Plot plot,
+            ErrorModel.Axes axes,
+            List<Measurement> residuals,
+            double tracksPerM2,
+            long nearestId) {
         Shift shiftOnto(Measurement residual) {
             return new Shift(axes.first().share(residual), axes.second().share(residual));
         }
@@ -88,11 +90,13 @@ final class BiasJump {
         }
 
         private double eastM(Shift shift) {
-            return shift.first * axes.first().east() + shift.second * axes.second().east();
+            return shift.first * axes.first().east()
+                    + shift.second * axes.second().east();
         }
 
         private double northM(Shift shift) {
-            return shift.first * axes.first().north() + shift.second * axes.second().north();
+            return shift.first * axes.first().north()
+                    + shift.second * axes.second().north();
         }
 
         double distanceSquared(Measurement residual, Shift shift) {
@@ -217,8 +221,12 @@ final class BiasJump {
     }
 
     private boolean isNoCoincidence(Shift shift, double evidenceNeeded) {
-        var coincidence = Coincidence.ofEach(samples.stream().map(sample -> sample.moved(shift)).toList());
-        return coincidence.matches().stream().filter(match -> match.ratio() > SHARP_RATIO).count() > samples.size() / 2
+        var coincidence = Coincidence.ofEach(
+                samples.stream().map(sample -> sample.moved(shift)).toList());
+        return coincidence.matches().stream()
+                                .filter(match -> match.ratio() > SHARP_RATIO)
+                                .count()
+                        > samples.size() / 2
                 && coincidence.evidence() > evidenceNeeded;
     }
 

@@ -1,7 +1,5 @@
 package harborwatch.tracking.sensor;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -14,8 +12,10 @@ import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Learns a sensor's clock, bias and scatter, and the traffic under it, from how its reports lie against tracks. */
 public final class Calibration {
@@ -116,7 +116,10 @@ public final class Calibration {
         // A search that was cut short may lack the plot's own track.
         for (int i = 0; i < slots.size() && slots.size() < Search.MOST_FOUND; i++) {
             Track track = tracks.at(slots.getInt(i));
-            if (track != null && (track.wasEverLive || track.isWithheld()) && !track.isFlying() && track.spanMs() > ESTABLISHED_MS) {
+            if (track != null
+                    && (track.wasEverLive || track.isWithheld())
+                    && !track.isFlying()
+                    && track.spanMs() > ESTABLISHED_MS) {
                 strayGate.compare(track, plot);
                 Measurement residual = strayGate.residual;
                 if (Math.abs(plot.timeMs - track.timeMs) >= FRESH_MS) {

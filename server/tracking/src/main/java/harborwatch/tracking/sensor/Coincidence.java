@@ -1,13 +1,14 @@
 package harborwatch.tracking.sensor;
 
-import java.util.Objects;
 import static harborwatch.tracking.geometry.Numbers.square;
+
 import harborwatch.tracking.geometry.Measurement;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,13 +80,19 @@ final class Coincidence {
     double evidence() {
         List<Match> some = matches.subList(0, Math.min(matches.size(), MOST_COMPARED));
         List<Ship> ships = matches.stream().map(Match::ship).toList();
-        if (some.stream().filter(match -> surround(ships, match.moved.plot.place)).count() > AMONG_SHARE * some.size()) {
+        if (some.stream()
+                        .filter(match -> surround(ships, match.moved.plot.place))
+                        .count()
+                > AMONG_SHARE * some.size()) {
             return againstChance();
         }
         double repeated = some.stream()
                 .limit(PROPOSING_MATCHES)
                 .flatMap(match -> steps(match, ships))
-                .mapToLong(step -> some.stream().filter(match -> survives(match, step, ships)).count() - 1)
+                .mapToLong(step -> some.stream()
+                                .filter(match -> survives(match, step, ships))
+                                .count()
+                        - 1)
                 .reduce(0, Math::max);
         return againstChance() * square(1 - repeated / Math.max(1, some.size() - 1));
     }

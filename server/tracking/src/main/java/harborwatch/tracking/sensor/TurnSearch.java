@@ -1,19 +1,16 @@
 package harborwatch.tracking.sensor;
 
-import harborwatch.tracking.sensor.Coincidence.Ship;
-import harborwatch.tracking.sensor.Coincidence.Plot;
-import harborwatch.tracking.sensor.Coincidence.Moved;
-import harborwatch.tracking.sensor.Coincidence.Match;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.sensor.Coincidence.Match;
+import harborwatch.tracking.sensor.Coincidence.Moved;
+import harborwatch.tracking.sensor.Coincidence.Plot;
+import harborwatch.tracking.sensor.Coincidence.Ship;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

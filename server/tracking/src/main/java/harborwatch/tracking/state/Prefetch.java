@@ -1,6 +1,5 @@
 package harborwatch.tracking.state;
 
-import harborwatch.model.TrackRows;
 import harborwatch.tracking.filtering.Trail;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * so the processor makes them side by side, where the work itself would wait for each in turn. It changes no result.
  */
 public final class Prefetch {
-    private static final int ROWS_AT_ONCE = 64;
 
     /** The ints or floats in a cache line. */
     public static final int LINE = 16;
@@ -120,21 +118,5 @@ public final class Prefetch {
             }
         }
         checksum += sum;
-    }
-
-    /** At every so many places, fetches the next rows and where their ids and identities will be listed. */
-    public void forRestore(TrackRows rows, int[] order, int place) {
-        if (place % ROWS_AT_ONCE == 0) {
-            int end = Math.min(order.length, place + ROWS_AT_ONCE);
-            for (int at = place; at < end; at++) {
-                checksum += (int) (rows.id(order[at])
-                        + (rows.isOnlyCalled(order[at]) ? 1 : 0)
-                        + rows.memo(order[at]).remaining());
-            }
-            for (int at = place; at < end; at++) {
-                checksum += tracks.withId(rows.id(order[at])) == null ? 0 : 1;
-                checksum += tracks.holders.first(rows.identity(order[at])) == null ? 0 : 1;
-            }
-        }
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.state;
 
+import harborwatch.model.TrackTable;
 import harborwatch.tracking.anchorage.Census;
 import harborwatch.tracking.existence.Detections;
 import harborwatch.tracking.filtering.Filters;
@@ -15,8 +16,11 @@ import harborwatch.tracking.sensor.Sensors;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** All tracks and ghosts, by slot and by id, with the flat arrays that hold the rest of their state. */
@@ -26,7 +30,7 @@ public final class Tracks {
     public final Detections detections = new Detections();
     public final Trails trails = new Trails(filters);
     public final TrackIndex index;
-    public final Holders holders = new Holders();
+    public final Holders holders = new Holders(this::readNamed);
     public final Labels labels = new Labels();
     public final Relays relays = new Relays();
     public final Heirs heirs = new Heirs(this);
@@ -45,6 +49,10 @@ public final class Tracks {
     private int slots;
     private int ghosts;
 
+    private @Nullable Unread unread;
+    /** The large tables that a takeover has yet to make. */
+    private final Queue<Runnable> enlargements = new ArrayDeque<>();
+
     public Tracks(AwakeClock clock) {
         this.clock = clock;
         sensors = new Sensors(clock);
@@ -56,26 +64,67 @@ public final class Tracks {
         radarCover = new RadarCover(clock);
     }
 
-    /** Before the first track. Growing on the way to so many would do much of a takeover's work twice. */
-    public void expect(int count) {
-        if (count >= RestoreOrder.MANY) {
-            // In the usual steps, so that no array ends up larger than a worker's that grew.
-            int room = HashCommon.nextPowerOfTwo(count);
-            bySlot = new Track[room];
+    /** Holds a table's tracks from now on, but has each row read only when its turn comes, or its track is looked for. */
+    public void inherit(TrackTable table, IntConsumer reader) {
+        int count = table.rows().size();
+        // Growing on the way would do much of the work twice, and making them all at once would hold answers up.
+        int room = HashCommon.nextPowerOfTwo(count);
+        enlargements.add(() -> index.expect(count));
+        enlargements.add(() -> reserve(Math.max(room, bySlot.length)));
+        enlargements.add(() -> filters.reserve(room));
+        enlargements.add(() -> {
             byId.ensureCapacity(count);
             holders.reserve(count);
-            filters.reserve(room);
-            index.reserve(room);
-            index.expect(count);
+        });
+        unread = new Unread(table, byId::containsKey, reader, clock.nowMs());
+        unread.readUrgent();
+    }
+
+    /** Makes the next large table, or else reads some more tracks. */
+    public void readSome(long count) {
+        if (!enlargements.isEmpty()) {
+            enlargements.remove().run();
+        } else if (unread != null) {
+            unread.readNext(count);
+            unread = unread.isEmpty() ? null : unread;
         }
+    }
+
+    /** Call it in each step, since a busy worker has no spare time. */
+    public void readOwed() {
+        long owed = unread == null ? 0 : unread.isEmpty() ? 1 : unread.takeOwed(clock.nowMs());
+        if (owed > 0) {
+            readSome(owed);
+        }
+    }
+
+    public void readAll() {
+        while (unread != null) {
+            readSome(Integer.MAX_VALUE);
+        }
+    }
+
+    /** Null once all are read. */
+    public @Nullable Unread unread() {
+        return unread;
+    }
+
+    private void readNamed(long identity) {
+        if (unread != null) {
+            unread.readNamed(identity);
+        }
+    }
+
+    private void reserve(int room) {
+        bySlot = Arrays.copyOf(bySlot, room);
+        index.reserve(room);
     }
 
     /** A blank track. The caller starts its filter and then indexes it. */
     public Track add() {
         int slot = freeSlots.isEmpty() ? slots++ : freeSlots.popInt();
         if (slot == bySlot.length) {
-            bySlot = Arrays.copyOf(bySlot, 2 * slot);
-            index.reserve(2 * slot);
+            reserve(2 * slot);
         }
         var track = new Track(slot);
         bySlot[slot] = track;
@@ -93,7 +142,7 @@ public final class Tracks {
 
     /** Leaves a track with no id, like a candidate. */
     void unname(Track track) {
-        byId.remove(track.id);
+        dropId(track);
         track.id = 0;
     }
 
@@ -105,12 +154,19 @@ public final class Tracks {
 
     public void remove(Track track) {
         ghosts -= track.isGhost() ? 1 : 0;
-        byId.remove(track.id);
+        dropId(track);
         holders.unbind(track);
         labels.set(track, null);
         index.remove(track);
         bySlot[track.slot] = null;
         freeSlots.add(track.slot);
+    }
+
+    private void dropId(Track track) {
+        byId.remove(track.id);
+        if (unread != null) {
+            unread.noteDropped(track.id);
+        }
     }
 
     public boolean holds(Track track) {
@@ -122,6 +178,9 @@ public final class Tracks {
     }
 
     public @Nullable Track withId(long id) {
+        if (unread != null) {
+            unread.read(id);
+        }
         return byId.get(id);
     }
 
@@ -132,7 +191,7 @@ public final class Tracks {
 
     /** How many are ours. */
     public int owned() {
-        return slots - freeSlots.size() - ghosts;
+        return slots - freeSlots.size() - ghosts + (unread == null ? 0 : unread.size());
     }
 
     public int ghosts() {
@@ -141,6 +200,12 @@ public final class Tracks {
 
     /** The action may remove tracks. */
     public void forEach(Consumer<Track> action) {
+        readAll();
+        forEachRead(action);
+    }
+
+    /** For what a track gets anyway when it is read, or at its first review. */
+    public void forEachRead(Consumer<Track> action) {
         for (int slot = 0; slot < slots; slot++) {
             Track track = bySlot[slot];
             if (track != null) {
