@@ -1,9 +1,13 @@
 package harborwatch.alerts;
 
+import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Mark;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Priority;
 
 /** What officers do to an alert. The first acknowledgement stands, and so does the first close. */
 final class Actions {
@@ -13,6 +17,12 @@ final class Actions {
         if (act.action() != Action.NOTE && act.version() < on.alert.escalatedIn) {
             return Result.ESCALATED;
         }
+        if (act.action() == Action.CLOSE && on.isActive() && on.alert.on != Cause.DISTRESS) {
+            return Result.STILL_ACTIVE;
+        }
+        if (act.action() == Action.SHELVE && on.alert.priority == Priority.EMERGENCY) {
+            return Result.TOO_GRAVE;
+        }
         // The gateway takes what is meant for a merged alert on to its survivor.
         if (act.note() != null && on.alert.into == 0) {
             on.note(act.by(), act.note(), nowMs);
@@ -20,13 +30,33 @@ final class Actions {
         if (!on.isOpen()) {
             return Result.DONE;
         }
-        if (act.action() != Action.NOTE && on.alert.acknowledged == null) {
+        if (act.action() == Action.SHELVE) {
+            on.alert.shelved = act.untilMs() > nowMs ? new Mark(act.by(), act.untilMs()) : null;
+        } else if (act.action() != Action.NOTE && on.alert.acknowledged == null) {
             on.alert.acknowledged = new Mark(act.by(), nowMs);
         }
         if (act.action() == Action.CLOSE) {
             on.alert.closed = new Mark(act.by(), nowMs);
             on.alert.isActive = false;
         }
+        closeIfDone(on, nowMs);
         return Result.DONE;
+    }
+
+    /** Any alert but one of distress closes once it is acknowledged and inactive. */
+    static void closeIfDone(Case one, long nowMs) {
+        if (one.isOpen() && one.alert.on != Cause.DISTRESS && one.alert.acknowledged != null && !one.alert.isActive) {
+            one.alert.closed = new Mark(Alert.SYSTEM, nowMs);
+        }
+    }
+
+    /** Also one that a fast clock has dated, which would last for longer than any may. */
+    static boolean endShelvingIfDue(Case one, long nowMs) {
+        Mark shelved = one.alert.shelved;
+        boolean isDue = shelved != null
+                && (shelved.timeMs() <= nowMs
+                        || Case.isAhead(shelved.timeMs() - 1000L * AlertCommand.LONGEST_SHELVING_S, nowMs));
+        one.alert.shelved = isDue ? null : shelved;
+        return isDue;
     }
 }

@@ -9,6 +9,7 @@ import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Note;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,7 @@ final class Case {
 
     /** Nobody has cancelled or closed it, and no later alert has taken its place. */
     boolean stands() {
-        return isOpen() && (alert.isActive || alert.isLost);
+        return alert.on == Cause.DISTRESS && isOpen() && (alert.isActive || alert.isLost);
     }
 
     /** Its track ended after a long silence. A ship that has its identity now, and does not signal, is more likely a namesake. */
@@ -151,6 +152,7 @@ final class Case {
 
     /** An acknowledgement does not cover what its officer could not know. It stays on record as a note. */
     void soundAgain(long nowMs) {
+        alert.shelved = null;
         if (alert.acknowledged != null) {
             note(Alert.SYSTEM, "This has changed since %s acknowledged it.".formatted(alert.acknowledged.by()), nowMs);
             alert.acknowledged = null;

@@ -3,6 +3,7 @@ package harborwatch.alerts;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertOutcome.Result;
@@ -22,8 +23,10 @@ final class Queries {
     private final Cases cases;
     private final Calls calls;
     private final Canceller canceller;
+    private final SensorAlerts sensors;
 
-    Queries(Cases cases, Calls calls, Canceller canceller) {
+    Queries(Cases cases, Calls calls, Canceller canceller, SensorAlerts sensors) {
+        this.sensors = sensors;
         this.cases = cases;
         this.calls = calls;
         this.canceller = canceller;
@@ -35,6 +38,10 @@ final class Queries {
             case Hear hear -> hear(hear, query.mode(), fleet, nowMs);
             case Act act -> act(act, query.mode(), nowMs);
             case Restore(Alert alert) -> restore(alert, query.mode());
+            case DeadSensors(var dead) -> {
+                sensors.follow(dead, nowMs);
+                yield ruled(new Ruling(Result.DONE, null));
+            }
         };
     }
 

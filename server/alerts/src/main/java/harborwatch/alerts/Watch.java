@@ -88,7 +88,7 @@ public final class Watch {
         canceller = new Canceller(cases, cancellations, mail);
         calls = new Calls(cases, cancellations, raiser);
         casualties = new Casualties(cases, raiser);
-        queries = new Queries(cases, calls, canceller);
+        queries = new Queries(cases, calls, canceller, new SensorAlerts(cases, newIds));
         tables.rows(Table.CASES).stream().filter(cases::isWhole).forEach(row -> cases.load(row.key()));
     }
 
@@ -192,6 +192,9 @@ public final class Watch {
         List<Case> open = cases.matching(Case::isOpen);
         for (Case one : open) {
             search.lookHere(one, fleet, nowMs);
+            if (Actions.endShelvingIfDue(one, nowMs)) {
+                cases.touch(one);
+            }
             if (one.stands() && Case.isAhead(Math.max(one.heardMs, one.heldUntilMs), nowMs)) {
                 one.heardMs = nowMs;
                 one.heldUntilMs = 0;

@@ -10,18 +10,22 @@ import harborwatch.model.Observations;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -604,5 +608,44 @@ final class WatchTest {
     private Hear text(String identity, String words) {
         return new Hear(
                 new Signal(Signal.Type.MENTION, NONE, "ais", identity, coast.nowMs, coast.nowMs, null, words), "feed");
+    }
+
+    @Test
+    void aDeadSensorHasOneAlertThatClosesOnceItIsHeardAndAcknowledged() {
+        var dead = new DeadSensors(new TreeMap<>(Map.of("radar", coast.nowMs)));
+        coast.tell(0, dead);
+        coast.tell(0, dead);
+        Alert alert = coast.only();
+        assertThat(alert)
+                .matches(one -> one.on() == Cause.SENSOR && one.version() == 1 && "radar".equals(one.sensor()));
+        assertThat(act(0, Action.CLOSE, alert)).isEqualTo(Result.STILL_ACTIVE);
+
+        coast.tell(0, new DeadSensors(new TreeMap<>()));
+        assertThat(coast.only()).matches(one -> !one.isActive() && !one.isClosed());
+
+        assertThat(coast.tell(0, new Act(Action.ACKNOWLEDGE, alert.id(), 1, "north", null))
+                        .alert())
+                .matches(Alert::isClosed);
+    }
+
+    @Test
+    void aShelvingEndsWithItsTimeOrWithACall() {
+        coast.tell(0, text(SHIP, "TAKING WATER"));
+        assertThat(shelve(2_000)).isEqualTo(Result.DONE);
+        assertThat(coast.only()).matches(one -> one.shelved() != null && one.acknowledged() == null);
+        coast.pass(3_000);
+        assertThat(coast.only().shelved()).isNull();
+
+        assertThat(shelve(600_000)).isEqualTo(Result.DONE);
+        coast.tell(0, call("dsc", 0));
+
+        assertThat(coast.only().shelved()).isNull();
+        assertThat(shelve(600_000)).isEqualTo(Result.TOO_GRAVE);
+    }
+
+    private Result shelve(long forMs) {
+        Alert seen = coast.only();
+        return coast.tell(0, new Act(Action.SHELVE, seen.id(), seen.version(), "north", null, coast.nowMs + forMs))
+                .result();
     }
 }

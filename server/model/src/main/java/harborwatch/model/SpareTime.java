@@ -14,6 +14,9 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class SpareTime {
     private static final int REST_OVER_WAIT = 6;
+    /** Else many light tasks, each of which has waited once, would queue until their callers had given up. */
+    private static final int REST_OVER_WORK = 20;
+
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int WAITING_TASKS = 16_384;
 
@@ -35,8 +38,10 @@ public final class SpareTime {
             public void execute(Runnable task) {
                 super.execute(() -> {
                     long waitedBefore = waitedNanos();
+                    long workedBefore = THREADS.getCurrentThreadCpuTime();
                     task.run();
-                    LockSupport.parkNanos(restNanos(waitedNanos() - waitedBefore));
+                    long worked = THREADS.getCurrentThreadCpuTime() - workedBefore;
+                    LockSupport.parkNanos(Math.min(restNanos(waitedNanos() - waitedBefore), REST_OVER_WORK * worked));
                 });
             }
         };

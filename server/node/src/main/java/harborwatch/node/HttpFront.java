@@ -8,6 +8,8 @@ import harborwatch.api.alerts.AlertMetrics;
 import harborwatch.api.alerts.CallEndpoint;
 import harborwatch.api.alerts.EmergencyEndpoint;
 import harborwatch.api.alerts.ListedCalls;
+import harborwatch.api.alerts.WebhookEndpoints;
+import harborwatch.api.alerts.WebhookSender;
 import harborwatch.api.cluster.AdminEndpoints;
 import harborwatch.api.cluster.ClusterEndpoints;
 import harborwatch.api.cluster.ClusterMetrics;
@@ -48,9 +50,11 @@ import io.vertx.core.VertxOptions;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's client port, with every endpoint on it. */
 final class HttpFront implements AutoCloseable {
@@ -67,7 +71,9 @@ final class HttpFront implements AutoCloseable {
     private final Tokens tokens;
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
+    private final WebhookSender webhooks;
     private final List<Endpoints> endpoints;
+    private volatile @Nullable ApiServer server;
 
     HttpFront(
             NodeConfig config,
@@ -94,11 +100,13 @@ final class HttpFront implements AutoCloseable {
                 cluster.controller(),
                 () -> List.copyOf(cluster.topology().members().keySet()),
                 data.shards()::sensorEstimates,
+                data.router().alerts(),
                 metrics);
         NodeConfig.Chart chart = config.chart();
         AlertDesk desk = data.router().alerts();
         listedCalls = new ListedCalls(cluster.controller(), desk);
         DiskSpace disk = DiskSpace.at(config.data());
+        webhooks = new WebhookSender(data.alerts(), cluster.controller(), data.names(), clock);
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
@@ -129,7 +137,8 @@ final class HttpFront implements AutoCloseable {
                 new HistoryEndpoints(data.history(), data.picture(), data.names()),
                 sensors,
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
-                new AlertEndpoints(data.alerts(), desk, data.names()),
+                new AlertEndpoints(data.alerts(), desk, data.names(), clock),
+                new WebhookEndpoints(cluster.controller(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),
                 new CallEndpoint(desk, ledger::isMuted, clock),
                 new NameEndpoints(data.names(), tokens),
@@ -157,9 +166,12 @@ final class HttpFront implements AutoCloseable {
                 .toList();
         var api = new ApiConfig(
                 address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
-        var _ = ApiServer.start(vertx, api, tokens, metrics, endpoints);
+        server = ApiServer.start(vertx, api, tokens, metrics, endpoints);
         vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());
+        vertx.setPeriodic(WebhookSender.SEND_EVERY_MS, _ -> {
+            var _ = webhooks.send(lowerNodesUp() == 0);
+        });
         recordFoundingToken();
     }
 
@@ -187,6 +199,7 @@ final class HttpFront implements AutoCloseable {
 
     @Override
     public void close() {
+        Optional.ofNullable(server).ifPresent(ApiServer::shedClients);
         vertx.close().await();
     }
 

@@ -221,7 +221,7 @@ public final class Node implements Closeable {
         }
     }
 
-    /** Sends clients to other nodes, hands over the logs that this one leads, and stops. */
+    /** Hands over the logs that this node leads, sends its clients to others, and stops. */
     @Override
     public void close() throws IOException {
         log.info("stopping node={}", config.id());
@@ -232,6 +232,7 @@ public final class Node implements Closeable {
                 var _ = data.history();
                 logs;
                 reconciler) {
+            logs.handOver();
             http.close();
         }
         stateKeeper.save(copy.get());

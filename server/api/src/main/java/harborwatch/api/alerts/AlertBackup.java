@@ -1,9 +1,11 @@
 package harborwatch.api.alerts;
 
 import com.google.common.collect.Lists;
+import harborwatch.api.http.ApiException;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.AlertOutcome;
 import harborwatch.picture.alerts.AlertSource;
 import harborwatch.picture.port.PictureException;
 import harborwatch.stream.gateway.AlertDesk;
@@ -42,7 +44,11 @@ public record AlertBackup(AlertSource alerts, AlertDesk desk) {
                 .toList();
         CompletableFuture<Void> done = CompletableFuture.allOf();
         for (List<AlertCommand> some : Lists.partition(commands, RESTORED_AT_ONCE)) {
-            done = done.thenCompose(_ -> desk.submit(some)).thenAccept(_ -> {});
+            done = done.thenCompose(_ -> desk.submit(some)).thenAccept(outcomes -> {
+                if (outcomes.contains(AlertOutcome.of(AlertOutcome.Result.NOT_YET))) {
+                    throw new ApiException(409, "these alerts need the upgrade to be finalized");
+                }
+            });
         }
         return done;
     }

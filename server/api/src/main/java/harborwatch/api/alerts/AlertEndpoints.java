@@ -12,6 +12,7 @@ import harborwatch.model.Names;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.PublishedAlert;
@@ -21,8 +22,12 @@ import harborwatch.picture.alerts.AlertSource;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.stream.gateway.AlertDesk;
 import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -35,6 +40,7 @@ import tools.jackson.databind.JsonNode;
 public final class AlertEndpoints implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(AlertEndpoints.class);
     private static final int MOST_IN_A_SPAN = 50_000;
+    private static final int MOST_AT_ONCE = 100;
 
     private static final Comparator<Alert> MOST_URGENT_FIRST = Comparator.comparing(Alert::priority)
             .reversed()
@@ -45,11 +51,15 @@ public final class AlertEndpoints implements Endpoints {
     private record Listing(
             List<PublishedAlert> alerts, String cursor, List<Integer> missingShards, List<PublishedAlert> lastKnown) {}
 
+    private record Handled(List<PublishedAlert> alerts, Map<String, String> refused) {}
+
     private final AlertSource alerts;
     private final AlertDesk desk;
     private final AlertJson json;
+    private final InstantSource clock;
 
-    public AlertEndpoints(AlertSource alerts, AlertDesk desk, Names names) {
+    public AlertEndpoints(AlertSource alerts, AlertDesk desk, Names names, InstantSource clock) {
+        this.clock = clock;
         this.alerts = alerts;
         this.desk = desk;
         json = new AlertJson(names);
@@ -59,6 +69,7 @@ public final class AlertEndpoints implements Endpoints {
     public void addTo(Routes routes) {
         routes.get("/v1/alerts", Access.READ, this::list);
         routes.subscription("/v1/alerts/stream", Access.READ, this::stream);
+        routes.post("/v1/alerts", Access.ACKNOWLEDGE, this::actOnMany);
         routes.post("/v1/alerts/:id", Access.ACKNOWLEDGE, this::act);
     }
 
@@ -107,14 +118,46 @@ public final class AlertEndpoints implements Endpoints {
     }
 
     private void act(RoutingContext request) {
-        JsonNode body = Params.order(request, "action", "version", "note");
+        JsonNode body = Params.order(request, "action", "version", "note", "for_s");
+        Act command = commandOf(request, body, request.pathParam("id"), body.path("version"));
+        Replies.when(
+                request,
+                desk.submit(List.of(command)),
+                outcomes -> Replies.json(request, handled(request, command, outcomes.getFirst())));
+    }
+
+    private void actOnMany(RoutingContext request) {
+        JsonNode body = Params.order(request, "action", "versions", "note", "for_s");
+        JsonNode versions = body.path("versions");
+        if (!versions.isObject() || versions.size() > MOST_AT_ONCE) {
+            throw new ApiException(
+                    400, "versions must be an object with the ids and versions of up to " + MOST_AT_ONCE + " alerts");
+        }
+        List<Act> commands = versions.propertyStream()
+                .map(seen -> commandOf(request, body, seen.getKey(), seen.getValue()))
+                .toList();
+        Replies.when(request, desk.submit(List.copyOf(commands)), outcomes -> {
+            var reply = new Handled(new ArrayList<>(), new LinkedHashMap<>());
+            for (int each = 0; each < commands.size(); each++) {
+                try {
+                    reply.alerts.add(handled(request, commands.get(each), outcomes.get(each)));
+                } catch (ApiException refusal) {
+                    reply.refused.put(
+                            TrackRows.idText(commands.get(each).alert()), String.valueOf(refusal.getMessage()));
+                }
+            }
+            Replies.json(request, reply);
+        });
+    }
+
+    private Act commandOf(RoutingContext request, JsonNode body, String id, JsonNode version) {
         Action action = switch (body.path("action").stringValue("")) {
             case "acknowledge" -> Action.ACKNOWLEDGE;
             case "close" -> Action.CLOSE;
             case "note" -> Action.NOTE;
-            default -> throw new ApiException(400, "action must be acknowledge, close or note");
+            case "shelve" -> Action.SHELVE;
+            default -> throw new ApiException(400, "action must be acknowledge, close, note or shelve");
         };
-        JsonNode version = body.path("version");
         boolean isVersion = version.isIntegralNumber() && version.canConvertToLong() && version.asLong() > 0;
         if (!isVersion && !(action == Action.NOTE && version.isMissingNode())) {
             throw new ApiException(400, "version must be that of the alert as you saw it, a whole number from 1");
@@ -123,25 +166,33 @@ public final class AlertEndpoints implements Endpoints {
         if (note == null && action == Action.NOTE) {
             throw new ApiException(400, "note must have some text");
         }
-        String id = request.pathParam("id");
+        int forS = body.path("for_s").intValue(-1);
+        if (action == Action.SHELVE ? forS < 0 || forS > AlertCommand.LONGEST_SHELVING_S : body.has("for_s")) {
+            throw new ApiException(
+                    400,
+                    "shelve, and no other action, needs for_s: seconds from 0 to " + AlertCommand.LONGEST_SHELVING_S);
+        }
         if (!id.matches("\\p{XDigit}{1,16}")) {
             throw unknown();
         }
-        var command = new AlertCommand.Act(
+        long untilMs = forS > 0 ? clock.millis() + 1000L * forS : 0;
+        return new Act(
                 action,
                 TrackRows.parseId(id),
                 version.asLong(0),
                 Routes.caller(request).name(),
-                note);
-        Replies.when(request, desk.submit(List.of(command)), outcomes -> {
-            Alert alert = resultOf(outcomes.getFirst());
-            LOG.info(
-                    "alert-handled token={} alert={} action={}",
-                    Routes.caller(request).id(),
-                    id,
-                    action);
-            Replies.json(request, json.published(alert));
-        });
+                note,
+                untilMs);
+    }
+
+    private PublishedAlert handled(RoutingContext request, Act command, AlertOutcome outcome) {
+        Alert alert = resultOf(outcome);
+        LOG.info(
+                "alert-handled token={} alert={} action={}",
+                Routes.caller(request).id(),
+                TrackRows.idText(command.alert()),
+                command.action());
+        return json.published(alert);
     }
 
     private static Alert resultOf(AlertOutcome outcome) {
@@ -150,6 +201,8 @@ public final class AlertEndpoints implements Endpoints {
             case ESCALATED ->
                 throw new ApiException(409, "the alert has become graver since that version; look at it again");
             case STILL_ACTIVE -> throw new ApiException(409, "the alert is still active, so it cannot be closed");
+            case TOO_GRAVE -> throw new ApiException(409, "an emergency cannot be shelved");
+            case NOT_YET -> throw new ApiException(409, "this needs the upgrade to be finalized");
             default -> throw unknown();
         };
     }

@@ -12,6 +12,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.ObservationRules;
 import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.tracking.SensorEstimate;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -48,6 +49,7 @@ public final class SensorEndpoints implements Endpoints {
     private final Peers peers;
     private final Registry registry;
     private final SensorMemory memory;
+    private final SensorAlarm alarm;
     private final Supplier<List<Integer>> nodeIds;
     private final Supplier<List<SensorEstimate>> localEstimates;
     private CompletableFuture<Reply> latest = CompletableFuture.completedFuture(new Reply(0, List.of(), List.of()));
@@ -60,7 +62,9 @@ public final class SensorEndpoints implements Endpoints {
             Registry registry,
             Supplier<List<Integer>> nodeIds,
             Supplier<List<SensorEstimate>> localEstimates,
+            AlertDesk desk,
             PrometheusRegistry metrics) {
+        alarm = new SensorAlarm(desk);
         this.ledger = ledger;
         this.peers = peers;
         this.registry = registry;
@@ -84,10 +88,11 @@ public final class SensorEndpoints implements Endpoints {
     }
 
     /**
-     * The lowest node that is up learns habits and refreshes the metric. The next one listens too, so that two nodes know
+     * The lowest node that is up learns habits, refreshes the metric and tells the alerts. The next one listens too, so that two nodes know
      * when each sensor was last heard.
      */
     public void watch(long lowerNodesUp) {
+        alarm.noteListening(ledger.now());
         if (lowerNodesUp > 0) {
             watched = List.of();
             if (lowerNodesUp == 1) {
@@ -104,9 +109,15 @@ public final class SensorEndpoints implements Endpoints {
             // A node that is cut off takes itself for the lowest, and every other node's sensors for silent.
             if (2 * reply.missingNodes.size() >= nodeIds.get().size()) {
                 watched = List.of();
+                alarm.noteDeaf(reply.time);
                 return CompletableFuture.allOf();
             }
             watched = reply.sensors;
+            alarm.tell(
+                    reply.sensors.stream()
+                            .filter(one -> one.faults.contains("silent"))
+                            .map(Judged::health),
+                    reply.time);
             return memory.learn(reply.sensors.stream().map(Judged::health).toList(), reply.time);
         });
     }

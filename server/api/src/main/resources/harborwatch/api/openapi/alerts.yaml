@@ -23,6 +23,34 @@ paths:
                     description: What this node last knew of the alerts that are left out. These may be old.
                     items: {$ref: '#/components/schemas/Alert'}
         default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: handleAlerts
+      summary: Does to up to 100 alerts what `handleAlert` does to one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [action, versions]
+              additionalProperties: false
+              properties:
+                action: {type: string, enum: [acknowledge, close, note, shelve]}
+                versions: {type: object, description: 'By id, the one that was seen.', additionalProperties: {type: integer, format: int64}}
+                note: {type: string, maxLength: 1000}
+                for_s: {type: integer, minimum: 0, maximum: 43200}
+      responses:
+        '200':
+          description: Each alert is either as it is after the action, or refused with a reason.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [alerts, refused]
+                properties:
+                  alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
+                  refused: {type: object, additionalProperties: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/alerts/stream:
     get:
       operationId: streamAlerts
@@ -48,7 +76,7 @@ paths:
   /v1/alerts/{id}:
     post:
       operationId: handleAlert
-      summary: Acknowledges or closes an alert, or adds a note. It is safe to repeat.
+      summary: Acknowledges, shelves or closes an alert, or adds a note. It is safe to repeat.
       description: >-
         The first acknowledgement stands. The status is 409 if the priority has risen or the emergency has changed since
         `version`.
@@ -63,7 +91,8 @@ paths:
               required: [action]
               additionalProperties: false
               properties:
-                action: {type: string, enum: [acknowledge, close, note]}
+                action: {type: string, enum: [acknowledge, close, note, shelve]}
+                for_s: {type: integer, minimum: 0, maximum: 43200, description: How long to shelve it. 0 ends a shelving.}
                 version: {type: integer, format: int64, minimum: 1, description: The one that was seen. A note needs none.}
                 note: {type: string, maxLength: 1000}
       responses:
@@ -72,6 +101,39 @@ paths:
           content:
             application/json:
               schema: {$ref: '#/components/schemas/Alert'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/webhooks:
+    get:
+      operationId: listWebhooks
+      summary: Where alerts are sent
+      responses:
+        '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Webhooks'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/webhooks/{name}:
+    post:
+      operationId: setWebhook
+      summary: Has every change of an alert posted to an address, at least once
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              additionalProperties: false
+              properties: {url: {type: string}, secret: {type: string, description: It signs each body.}}
+      responses:
+        '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Webhooks'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteWebhook
+      summary: Sends no more alerts there
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Webhooks'}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/emergencies:
     get:
@@ -140,7 +202,7 @@ components:
       properties:
         alert: {type: string, description: One id for one occurrence.}
         version: {type: integer, format: int64}
-        'on': {type: string, enum: [distress]}
+        'on': {type: string, enum: [distress, sensor]}
         priority: {type: string, enum: [emergency, alarm, warning, caution]}
         emergency: {type: string, description: Absent if a text only mentions distress.}
         track: {type: string}
@@ -159,11 +221,19 @@ components:
         text: {type: string, description: The caller's own words.}
         count: {type: integer, format: int64, description: 'If it stands for a storm of calls, how many.'}
         acknowledged: {$ref: '#/components/schemas/AlertEntry'}
+        shelved: {type: object, required: [by, until], properties: {by: {type: string}, until: {type: integer, format: int64}}}
         notes: {type: array, items: {$ref: '#/components/schemas/AlertEntry'}}
         closed: {type: boolean}
         closed_by: {$ref: '#/components/schemas/AlertEntry'}
         into: {type: string, description: The alert that it was merged into.}
         shard: {type: integer, description: The one that published this version.}
+    Webhooks:
+      type: object
+      required: [webhooks]
+      properties:
+        webhooks:
+          type: array
+          items: {type: object, properties: {name: {type: string}, to: {type: string}, delivered_until: {type: integer, format: int64}}}
     AlertEntry:
       type: object
       required: [by, time]

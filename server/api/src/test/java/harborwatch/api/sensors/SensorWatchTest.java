@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.FakeNode;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
+import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.stream.cluster.Peers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -21,12 +22,37 @@ import org.junit.jupiter.api.Test;
 class SensorWatchTest implements Peers {
     private final AtomicLong nowMs = new AtomicLong(1_800_000_000_000L);
     private volatile Set<Integer> reachable = Set.of(1, 2, 3);
+    private volatile Set<String> dead = Set.of();
 
     private final FakeNode registry = new FakeNode();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final SensorLedger ofNode2 = ledger();
-    private final SensorEndpoints sensors =
-            new SensorEndpoints(ledger(), this, registry, () -> List.of(1, 2, 3), List::of, metrics);
+    private final SensorEndpoints sensors = new SensorEndpoints(
+            ledger(),
+            this,
+            registry,
+            () -> List.of(1, 2, 3),
+            List::of,
+            commands -> {
+                dead = ((DeadSensors) commands.getFirst()).lastHeardMs().keySet();
+                return CompletableFuture.completedFuture(List.of());
+            },
+            metrics);
+
+    @Test
+    void aSensorIsDeadOnlyOnceItHasBeenSilentWhileTheClusterListened() {
+        reportAndWatch();
+        nowMs.addAndGet(1_800_000);
+
+        for (long listenedMs = 0; listenedMs <= SensorAlarm.DEAD_AFTER_MS; listenedMs += SensorEndpoints.WATCH_MS) {
+            assertThat(dead).isEmpty();
+            nowMs.addAndGet(SensorEndpoints.WATCH_MS);
+            sensors.watch(2);
+            sensors.judge().join();
+        }
+
+        assertThat(dead).containsExactly("radar");
+    }
 
     @Test
     void aNodeThatIsCutOffCallsNoSensorSilent() {

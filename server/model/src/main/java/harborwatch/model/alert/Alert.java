@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param doubt why it may be false, in words for the watch
  * @param text the words of the call, which are the caller's and may be anything
  * @param count for the one alert that stands for a storm of them, how many calls that is so far; else 0
+ * @param shelved who has set it aside, and until when. It sounds for nobody meanwhile.
  * @param notes the oldest first
  * @param into the alert that it was merged into when it closed, or 0
  * @param escalatedIn the last version in which its priority rose or its emergency changed. An action on an older one is refused.
@@ -42,6 +43,7 @@ public record Alert(
         @Nullable String text,
         long count,
         @Nullable Mark acknowledged,
+        @Nullable Mark shelved,
         List<Note> notes,
         @Nullable Mark closed,
         long into,

@@ -23,6 +23,7 @@ public final class AlertCodec {
     private static final int NOTES = 9;
     private static final int CLOSED = 10;
     private static final int PREVIOUS = 11;
+    private static final int SHELVED = 12;
 
     private AlertCodec() {}
 
@@ -41,6 +42,7 @@ public final class AlertCodec {
                 notes.putString(note.by()).putLong(note.timeMs()).putString(note.text());
             }
         });
+        putMark(out, SHELVED, alert.shelved());
         putMark(out, CLOSED, alert.closed());
         Origin previous = alert.previous();
         if (previous != null) {
@@ -50,7 +52,7 @@ public final class AlertCodec {
     }
 
     public static Alert decode(byte[] bytes) {
-        Sections sections = Sections.read("an alert", new ByteReader(bytes), PREVIOUS);
+        Sections sections = Sections.read("an alert", new ByteReader(bytes), SHELVED);
         AlertDraft alert = readHead(sections.reader(HEAD));
         readState(alert, sections.reader(STATE));
         alert.identity = text(sections, IDENTITY);
@@ -62,6 +64,7 @@ public final class AlertCodec {
         for (ByteReader notes = sections.reader(NOTES); notes.remaining() > 0; ) {
             alert.notes.add(new Note(notes.getString(), notes.getLong(), notes.getString()));
         }
+        alert.shelved = mark(sections.reader(SHELVED));
         alert.closed = mark(sections.reader(CLOSED));
         alert.previous = sections.has(PREVIOUS) ? readOrigin(sections.reader(PREVIOUS)) : null;
         return alert.toAlert();

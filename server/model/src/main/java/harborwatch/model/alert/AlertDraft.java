@@ -31,6 +31,7 @@ public final class AlertDraft {
     public @Nullable String text;
     public long count;
     public @Nullable Mark acknowledged;
+    public @Nullable Mark shelved;
     public @Nullable Mark closed;
     public long into;
     public long escalatedIn;
@@ -59,6 +60,7 @@ public final class AlertDraft {
         text = alert.text();
         count = alert.count();
         acknowledged = alert.acknowledged();
+        shelved = alert.shelved();
         notes.addAll(alert.notes());
         closed = alert.closed();
         into = alert.into();
@@ -86,6 +88,7 @@ public final class AlertDraft {
                 text,
                 count,
                 acknowledged,
+                shelved,
                 notes,
                 closed,
                 into,

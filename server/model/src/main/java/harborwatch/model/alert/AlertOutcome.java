@@ -27,7 +27,11 @@ public record AlertOutcome(Result result, @Nullable Alert alert) {
         /** Two craft have the cancellation's identity, so it ended nothing. */
         AMBIGUOUS,
         /** Its sender has too many open alerts. It is counted in the alert of that storm, and must be sent again. */
-        FULL
+        FULL,
+        /** An emergency cannot be shelved. */
+        TOO_GRAVE,
+        /** The cluster's level is below the command's. */
+        NOT_YET
     }
 
     public static AlertOutcome of(Result result) {

@@ -4,7 +4,8 @@ import java.util.Locale;
 
 /** What an alert is raised on. The ordinals are stored. */
 public enum Cause {
-    DISTRESS;
+    DISTRESS,
+    SENSOR;
 
     /** The name in the public interface. */
     public String label() {

@@ -29,6 +29,7 @@ public record PublishedAlert(
         @Nullable String text,
         @Nullable Long count,
         @Nullable Entry acknowledged,
+        @Nullable Shelving shelved,
         List<Entry> notes,
         boolean closed,
         @Nullable Entry closedBy,
@@ -41,8 +42,11 @@ public record PublishedAlert(
         }
     }
 
+    public record Shelving(String by, long until) {}
+
     public static PublishedAlert of(Alert alert, @Nullable String name) {
         Place place = alert.place();
+        Alert.Mark shelved = alert.shelved();
         return new PublishedAlert(
                 TrackRows.idText(alert.id()),
                 alert.version(),
@@ -65,6 +69,7 @@ public record PublishedAlert(
                 alert.text(),
                 alert.count() == 0 ? null : alert.count(),
                 Entry.of(alert.acknowledged()),
+                shelved == null ? null : new Shelving(shelved.by(), shelved.timeMs()),
                 alert.notes().stream()
                         .map(note -> new Entry(note.by(), note.timeMs(), note.text()))
                         .toList(),

@@ -8,10 +8,12 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Sections;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertCommand.Restore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /** The form that queries and findings take between nodes. */
 public final class QueryCodec {
@@ -23,6 +25,8 @@ public final class QueryCodec {
     private static final int IDENTITY = 5;
     private static final int PLACE = 6;
     private static final int TEXT = 7;
+    private static final int UNTIL = 8;
+    private static final int DEAD_SENSORS = 9;
 
     // Of a finding.
     private static final int HOLDING = 1;
@@ -53,14 +57,22 @@ public final class QueryCodec {
                     body.putVarint(act.version()).putString(act.by());
                 });
                 AlertCodec.putText(out, TEXT, act.note());
+                if (act.action() == Action.SHELVE) {
+                    out.putSection(UNTIL, body -> body.putLong(act.untilMs()));
+                }
             }
+            case DeadSensors(var sensors) ->
+                out.putSection(DEAD_SENSORS, body -> {
+                    body.putVarint(sensors.size());
+                    sensors.forEach((sensor, heardMs) -> body.putString(sensor).putLong(heardMs));
+                });
             case Restore(Alert alert) -> out.putSection(RESTORE, body -> body.putBlob(AlertCodec.encode(alert)));
         }
         return out.toBytes();
     }
 
     public static Query decodeQuery(byte[] bytes) {
-        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), TEXT);
+        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), DEAD_SENSORS);
         return new Query(commandIn(sections), oneOf(Query.Mode.values(), sections.reader(MODE)));
     }
 
@@ -94,10 +106,19 @@ public final class QueryCodec {
         if (sections.has(RESTORE)) {
             return new Restore(AlertCodec.decode(sections.reader(RESTORE).getBlob()));
         }
+        if (sections.has(DEAD_SENSORS)) {
+            ByteReader in = sections.reader(DEAD_SENSORS);
+            var sensors = new TreeMap<String, Long>();
+            for (int left = in.getCount(); left > 0; left--) {
+                sensors.put(in.getString(), in.getLong());
+            }
+            return new DeadSensors(sensors);
+        }
         String text = AlertCodec.text(sections, TEXT);
         if (sections.has(ACT)) {
             ByteReader in = sections.reader(ACT);
-            return new Act(oneOf(Action.values(), in), in.getVarint(), in.getVarint(), in.getString(), text);
+            long untilMs = sections.has(UNTIL) ? sections.reader(UNTIL).getLong() : 0;
+            return new Act(oneOf(Action.values(), in), in.getVarint(), in.getVarint(), in.getString(), text, untilMs);
         }
         ByteReader in = sections.reader(HEAR);
         var signal = new Signal(

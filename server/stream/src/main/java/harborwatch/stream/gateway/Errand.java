@@ -5,6 +5,7 @@ import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertOutcome;
@@ -44,6 +45,7 @@ final class Errand {
     private static final long STRAGGLERS_MS = 300;
 
     private static final long RETRY_MS = 50;
+    private static final int HOME_OF_SENSORS = 0;
 
     private final Enquiries enquiries;
     private final Directory directory;
@@ -57,6 +59,9 @@ final class Errand {
     }
 
     static CompletableFuture<AlertOutcome> run(AlertCommand command, Enquiries enquiries, Directory directory) {
+        if (command.level() > directory.level().get()) {
+            return done(AlertOutcome.of(Result.NOT_YET));
+        }
         var errand = new Errand(enquiries, directory);
         CompletableFuture<AlertOutcome> result = errand.result;
         var _ = errand.after(DEADLINE_MS)
@@ -66,6 +71,7 @@ final class Errand {
             case Hear hear -> errand.hear(hear, false);
             case Act act -> errand.act(act);
             case Restore restore -> errand.restore(restore);
+            case DeadSensors dead -> errand.at(HOME_OF_SENSORS, dead);
         };
         var _ = outcome.whenComplete((done, failure) -> {
             var _ = failure == null ? result.complete(done) : result.completeExceptionally(failure);
@@ -90,7 +96,8 @@ final class Errand {
             }
             return survivor.emergency() != merged.emergency() && act.action() != Action.NOTE
                     ? done(new AlertOutcome(Result.ESCALATED, survivor))
-                    : act(new Act(act.action(), survivor.id(), survivor.version(), act.by(), act.note()));
+                    : act(new Act(
+                            act.action(), survivor.id(), survivor.version(), act.by(), act.note(), act.untilMs()));
         });
     }
 

@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertRows;
@@ -76,6 +77,7 @@ final class Asks {
         return switch (command) {
             case Act act -> has(transfer, act.alert());
             case Restore restore -> has(transfer, restore.alert().id());
+            case DeadSensors _ -> false;
             case Hear hear -> hear.signal().identity() != null && hasCaller(transfer, hear);
         };
     }
