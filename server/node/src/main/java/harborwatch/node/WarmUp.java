@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
     private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
     private static final int LOAD_FOR_A_COLD_WORKER = 10_000;
-    private static final long LONGEST_FOR_PORT_MS = 10_000;
+    private static final long LONGEST_FOR_PORT_MS = 20_000;
     // A node that never gets prompt is still better than none.
     private static final long LONGEST_PROBE_MS = 30_000;
 

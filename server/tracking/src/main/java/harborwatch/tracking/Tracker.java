@@ -37,6 +37,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -55,6 +56,7 @@ public final class Tracker implements Tracking {
 
     private static final int READ_AT_ONCE = 2_000;
 
+    private BooleanSupplier hasTimeForReviews = () -> true;
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
     private final Sensors sensors = tracks.sensors;
@@ -239,6 +241,11 @@ public final class Tracker implements Tracking {
     }
 
     @Override
+    public void limitReviews(BooleanSupplier hasTime) {
+        hasTimeForReviews = hasTime;
+    }
+
+    @Override
     public void noteOverload() {
         sensors.doubtRhythms();
     }
@@ -308,7 +315,7 @@ public final class Tracker implements Tracking {
                 work += Budget.REVIEW + Budget.GHOST * track.neighbours.length;
             }
         }
-        return budget.spend(work);
+        return budget.spend(work) && hasTimeForReviews.getAsBoolean();
     }
 
     private void review(Track track) {

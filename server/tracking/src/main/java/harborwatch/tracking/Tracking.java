@@ -7,6 +7,7 @@ import harborwatch.model.TrackTable;
 import harborwatch.model.alert.Fleet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Turns observations into tracks, for one territory. Single-threaded and deterministic. Every {@code nowMs} comes
@@ -72,6 +73,9 @@ public interface Tracking {
 
     /** More reports are coming than can be taken, so parts of each sensor's time are being skipped. */
     default void noteOverload() {}
+
+    /** From now on a step leaves its further reviews to the next, once this is false. */
+    default void limitReviews(BooleanSupplier hasTime) {}
 
     /** Overload has closed these {@link harborwatch.model.Thinning#areaOf areas} to plots. Call it at each step while that lasts. */
     default void noteClosed(IntSet areas) {}

@@ -56,6 +56,8 @@ final class Composer {
     private static final long IDS_PER_SKIPPED_RECORD = 256;
 
     private static final int RENAMED_PER_STEP = 2_000;
+    /** The longer a starved worker's step, the more reviews are due in its next, and distress and refusals wait for both. */
+    private static final long LONGEST_REVIEWS_MS = 100;
 
     private final int shard;
     private final long epoch;
@@ -172,6 +174,8 @@ final class Composer {
             tracking.restate(renamed.removeFirstLong(), logTime);
         }
         List<CellMove> releasing = advanceMoves(record);
+        long reviewUntilMs = context.monotonicMs() + LONGEST_REVIEWS_MS;
+        tracking.limitReviews(() -> context.monotonicMs() < reviewUntilMs);
         Step step = tracking.finishStep(logTime);
         if (faulty != null) {
             Salvage.add(faulty, step, this::newTrackId);

@@ -171,9 +171,9 @@ final class Intake {
         return batches == 0;
     }
 
-    /** True if nothing is gained by waiting for more. */
+    /** True if nothing is gained by waiting for more. After a very long step, its answers must not wait for another. */
     boolean hasFullStep() {
-        return wantedRows >= stepRows || (backloggedMs > 0 && batches > 0);
+        return lastStepMs <= LONGEST_GAP_MS && (wantedRows >= stepRows || (backloggedMs > 0 && batches > 0));
     }
 
     boolean isStrained() {
