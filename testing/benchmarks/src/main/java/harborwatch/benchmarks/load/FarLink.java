@@ -31,9 +31,9 @@ final class FarLink implements Closeable {
     private final long delayNanos;
     private final LongAdder carried;
 
-    FarLink(int port, int toPort, int roundTripMs, LongAdder carried) throws IOException {
+    FarLink(InetAddress host, int port, int toPort, int roundTripMs, LongAdder carried) throws IOException {
         this.carried = carried;
-        entrance = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
+        entrance = new ServerSocket(port, 0, host);
         delayNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMs) / 2;
         run(entrance, () -> {
             while (true) {
@@ -49,7 +49,7 @@ final class FarLink implements Closeable {
 
     private void join(Socket near, int toPort) throws IOException {
         try {
-            var far = new Socket(InetAddress.getLoopbackAddress(), toPort);
+            var far = new Socket(entrance.getInetAddress(), toPort);
             carry(near, far);
             carry(far, near);
         } catch (IOException nodeIsDown) {

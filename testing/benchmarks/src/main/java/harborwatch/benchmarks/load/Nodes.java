@@ -9,6 +9,7 @@ import harborwatch.storage.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,8 +71,7 @@ final class Nodes implements Closeable {
     Access found() throws IOException, InterruptedException {
         var init = new ArrayList<>(
                 List.of(options.launcher, "init", "--data=" + folder, "--base-port=" + options.basePort));
-        // A node that has cores of its own must not take the others for its neighbours on one machine.
-        init.add("--hosts=" + joined(node -> options.cores.size() > 1 ? "127.0.0." + node : "127.0.0.1"));
+        init.add("--hosts=" + joined(this::hostOf));
         init.add("--zones=" + joined(node -> "site" + siteOf(node)));
         options.settings.forEach(setting -> init.add("--set=" + setting));
         run(init);
@@ -79,7 +79,7 @@ final class Nodes implements Closeable {
         for (int node : all()) {
             dialFarNodesThroughLinks(node);
             int port = options.basePort + node;
-            links.add(new FarLink(port + FAR_PORTS, port + PEER_PORTS, options.roundTripMs, bytesBetweenSites));
+            links.add(new FarLink(InetAddress.ofLiteral(hostOf(node)), port + FAR_PORTS, port + PEER_PORTS, options.roundTripMs, bytesBetweenSites));
             urls.add(URI.create(NodeFile.read(fileOf(node)).self().url()));
             start(node);
         }
@@ -91,6 +91,14 @@ final class Nodes implements Closeable {
             awaitReady(access, node);
         }
         return access;
+    }
+
+    /** They join the first site, and are not waited for. */
+    void add(int nodes) throws IOException, InterruptedException {
+        for (int node = options.count + 1; node <= options.count + nodes; node++) {
+            run(List.of(options.launcher, "add", "--data=" + folder, "--zone=site1", hostOf(node)));
+            start(node);
+        }
     }
 
     /** The first site falls silent, and closes no connection. */
@@ -110,7 +118,7 @@ final class Nodes implements Closeable {
 
     void copyLogsTo(Path target) throws IOException {
         Files.createDirectories(target);
-        for (int node : all()) {
+        for (int node : processes.keySet()) {
             Files.copy(logOf(node), target.resolve(logOf(node).getFileName()), StandardCopyOption.REPLACE_EXISTING);
         }
     }
@@ -129,14 +137,11 @@ final class Nodes implements Closeable {
     }
 
     private void dialFarNodesThroughLinks(int node) throws IOException {
-        // The first such line says where it listens.
-        String text = Files.readString(fileOf(node)).replaceFirst("peers: [0-9.]+", "peers: 127.0.0.1");
+        String text = Files.readString(fileOf(node));
         for (int other : all()) {
             int port = options.basePort + other;
-            if (other != node) {
-                int dialled = port + (siteOf(other) == siteOf(node) ? PEER_PORTS : FAR_PORTS);
-                String host = options.cores.size() > 1 ? "localhost" : "127.0.0.1";
-                text = text.replaceFirst("peers: [0-9.]+:" + (port + PEER_PORTS), "peers: " + host + ":" + dialled);
+            if (siteOf(other) != siteOf(node)) {
+                text = text.replace(":" + (port + PEER_PORTS) + "\n", ":" + (port + FAR_PORTS) + "\n");
             }
         }
         Files.writeString(fileOf(node), text);
@@ -182,6 +187,11 @@ final class Nodes implements Closeable {
 
     private List<Integer> firstSite() {
         return all().stream().filter(node -> siteOf(node) == 1).toList();
+    }
+
+    /** A node that has cores of its own must not take the others for its neighbours on one machine. */
+    private String hostOf(int node) {
+        return options.cores.size() > 1 ? "127.0.0." + node : "127.0.0.1";
     }
 
     private int siteOf(int node) {
