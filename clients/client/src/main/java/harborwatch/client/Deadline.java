@@ -16,14 +16,17 @@ record Deadline(long time, long ownTime) {
     /** In overload, a row is saved so soon or never. That leaves a second for publishing it. */
     static final long TIMELY_MS = 2_000;
 
+    /** A cluster that is short of CPU answers seldom, so a moment without refusals shows nothing. */
+    private static final long CALM_AFTER_MS = 5_000;
+
     private static final long CLOCK_ERROR_MS = 1_000;
     private static final Deadline NONE = new Deadline(ObservationFormat.NO_DEADLINE, 0);
 
-    static Deadline of(List<Part> parts, Lane lane, long now, OptionalLong clusterTime) {
+    static Deadline of(List<Part> parts, long overloadAt, long now, OptionalLong clusterTime) {
         if (clusterTime.isEmpty()) {
             return NONE;
         }
-        boolean isOverloaded = lane.isOverloaded(now);
+        boolean isOverloaded = Math.abs(now - overloadAt) < CALM_AFTER_MS;
         return parts.stream()
                 .map(part -> of(part, isOverloaded, now, clusterTime.getAsLong()))
                 .max(Comparator.comparingLong(Deadline::time))

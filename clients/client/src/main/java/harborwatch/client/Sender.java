@@ -65,6 +65,7 @@ public final class Sender implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("harbor-sender").daemon().factory());
     private volatile Routes routes = Routes.UNKNOWN;
+    private volatile long overloadAt = Long.MIN_VALUE / 2;
 
     Sender(Nodes nodes, Format format, InstantSource clock) {
         this(nodes, format, clock, AwakeTime.ofProcess()::nowMs);
@@ -184,7 +185,8 @@ public final class Sender implements AutoCloseable {
                     !parts.isEmpty();
                     parts = lane.takeRequest(clock.millis())) {
                 ship(
-                        new Shipment(parts, Deadline.of(parts, lane, clock.millis(), routes.timeAt(monotonicMs()))),
+                        new Shipment(
+                                parts, Deadline.of(parts, overloadAt, clock.millis(), routes.timeAt(monotonicMs()))),
                         lane,
                         nodes.choose(routes.addresses().get(worker)));
             }
@@ -228,6 +230,7 @@ public final class Sender implements AutoCloseable {
                     }
                     if (shipment.metOverload()) {
                         lane.onOverload(clock.millis());
+                        overloadAt = clock.millis();
                     }
                     again.forEach(this::resend);
                 });

@@ -23,6 +23,9 @@ public final class FollowerPace {
     /** So many hiccups in a row need no more time to show that they are not one. */
     private static final int SLOW_AFTER_STALLS = 3;
 
+    /** So long after another says that it is starved, this node knows whether they share their cores. */
+    private static final long OWN_CORES_TIMED_MS = Gossip.BEAT_EVERY_MS + Starvation.REVIEW_EVERY_MS;
+
     private static final long RECOVERED_AFTER_MS = 10_000;
     private static final double SLOWER_BY_FACTOR = 3;
     private static final double SLOWER_BY_MS = 10;
@@ -63,6 +66,7 @@ public final class FollowerPace {
         long judgedAtMs = LONG_AGO;
         long laggedAtMs = LONG_AGO;
         long promptAtMs = LONG_AGO;
+        long fedAtMs = LONG_AGO;
         boolean slow;
         boolean starved;
 
@@ -190,8 +194,9 @@ public final class FollowerPace {
         followers.forEach((node, follower) -> {
             boolean isJudged = nowMs - follower.judgedAtMs <= FORGET_AFTER_MS;
             follower.slow &= isJudged;
-            follower.starved =
-                    isStarved.test(node) && (isFed || (follower.starved && nowMs - fedAtMs < RECOVERED_AFTER_MS));
+            follower.fedAtMs = isStarved.test(node) ? follower.fedAtMs : nowMs;
+            follower.starved = nowMs - follower.fedAtMs > OWN_CORES_TIMED_MS
+                    && (isFed || (follower.starved && nowMs - fedAtMs < RECOVERED_AFTER_MS));
             if (follower.slow || follower.starved) {
                 slow.add(node);
             } else if (isJudged || wasStrained(nowMs)) {

@@ -48,6 +48,10 @@ public final class Router {
     public static final long CALM_POLL_INTERVAL_MS = 100;
 
     private static final long PATIENCE_MS = 4_000;
+
+    /** A calm worker takes rows however long they have waited, as after a takeover. If they waited for a strained one, this is their limit. */
+    private static final long TIMELY_MS = 2_000;
+
     private static final long RETRY_DECLINED_AFTER_MS = 20;
     private static final long INQUIRE_AFTER_MS = 400;
     private static final long INQUIRE_EVERY_MS = 200;
@@ -244,7 +248,7 @@ public final class Router {
                             leader.epoch(),
                             part.request().sender,
                             part.request().isResent,
-                            part.request().deadline,
+                            part.request().nextDeadline(),
                             (int) (now - part.request().arrivedAtMs),
                             now,
                             part.observations(),
@@ -276,7 +280,8 @@ public final class Router {
             int answer = answered.answers()[i];
             if (!Answered.isRedirect(answer)) {
                 int row = part.requestRows()[answered.rows()[i]];
-                refusals.add(new Refusal(row, verdictOf(answer), answered.logTime()));
+                refusals.add(new Refusal(
+                        row, verdictOf(answer, answered.logTime() > part.request().deadline), answered.logTime()));
                 long ageMs = answered.logTime() - part.observations().time[answered.rows()[i]];
                 mayBeForgotten |= part.request().wasInDoubt && ageMs >= Verdict.REPEAT_WINDOW_MS;
             }
@@ -286,14 +291,18 @@ public final class Router {
             return;
         }
         if (refusals.size() < answered.rows().length && part.observations().size() > 0) {
+            if (!answered.thinning().isEmpty()) {
+                part.request().hurry(answered.logTime() + part.request().arrivedAtMs + TIMELY_MS - nowMs());
+            }
             start(part.request(), redirected(part, answered));
         }
         part.request().close(part.shard(), refusals, answered);
     }
 
-    /** A node of 0.10.0 heeds no deadline, so until it has gone for good, another attempt may still save the report. */
-    private Verdict verdictOf(int answer) {
-        return answer == Verdict.EXPIRED.code() && directory.level().get() < Levels.SECOND
+    /** Another attempt may still save the report before the caller's own deadline, or on a node of 0.10.0, which heeds none. */
+    private Verdict verdictOf(int answer, boolean isPastCallersDeadline) {
+        return answer == Verdict.EXPIRED.code()
+                        && (!isPastCallersDeadline || directory.level().get() < Levels.SECOND)
                 ? Verdict.OVERLOAD
                 : Verdict.of(answer);
     }

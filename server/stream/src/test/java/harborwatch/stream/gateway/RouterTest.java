@@ -13,6 +13,8 @@ import harborwatch.stream.gateway.Outcome.Refusal;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Submit;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,21 @@ class RouterTest {
 
         answer(new int[] {0}, Verdict.LATE.code());
         assertThat(outcome).isCompletedWithValue(new Outcome(List.of(new Refusal(1, Verdict.LATE, 0))));
+    }
+
+    @Test
+    void whatWaitedForAStrainedWorkerHasOnlyTheRestOfItsTimeAtTheNext() {
+        nowMs += 1_500;
+        var strained = new Thinning(Int2IntMaps.EMPTY_MAP, IntSet.of(7));
+        int[] redirect = {Answered.redirectTo(3)};
+        router.receive(new Answered(
+                sent.getLast().requestId(), 1, 80_000, strained, new int[] {1}, redirect, new ObservationIds()));
+        assertThat(sent.getLast().deadline()).isEqualTo(80_500);
+
+        answer(new int[] {0}, Verdict.EXPIRED.code());
+        assertThat(outcome.resultNow().refusals())
+                .as("the caller's own deadline has not passed")
+                .containsExactly(new Refusal(1, Verdict.OVERLOAD, 0));
     }
 
     @Test

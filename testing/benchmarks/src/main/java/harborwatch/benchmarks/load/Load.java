@@ -78,6 +78,9 @@ public final class Load implements Callable<Integer> {
     @Option(names = "--return-site-at", description = "The second in which its nodes are started again.")
     private int returnAtS = -1;
 
+    @Option(names = "--double-at", description = "The second in which as many nodes again are added.")
+    private int doubleAtS = -1;
+
     @Option(names = "--logs", description = "A folder to keep the nodes' logs in.")
     private @Nullable Path logs;
 
@@ -160,6 +163,9 @@ public final class Load implements Callable<Integer> {
                 }
                 if (second == lossAtS) {
                     nodes.loseSite();
+                }
+                if (second == doubleAtS) {
+                    nodes.add(cluster.count);
                 }
                 if (second == returnAtS) {
                     nodes.returnSite();

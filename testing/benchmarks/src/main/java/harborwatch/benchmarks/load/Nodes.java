@@ -79,7 +79,12 @@ final class Nodes implements Closeable {
         for (int node : all()) {
             dialFarNodesThroughLinks(node);
             int port = options.basePort + node;
-            links.add(new FarLink(InetAddress.ofLiteral(hostOf(node)), port + FAR_PORTS, port + PEER_PORTS, options.roundTripMs, bytesBetweenSites));
+            links.add(new FarLink(
+                    InetAddress.ofLiteral(hostOf(node)),
+                    port + FAR_PORTS,
+                    port + PEER_PORTS,
+                    options.roundTripMs,
+                    bytesBetweenSites));
             urls.add(URI.create(NodeFile.read(fileOf(node)).self().url()));
             start(node);
         }
