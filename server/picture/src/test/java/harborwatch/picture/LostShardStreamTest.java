@@ -31,6 +31,7 @@ class LostShardStreamTest {
     private final BitSet applied = new BitSet();
     private FakeCluster cluster = new FakeCluster(1, 1);
     private @Nullable Cursor cursor;
+    private String cursorText = "";
     private @Nullable FakeSubscriber connection;
 
     static LongStream seeds() {
@@ -133,7 +134,7 @@ class LostShardStreamTest {
         cluster.run(2_500);
         assertThat(applied.length()).isGreaterThan((int) due);
         assertThat(Objects.requireNonNull(cursor).adoptions()).isNotEmpty();
-        assertThat(cursor.text()).hasSizeLessThan(3_000);
+        assertThat(cursorText).hasSizeLessThan(3_000);
 
         for (int shard : lost) {
             bringBack(shard);
@@ -157,7 +158,7 @@ class LostShardStreamTest {
         cluster.run(2_000);
 
         assertThat(Objects.requireNonNull(cursor).held()).isNotEmpty();
-        assertThat(CursorText.content(cursor.text()).getByte()).isEqualTo(4);
+        assertThat(CursorText.content(cursorText).getByte()).isEqualTo(4);
     }
 
     private void lose(List<Integer> shards) {
@@ -207,7 +208,10 @@ class LostShardStreamTest {
         while (in.hasRemaining()) {
             int length = in.getInt();
             switch (UpdateFrame.decode(in.slice(in.position(), length))) {
-                case UpdateFrame.Cursor line -> cursor = Cursor.parse(line.text());
+                case UpdateFrame.Cursor line -> {
+                    cursorText = line.text();
+                    cursor = Cursor.parse(cursorText);
+                }
                 case UpdateFrame.Updates updates -> check(updates);
             }
             in.position(in.position() + length);

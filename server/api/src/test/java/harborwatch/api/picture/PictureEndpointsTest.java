@@ -18,6 +18,7 @@ import harborwatch.history.Chunk;
 import harborwatch.history.History;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
+import harborwatch.model.Levels;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.updates.Cursor;
@@ -188,7 +189,8 @@ class PictureEndpointsTest {
     @Test
     void badRequestsAreRefusedWithTheirCause() throws IOException {
         start(1);
-        String lostCursor = new Cursor(true, new TreeMap<>(Map.of(0, new LogPosition(1L << 40, 1L << 40)))).text();
+        String lostCursor =
+                new Cursor(true, new TreeMap<>(Map.of(0, new LogPosition(1L << 40, 1L << 40)))).text(Levels.FIRST);
 
         assertRefused("/v1/updates?after=yesterday", 400, "not a cursor");
         assertRefused("/v1/updates?after=" + lostCursor, 410, "another cluster's");

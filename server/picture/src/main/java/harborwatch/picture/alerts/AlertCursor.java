@@ -2,8 +2,10 @@ package harborwatch.picture.alerts;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.picture.updates.CursorText;
+import harborwatch.picture.updates.PlaceCodec;
 import harborwatch.stream.commit.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class AlertCursor {
     /** Apart from the versions of the update stream's cursors, so that neither passes for the other. */
     private static final int VERSION = 65;
+
+    /** From level 2. */
+    private static final int SHORT_VERSION = 66;
 
     /** By shard. Null for one that was missing when the stream began. A shard beyond the end was added later. */
     private final List<@Nullable LogPosition> positions = new ArrayList<>();
@@ -95,13 +100,18 @@ public final class AlertCursor {
     }
 
     /** Safe in a URL as it is. */
-    public String text() {
-        var out = new ByteWriter().putByte(VERSION).putVarint(beganMs).putSignedVarint(timeMs - beganMs);
+    public String text(int level) {
+        boolean isShort = level >= Levels.SECOND;
+        var places = new PlaceCodec(isShort);
+        var out = new ByteWriter()
+                .putByte(isShort ? SHORT_VERSION : VERSION)
+                .putVarint(beganMs)
+                .putSignedVarint(timeMs - beganMs);
         out.putVarint(positions.size());
         for (LogPosition position : positions) {
             out.putByte(position == null ? 0 : 1);
             if (position != null) {
-                Change.write(out, position);
+                places.write(out, position);
             }
         }
         out.putVarint(floors.size());
@@ -118,17 +128,15 @@ public final class AlertCursor {
     /** Throws {@link harborwatch.model.FormatException} for any text but a cursor's. */
     public static AlertCursor parse(String text) {
         ByteReader in = CursorText.content(text);
-        if (in.getByte() != VERSION) {
+        int version = in.getByte();
+        if (version != VERSION && version != SHORT_VERSION) {
             throw CursorText.notACursor();
         }
+        var places = new PlaceCodec(version == SHORT_VERSION);
         var cursor = new AlertCursor(in.getVarint());
         cursor.timeMs += in.getSignedVarint();
         for (int left = in.getCount(); left > 0; left--) {
-            LogPosition position = in.getByte() == 0 ? null : Change.readPosition(in);
-            if (position != null && (position.sequence() < 0 || position.index() < LogPosition.START.index())) {
-                throw CursorText.notACursor();
-            }
-            cursor.positions.add(position);
+            cursor.positions.add(in.getByte() == 0 ? null : places.read(in));
         }
         for (int left = in.getCount(); left > 0; left--) {
             cursor.floors.put(in.getVarint(), in.getVarint());

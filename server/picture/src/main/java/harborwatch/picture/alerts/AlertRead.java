@@ -78,7 +78,7 @@ final class AlertRead {
                 .filter(alert -> isAfterBarrier(alert.origin(), shards) || isAfterBarrier(alert.previous(), shards))
                 .forEach(cursor::onGivenEarly);
         return new AlertList(
-                wanted(sure).toList(), numbersOf(missing), wanted(unsure).toList(), cursor.text());
+                wanted(sure).toList(), numbersOf(missing), wanted(unsure).toList(), cursor.text(loop.level()));
     }
 
     private boolean isAfterBarrier(Alert.@Nullable Origin origin, List<ShardAlerts> shards) {

@@ -182,7 +182,7 @@ final class AlertStream {
         if (readers.stream().noneMatch(ChangeReader::isFetching)) {
             cursor.timeMs = loop.context().wallTimeMs().getAsLong();
         }
-        pieces.add(lines.cursor(cursor.text(), missing));
+        pieces.add(lines.cursor(cursor.text(loop.level()), missing));
         subscriber.send(pieces);
         hasSent = true;
         cursorDueAtMs = loop.nowMs() + CURSOR_INTERVAL_MS;

@@ -3,6 +3,7 @@ package harborwatch.picture.updates;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
+import harborwatch.model.Levels;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardConfig;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public record Cursor(
         SortedMap<Integer, Ahead> ahead,
         SortedMap<Long, Long> held,
         List<Adoption> adoptions) {
-    /** Version 1 has no time, version 2 no joins, version 3 nothing ahead, and version 4 no adoptions. The lowest from 3 is written. */
+    /** Version 1 has no time, 2 no joins, and 3 nothing ahead. Level 2 writes version 5, which has adoptions and is shorter. */
     private static final int VERSION = 5;
 
     /**
@@ -59,27 +60,29 @@ public record Cursor(
     }
 
     /** Safe in a URL as it is. */
-    public String text() {
-        int version = ahead.isEmpty() ? 3 : adoptions.isEmpty() ? 4 : VERSION;
+    public String text(int level) {
+        int version = level >= Levels.SECOND || !adoptions.isEmpty() ? VERSION : ahead.isEmpty() ? 3 : 4;
+        var places = new PlaceCodec(version == VERSION);
         var out = new ByteWriter()
                 .putByte(version)
                 .putByte(isWhole ? 1 : 0)
                 .putVarint(logTime)
                 .putVarint(positions.size());
-        positions.forEach((shard, position) -> write(out.putVarint(shard), position));
+        positions.forEach(
+                (shard, position) -> places.write(namesShards(version) ? out.putVarint(shard) : out, position));
         out.putVarint(joins.size());
         joins.forEach((shard, join) -> out.putVarint(shard).putVarint(join.time));
-        if (!ahead.isEmpty()) {
+        if (version >= 4) {
             out.putVarint(ahead.size());
-            ahead.forEach(
-                    (shard, at) -> write(out.putVarint(shard), at.position).putVarint(at.epoch));
+            ahead.forEach((shard, at) ->
+                    places.write(out.putVarint(shard), at.position).putVarint(at.epoch));
             out.putVarint(held.size());
             held.forEach((track, first) -> out.putLong(track).putVarint(first));
         }
         if (version == VERSION) {
             out.putVarint(adoptions.size());
             for (Adoption each : adoptions) {
-                write(out.putVarint(each.shard), each.after).putVarint(each.last);
+                places.write(out.putVarint(each.shard), each.after).putVarint(each.last);
                 out.putVarint(each.sender).putVarint(each.lostAfter);
             }
         }
@@ -88,8 +91,8 @@ public record Cursor(
         return CursorText.of(out);
     }
 
-    private static ByteWriter write(ByteWriter out, LogPosition position) {
-        return out.putVarint(position.sequence()).putSignedVarint(position.index() - position.sequence());
+    private boolean namesShards(int version) {
+        return version < VERSION || !isWhole;
     }
 
     /** Throws {@link FormatException} for any text but a cursor's. */
@@ -97,21 +100,23 @@ public record Cursor(
         ByteReader in = CursorText.content(text);
         int version = in.getVersion("the cursor", VERSION);
         var cursor = new Cursor(in.getByte() != 0, new TreeMap<>(), version == 1 ? 0 : in.getVarint());
+        var places = new PlaceCodec(version == VERSION);
         for (int left = in.getCount(); left > 0; left--) {
-            cursor.positions.put(readShard(in), readPosition(in));
+            cursor.positions.put(
+                    cursor.namesShards(version) ? readShard(in) : checked(cursor.positions.size()), places.read(in));
         }
         for (int left = version < 3 ? 0 : in.getCount(); left > 0; left--) {
             cursor.joins.put(in.getVarintAsInt(), new Join(in.getVarint(), 0));
         }
         for (int left = version < 4 ? 0 : in.getCount(); left > 0; left--) {
-            cursor.ahead.put(readShard(in), new Ahead(readPosition(in), in.getVarint()));
+            cursor.ahead.put(readShard(in), new Ahead(places.read(in), in.getVarint()));
         }
         for (int left = version < 4 ? 0 : in.getCount(); left > 0; left--) {
             cursor.held.put(in.getLong(), in.getVarint());
         }
         for (int left = version < 5 ? 0 : in.getCount(); left > 0; left--) {
             cursor.adoptions.add(
-                    new Adoption(readShard(in), readPosition(in), in.getVarint(), readShard(in), in.getVarint()));
+                    new Adoption(readShard(in), places.read(in), in.getVarint(), readShard(in), in.getVarint()));
         }
         if (in.remaining() > 0) {
             cursor.joins.replaceAll((_, join) -> new Join(join.time, in.getVarint()));
@@ -120,19 +125,13 @@ public record Cursor(
     }
 
     private static int readShard(ByteReader in) {
-        int shard = in.getVarintAsInt();
+        return checked(in.getVarintAsInt());
+    }
+
+    private static int checked(int shard) {
         if (shard < 0 || shard >= ShardConfig.MAX_SHARDS) {
             throw CursorText.notACursor();
         }
         return shard;
-    }
-
-    private static LogPosition readPosition(ByteReader in) {
-        long sequence = in.getVarint();
-        long index = sequence + in.getSignedVarint();
-        if (sequence < 0 || index < LogPosition.START.index()) {
-            throw CursorText.notACursor();
-        }
-        return new LogPosition(index, sequence);
     }
 }

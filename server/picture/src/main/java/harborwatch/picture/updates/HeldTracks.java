@@ -60,7 +60,7 @@ final class HeldTracks {
 
     /** 0.10.0 could not resume from a cursor that has adoptions. */
     boolean hasRoomFor(List<Arrival> arrivals) {
-        return canName(arrivals) || feeds.loop().context().directory().level().get() >= Levels.SECOND;
+        return canName(arrivals) || feeds.loop().level() >= Levels.SECOND;
     }
 
     /**

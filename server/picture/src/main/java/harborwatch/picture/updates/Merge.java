@@ -1,12 +1,17 @@
 package harborwatch.picture.updates;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import harborwatch.picture.follow.CommitReader;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -26,7 +31,13 @@ final class Merge {
     private final SortedMap<Integer, Joining> joining = new TreeMap<>();
 
     private final Bypass bypass;
-    private boolean isWaiting;
+
+    /** The shards' next commits. One that is known to wait for another shard is under that shard in {@link #waiting} instead. */
+    private final Queue<Commit> heads =
+            new PriorityQueue<>(Comparator.comparingLong(Commit::logTime).thenComparingInt(Commit::shard));
+
+    private final ListMultimap<Integer, Commit> waiting = ArrayListMultimap.create();
+    private boolean hasLookedAtAll;
 
     private long logTime;
 
@@ -50,8 +61,11 @@ final class Merge {
         return Stream.concat(readers.values().stream(), bypass.held.readers()).toList();
     }
 
-    /** Takes in shards that were added to the cluster, and keeps all shards' news coming. */
+    /** Begins a round. Takes in shards that were added to the cluster, and keeps all shards' news coming. */
     void poll(long nowMs) {
+        hasLookedAtAll = false;
+        heads.clear();
+        waiting.clear();
         int shardCount = feeds.loop().context().directory().shardCount();
         for (int shard = readers.size(); isWhole && shard < shardCount; shard++) {
             readers.put(shard, new CommitReader(feeds, shard, LogPosition.START));
@@ -71,7 +85,9 @@ final class Merge {
         if (!bypass.held.recall()) {
             return null;
         }
-        joining.entrySet().removeIf(shard -> shard.getValue().poll(place -> readFrom(shard.getKey(), place)));
+        if (!hasLookedAtAll) {
+            lookAtAll();
+        }
         Commit commit = take();
         Batch batch = commit != null ? bypass.rest(commit) : goAround();
         if (batch != null) {
@@ -83,7 +99,7 @@ final class Merge {
     }
 
     private @Nullable Batch goAround() {
-        if (!isWaiting && !bypass.isOpen()) {
+        if (waiting.isEmpty() && !bypass.isOpen()) {
             return null;
         }
         return bypass.next(
@@ -120,19 +136,32 @@ final class Merge {
         return reader != null ? reader.position().sequence() : isWhole ? 0 : Long.MAX_VALUE;
     }
 
+    private void lookAtAll() {
+        hasLookedAtAll = true;
+        joining.entrySet().removeIf(shard -> shard.getValue().poll(place -> readFrom(shard.getKey(), place)));
+        readers.values().stream()
+                .filter(reader -> !joining.containsKey(reader.shard()))
+                .forEach(this::lookAt);
+    }
+
+    private void lookAt(CommitReader reader) {
+        Commit commit = reader.peek();
+        if (commit != null) {
+            heads.add(commit);
+        }
+    }
+
     private @Nullable Commit take() {
-        Commit oldest = null;
-        isWaiting = false;
-        for (CommitReader reader : readers.values()) {
-            Commit commit = joining.containsKey(reader.shard()) ? null : reader.peek();
-            if (commit != null && (oldest == null || commit.logTime() < oldest.logTime()) && isDue(commit)) {
-                oldest = commit;
+        for (Commit commit = heads.poll(); commit != null; commit = heads.poll()) {
+            if (isDue(commit)) {
+                CommitReader reader = readers.get(commit.shard());
+                reader.take(commit);
+                lookAt(reader);
+                heads.addAll(waiting.removeAll(commit.shard()));
+                return commit;
             }
         }
-        if (oldest != null) {
-            readers.get(oldest.shard()).take(oldest);
-        }
-        return oldest;
+        return null;
     }
 
     private boolean isDue(Commit commit) {
@@ -142,7 +171,7 @@ final class Merge {
                 if (readers.containsKey(shard)) {
                     readers.get(shard).await(dependencies.get(shard));
                 }
-                isWaiting = true;
+                waiting.put(shard, commit);
                 return false;
             }
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.model.FormatException;
+import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.PictureException.Reason;
@@ -199,7 +200,7 @@ final class AlertPictureTest {
         cluster.run(2_000);
 
         assertThat(watcher.end).extracting(PictureException::reason).isEqualTo(Reason.GONE);
-        assertThatThrownBy(() -> AlertCursor.parse(new Cursor(true, new TreeMap<>()).text()))
+        assertThatThrownBy(() -> AlertCursor.parse(new Cursor(true, new TreeMap<>()).text(Levels.FIRST)))
                 .isInstanceOf(FormatException.class);
     }
 
