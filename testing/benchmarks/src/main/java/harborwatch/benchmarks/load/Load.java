@@ -105,7 +105,9 @@ public final class Load implements Callable<Integer> {
         // Or the first collections under load would copy the tape, and their pauses count as the cluster's.
         System.gc();
         try (var nodes = new Nodes(cluster)) {
+            long foundedAtMs = System.currentTimeMillis();
             Access access = nodes.found();
+            System.out.println("Ready after " + (System.currentTimeMillis() - foundedAtMs) + " ms");
             long startMs = System.currentTimeMillis() + LEAD_MS;
             System.out.println("Sending to " + nodes.folder + " from " + Instant.ofEpochMilli(startMs));
             Costs costs;
