@@ -123,6 +123,11 @@ public final class Picture implements CommitListener {
         return views.reads().tracks(box, true, mayBePartial);
     }
 
+    /** Some live and unconfirmed tracks, which include the best matches of a search. May be partial. */
+    public CompletableFuture<TrackList> matching(String text, int limit) {
+        return views.reads().matching(text, limit);
+    }
+
     /** What has become of one track. May be partial. */
     public CompletableFuture<Fate> fate(long id) {
         return views.reads().fate(id);

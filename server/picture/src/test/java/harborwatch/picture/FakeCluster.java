@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link World} and a picture on each of some nodes, in one thread. Nodes 1 to 3 host every shard. */
 final class FakeCluster implements Directory {
@@ -174,7 +173,7 @@ final class FakeCluster implements Directory {
 
         private final int id;
         private final Map<Integer, Integer> applied = new HashMap<>();
-        private @Nullable Responder responder;
+        private final Map<String, Responder> responders = new HashMap<>();
 
         Node(int id) {
             this.id = id;
@@ -246,13 +245,15 @@ final class FakeCluster implements Directory {
 
         @Override
         public CompletableFuture<ByteBuffer> request(int to, String channel, ByteBuffer request, long timeoutMs) {
-            askedAbout.add((int) request.get(2));
+            if (channel.equals("picture")) {
+                askedAbout.add((int) request.get(2));
+            }
             var result = new CompletableFuture<ByteBuffer>();
             var _ = result.thenAccept(reply -> answeredBytes += to == id ? 0 : reply.remaining());
             after(timeoutMs, () -> result.completeExceptionally(new TimeoutException()));
             if (to == id || !(isCutOff || node(to).isCutOff)) {
                 after(random.nextInt(5), () -> {
-                    var _ = Objects.requireNonNull(node(to).responder)
+                    var _ = Objects.requireNonNull(node(to).responders.get(channel))
                             .onRequest(id, request)
                             .handle((reply, e) -> e == null ? result.complete(reply) : result.completeExceptionally(e));
                 });
@@ -262,7 +263,7 @@ final class FakeCluster implements Directory {
 
         @Override
         public void respond(String channel, Responder responder) {
-            this.responder = responder;
+            responders.put(channel, responder);
         }
 
         @Override

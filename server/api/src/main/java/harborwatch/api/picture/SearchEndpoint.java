@@ -13,7 +13,6 @@ import harborwatch.api.http.Turns;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
 import harborwatch.history.History;
-import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Name;
@@ -92,7 +91,7 @@ public final class SearchEndpoint implements Endpoints {
         var past = named.thenCompose(matches -> past(new History.Search(query, matches, limit)));
         TrackReplies.workOn(
                 request,
-                picture.tracksWithUnconfirmed(Bbox.WORLD, true),
+                picture.matching(query, limit),
                 THREADS,
                 tracks -> tracks.search(text, limit),
                 now -> Replies.when(

@@ -24,8 +24,10 @@ import harborwatch.stream.log.LogReader;
 import harborwatch.stream.shard.ShardSnapshot;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +43,7 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private final int tracks;
     private volatile @Nullable Commit last;
-    private volatile @Nullable Responder responder;
+    private final Map<String, Responder> responders = new ConcurrentHashMap<>();
 
     /** Track N, from 1, lies at latitude 39 and longitude N / 1000. Only the first has a name. */
     OneShard(int tracks) {
@@ -95,12 +97,12 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
 
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
-        return Objects.requireNonNull(responder).onRequest(1, request);
+        return Objects.requireNonNull(responders.get(channel)).onRequest(1, request);
     }
 
     @Override
     public void respond(String channel, Responder responder) {
-        this.responder = responder;
+        responders.put(channel, responder);
     }
 
     @Override

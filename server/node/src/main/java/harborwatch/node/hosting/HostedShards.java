@@ -64,6 +64,11 @@ public final class HostedShards implements Backups.Workers, LocalShards {
     }
 
     @Override
+    public <T> CompletableFuture<T> examine(int shard, Function<ShardSnapshot, T> work) {
+        return snapshot(shard).thenApplyAsync(work, diskReads);
+    }
+
+    @Override
     public long ledEpoch(int shard) {
         Hosted hosted = shards.get(shard);
         return hosted == null ? 0 : hosted.shard.lastEpochLed();

@@ -95,6 +95,10 @@ final class Mirror {
         return table.shardsOfTracksIn(box);
     }
 
+    Set<Integer> shardsOf(Set<Long> tracks) {
+        return table.shardsOf(tracks);
+    }
+
     boolean isIdle() {
         return shards.isEmpty();
     }

@@ -25,6 +25,14 @@ public final class Reads {
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final int TIME_OVER_READING = 3;
+
+    /** With no more, a node's views most likely mirror them all anyway. */
+    private static final int MOST_SHARDS_READ_WHOLE = 64;
+
+    /** A track, and those that take its reports. */
+    private static final int MOST_TRACKS_IN_A_FATE = 8;
+
+    private static final int MOST_ENQUIRIES = 3;
     /** One long turn is a pause of the process. */
     private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -51,6 +59,10 @@ public final class Reads {
 
     private record CopyKey(Bbox box, boolean unconfirmed, List<Integer> missingShards) {}
 
+    private record Enquiry(Whereabouts whereabouts, CompletableFuture<?> result, Runnable then) {}
+
+    private final Locator locator;
+    private final List<Enquiry> enquiries = new ArrayList<>();
     private final TileTable table;
     private final Mirror mirror;
     private final List<Read<?>> waiting = new ArrayList<>();
@@ -62,6 +74,7 @@ public final class Reads {
     Reads(TileTable table, Mirror mirror) {
         this.table = table;
         this.mirror = mirror;
+        locator = new Locator(mirror.feeds().loop().context());
         nextTurnNanos = nanos() - TURN_NANOS;
     }
 
@@ -74,6 +87,16 @@ public final class Reads {
                         _ -> copy(find(box, unconfirmed, scope), scope)));
     }
 
+    /** Some of the tracks on the screens, which include the best matches. May be partial. */
+    public CompletableFuture<TrackList> matching(String text, int limit) {
+        return isSmall()
+                ? tracks(Bbox.WORLD, true, true)
+                : read(
+                        new Locator.Sought(text, 0, limit),
+                        this::hasWaitedForTheRest,
+                        scope -> copy(find(Bbox.WORLD, true, scope), scope));
+    }
+
     public CompletableFuture<Fate> fate(long id) {
         // A track that is found needs no other shard.
         Predicate<Scope> isEnough = scope -> {
@@ -81,7 +104,7 @@ public final class Reads {
             return (own != null && own.tile.rows.isOnScreen(own.slot) && !scope.withholds(own))
                     || hasWaitedForTheRest(scope);
         };
-        return read(Bbox.WORLD, isEnough, scope -> {
+        return read(new Locator.Sought("", id, MOST_TRACKS_IN_A_FATE), isEnough, scope -> {
             Entry own = table.find(id);
             Tombstones.Tombstone end = table.tombstone(id);
             List<Entry> suppressed = own != null || id == 0
@@ -98,10 +121,16 @@ public final class Reads {
     }
 
     boolean isWaiting() {
-        return !waiting.isEmpty();
+        return !waiting.isEmpty() || !enquiries.isEmpty();
     }
 
     void poll(long nowMs) {
+        enquiries.removeIf(enquiry -> enquiry.result.isDone());
+        List<Enquiry> over = enquiries.stream()
+                .filter(enquiry -> enquiry.whereabouts.poll(nowMs))
+                .toList();
+        enquiries.removeAll(over);
+        over.forEach(enquiry -> enquiry.then.run());
         long fromNanos = nanos();
         if (waiting.isEmpty() || fromNanos - nextTurnNanos < 0) {
             return;
@@ -141,6 +170,50 @@ public final class Reads {
                 .loop()
                 .post(() -> waiting.add(new Read<>(new Scope(mirror, box), box, isEnough, answer, result)));
         return result;
+    }
+
+    private boolean isSmall() {
+        return mirror.feeds().loop().context().directory().shardCount() <= MOST_SHARDS_READ_WHOLE;
+    }
+
+    private <T> CompletableFuture<T> read(Locator.Sought sought, Predicate<Scope> isEnough, Function<Scope, T> answer) {
+        if (isSmall()) {
+            return read(Bbox.WORLD, isEnough, answer);
+        }
+        var result = new CompletableFuture<T>();
+        mirror.feeds()
+                .loop()
+                .post(() -> enquire(
+                        sought,
+                        MOST_ENQUIRIES,
+                        new Read<>(new Scope(mirror, Bbox.WORLD), Bbox.WORLD, isEnough, answer, result)));
+        return result;
+    }
+
+    /** Answers a read of the world from the shards that have what it seeks. A track can leave one before it is loaded, and is then sought again. */
+    private <T> void enquire(Locator.Sought sought, int attempts, Read<T> read) {
+        var whereabouts = new Whereabouts(mirror.feeds().loop(), locator, sought);
+        enquiries.add(new Enquiry(whereabouts, read.result, () -> {
+            Set<Long> tracks = whereabouts.tracks();
+            Function<Scope, Boolean> settle = scope -> {
+                boolean hasAll = !scope.isConfirmed() || tracks.stream().allMatch(this::isAccountedFor);
+                if (!hasAll && attempts > 1) {
+                    enquire(sought, attempts - 1, read);
+                    return false;
+                }
+                return hasAll
+                        ? read.result.complete(read.answer.apply(scope))
+                        : read.result.completeExceptionally(PictureException.busy());
+            };
+            var attempt = new CompletableFuture<Boolean>();
+            var _ = attempt.exceptionally(read.result::completeExceptionally);
+            waiting.add(new Read<>(new Scope(mirror, whereabouts), Bbox.WORLD, read.isEnough, settle, attempt));
+        }));
+    }
+
+    private boolean isAccountedFor(long track) {
+        Tombstones.Tombstone end = table.tombstone(track);
+        return table.find(track) != null || (end != null && end.status().isFinal());
     }
 
     private List<Entry> find(Bbox box, boolean unconfirmed, Scope scope) {

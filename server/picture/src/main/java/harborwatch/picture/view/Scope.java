@@ -7,6 +7,7 @@ import harborwatch.picture.follow.Loop;
 import harborwatch.stream.cluster.Directory;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Scope {
     private final Mirror mirror;
     private final Loop loop;
     private final Bbox box;
+    private final @Nullable Set<Long> tracks;
     private final long cameAtMs;
     private final TreeSet<Integer> unconfirmed = new TreeSet<>();
     private final TreeSet<Integer> met = new TreeSet<>();
@@ -35,6 +37,17 @@ final class Scope {
     private int shardCount;
 
     Scope(Mirror mirror, Bbox box) {
+        this(mirror, box, null);
+    }
+
+    /** For some tracks, wherever they go from where they were found. */
+    Scope(Mirror mirror, Whereabouts found) {
+        this(mirror, Bbox.WORLD, found.tracks());
+        met.addAll(found.shards());
+    }
+
+    private Scope(Mirror mirror, Bbox box, @Nullable Set<Long> tracks) {
+        this.tracks = tracks;
         this.mirror = mirror;
         this.box = box;
         loop = mirror.feeds().loop();
@@ -49,12 +62,14 @@ final class Scope {
         if (nowMs - cameAtMs > LOAD_PATIENCE_MS || unconfirmed.stream().allMatch(shard -> mirror.sequence(shard) > 0)) {
             if (unconfirmed.removeIf(shard -> mirror.sequence(shard) >= barriers.sequence(shard))
                     && shards.size() < shardCount) {
-                // The cell map is only a hint. A track in the box may be, or be going, where it does not point.
-                met.addAll(mirror.shardsOfTracksIn(box));
-                met.addAll(Coverage.shardsFor(box, Objects.requireNonNull(cells), shardCount, this::ownMapOf));
-                need(shards);
+                widen();
             }
         }
+    }
+
+    /** False for a track that others' readers have brought to the table, and that may be old. */
+    private boolean covers(long track) {
+        return tracks == null || tracks.contains(track);
     }
 
     boolean isConfirmed() {
@@ -62,7 +77,7 @@ final class Scope {
     }
 
     boolean isPartlyConfirmedForGood(long nowMs) {
-        return nowMs - cameAtMs > PATIENCE_MS && unconfirmed.size() < shards.size();
+        return nowMs - cameAtMs > PATIENCE_MS && unconfirmed.size() < (tracks == null ? shards.size() : shardCount);
     }
 
     boolean isOverdue(long nowMs) {
@@ -75,6 +90,9 @@ final class Scope {
 
     /** A released track may have a newer version in the shard that it was sent to, which publishes it on arrival. */
     boolean withholds(Entry entry) {
+        if (!covers(entry.id)) {
+            return true;
+        }
         if (unconfirmed.isEmpty()) {
             return false;
         }
@@ -90,6 +108,9 @@ final class Scope {
 
     /** That of the stalest shard that has one. */
     long logTime() {
+        if (shards.isEmpty()) {
+            return loop.context().wallTimeMs().getAsLong();
+        }
         return shards.stream()
                 .mapToLong(mirror::logTime)
                 .filter(time -> time > 0)
@@ -127,8 +148,19 @@ final class Scope {
         if (cells != directory.cells() || shardCount != directory.shardCount()) {
             cells = directory.cells();
             shardCount = directory.shardCount();
-            need(Coverage.shardsFor(box, cells, shardCount, _ -> null));
+            need(tracks == null ? Coverage.shardsFor(box, cells, shardCount, _ -> null) : List.of());
         }
+    }
+
+    /** The cell map is only a hint. A track in the box may be, or be going, where it does not point. */
+    private void widen() {
+        if (tracks == null) {
+            met.addAll(mirror.shardsOfTracksIn(box));
+            met.addAll(Coverage.shardsFor(box, Objects.requireNonNull(cells), shardCount, this::ownMapOf));
+        } else {
+            met.addAll(mirror.shardsOf(tracks));
+        }
+        need(shards);
     }
 
     private @Nullable CellMap ownMapOf(int shard) {

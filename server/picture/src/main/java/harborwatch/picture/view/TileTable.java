@@ -26,7 +26,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,6 +136,17 @@ final class TileTable {
             }
         }
         return shards;
+    }
+
+    /** Those that have one of the tracks, or have been sent it. */
+    Set<Integer> shardsOf(Set<Long> tracks) {
+        return tracks.stream()
+                .map(this::find)
+                .filter(Objects::nonNull)
+                .flatMap(entry -> Stream.of(
+                        entry.shard, entry.transit == null ? entry.shard : entry.transit.receiverOf(entry.id)))
+                .filter(shard -> shard != Transit.UNKNOWN_SHARD)
+                .collect(Collectors.toSet());
     }
 
     void apply(Commit commit) {

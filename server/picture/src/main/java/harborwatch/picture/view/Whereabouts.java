@@ -1,0 +1,87 @@
+package harborwatch.picture.view;
+
+import harborwatch.picture.follow.Loop;
+import harborwatch.picture.view.Locator.Hit;
+import harborwatch.picture.view.Locator.Sought;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One read's enquiry of every shard. It has two rounds, since a track that changes shards during the first can be in neither answer. */
+final class Whereabouts {
+    private static final int ROUNDS = 2;
+    private static final long PATIENCE_MS = 500;
+    private static final long RETRY_MS = 25;
+
+    private final Loop loop;
+    private final Locator locator;
+    private final Sought sought;
+    private final List<Hit> hits = new ArrayList<>();
+    private final Set<Integer> silent = new TreeSet<>();
+    private final Set<Integer> awaited = new TreeSet<>();
+    private final Set<Integer> failed = new TreeSet<>();
+    private long retryAtMs = Long.MIN_VALUE;
+    private int round;
+    private long roundEndsAtMs;
+
+    Whereabouts(Loop loop, Locator locator, Sought sought) {
+        this.loop = loop;
+        this.locator = locator;
+        this.sought = sought;
+    }
+
+    /** Returns true when it is over. */
+    boolean poll(long nowMs) {
+        if (!awaited.isEmpty() && nowMs < roundEndsAtMs) {
+            if (nowMs >= retryAtMs) {
+                retryAtMs = nowMs + RETRY_MS;
+                failed.stream().filter(awaited::contains).forEach(this::ask);
+                failed.clear();
+            }
+            return false;
+        }
+        silent.addAll(awaited);
+        awaited.clear();
+        if (round == ROUNDS) {
+            return true;
+        }
+        round++;
+        roundEndsAtMs = nowMs + PATIENCE_MS;
+        IntStream.range(0, loop.context().directory().shardCount())
+                .filter(shard -> !silent.contains(shard))
+                .forEach(this::ask);
+        return false;
+    }
+
+    Set<Long> tracks() {
+        return hits.stream()
+                .sorted(Hit.BEST_FIRST)
+                .map(Hit::track)
+                .distinct()
+                .limit(sought.limit())
+                .collect(Collectors.toSet());
+    }
+
+    /** Those that had one of the {@link #tracks}, and those that did not say. */
+    List<Integer> shards() {
+        Set<Long> tracks = tracks();
+        Stream<Integer> holders =
+                hits.stream().filter(hit -> tracks.contains(hit.track())).map(Hit::shard);
+        return Stream.concat(holders, silent.stream()).distinct().toList();
+    }
+
+    private void ask(int shard) {
+        awaited.add(shard);
+        loop.when(
+                locator.ask(shard, sought),
+                found -> {
+                    hits.addAll(found);
+                    awaited.remove(shard);
+                },
+                _ -> failed.add(shard));
+    }
+}
