@@ -136,12 +136,20 @@ final class InterfaceTest {
         Map<String, String> bodies = Map.of(
                 "/v1/observations", "{\"sensor\":\"a\",\"seq\":1,\"time\":1,\"lat\":0,\"lon\":0}\nrubbish",
                 "/v1/tokens", "{\"name\":\"n\",\"role\":\"officer\"}");
+        call("PUT", "/v1/zones/a", admin, """
+                {"type":"Feature","geometry":{"type":"Point","coordinates":[0,0]},
+                "properties":{"radius_m":9,"rules":[{"on":"exit"}]}}""");
+        call("PUT", "/v1/watchlists/a", admin, "{\"entries\":[{\"identity\":\"uas:1\"}]}");
         List<String> endless = List.of("/v1/updates", "/v1/view", "/v1/cot", "/v1/alerts/stream");
         for (Operation operation : operations()) {
             if (operation.method.equals("GET")
                     ? !endless.contains(operation.path)
                     : bodies.containsKey(operation.path)) {
-                String path = operation.path.replace("{id}", track).replace("{item}", "table-names")
+                String path = operation
+                                .path
+                                .replace("{id}", track)
+                                .replace("{item}", "table-names")
+                                .replaceAll("\\{(zone|list)}", "a")
                         + queries.getOrDefault(operation.path, "");
                 String body = operation.method.equals("GET") ? "" : bodies.getOrDefault(operation.path, "");
                 checkReply(operation, call(operation.method, path, admin, body));

@@ -146,6 +146,10 @@ public final class HarborClient implements AutoCloseable {
     }
 
     /** Like {@link #post}. */
+    public byte[] put(String path, byte[] body) throws IOException {
+        return call("PUT", path, BodyPublishers.ofByteArray(body));
+    }
+
     public byte[] delete(String path) throws IOException {
         return call("DELETE", path, BodyPublishers.noBody());
     }

@@ -2,6 +2,7 @@ package harborwatch.alerts;
 
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.model.alert.AlertCommand.Hear;
@@ -15,6 +16,7 @@ import harborwatch.model.alert.Query;
 import harborwatch.model.alert.Query.Mode;
 import harborwatch.model.alert.Signal;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,8 +26,11 @@ final class Queries {
     private final Calls calls;
     private final Canceller canceller;
     private final SensorAlerts sensors;
+    private final LongPredicate pledges;
 
-    Queries(Cases cases, Calls calls, Canceller canceller, SensorAlerts sensors) {
+    /** {@code pledges} promises an edition of the rules, unless this node has yet to get it. */
+    Queries(Cases cases, Calls calls, Canceller canceller, SensorAlerts sensors, LongPredicate pledges) {
+        this.pledges = pledges;
         this.sensors = sensors;
         this.cases = cases;
         this.calls = calls;
@@ -38,6 +43,8 @@ final class Queries {
             case Hear hear -> hear(hear, query.mode(), fleet, nowMs);
             case Act act -> act(act, query.mode(), nowMs);
             case Restore(Alert alert) -> restore(alert, query.mode());
+            case AlertCommand.Heed(long edition) ->
+                pledges.test(edition) ? ruled(new Ruling(Result.DONE, null)) : found(List.of(), List.of());
             case DeadSensors(var dead) -> {
                 sensors.follow(dead, nowMs);
                 yield ruled(new Ruling(Result.DONE, null));

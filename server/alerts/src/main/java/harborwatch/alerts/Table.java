@@ -5,6 +5,7 @@ final class Table {
     static final int CASES = 2;
     static final int CANCELLATIONS = 3;
     static final int MAIL = 4;
+    static final int PLEDGE = 5;
 
     private Table() {}
 }

@@ -1,6 +1,7 @@
 package harborwatch.alerts;
 
 import harborwatch.alerts.Mail.Letter;
+import harborwatch.alerts.patrol.Beat;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.TableRow;
@@ -46,6 +47,7 @@ public final class Watch {
     private final int shard;
     private final Tables tables;
     private final Consumer<Alert> onCrowdedOut;
+    private final Beat beat;
     private final Cases cases;
     private final Mail mail;
     private final Search search;
@@ -75,7 +77,9 @@ public final class Watch {
             long stoppedMs,
             IntSupplier shardCount,
             LongSupplier newIds,
-            Consumer<Alert> onCrowdedOut) {
+            Consumer<Alert> onCrowdedOut,
+            Beat beat) {
+        this.beat = beat;
         this.shard = shard;
         this.tables = tables;
         steppedMs = stoppedMs;
@@ -88,7 +92,7 @@ public final class Watch {
         canceller = new Canceller(cases, cancellations, mail);
         calls = new Calls(cases, cancellations, raiser);
         casualties = new Casualties(cases, raiser);
-        queries = new Queries(cases, calls, canceller, new SensorAlerts(cases, newIds));
+        queries = new Queries(cases, calls, canceller, new SensorAlerts(cases, newIds), this::pledge);
         tables.rows(Table.CASES).stream().filter(cases::isWhole).forEach(row -> cases.load(row.key()));
     }
 
@@ -131,6 +135,14 @@ public final class Watch {
         cases.save(new Origin(shard, turn.sequence(), nowMs));
         mail.post();
         return findings.stream().map(Supplier::get).toList();
+    }
+
+    private boolean pledge(long edition) {
+        boolean isHere = beat.editions().get().version() >= edition;
+        if (isHere) {
+            Pledge.raise(shard, tables, edition);
+        }
+        return isHere;
     }
 
     /** An outage or a wrong clock is no silence of the casualties. */

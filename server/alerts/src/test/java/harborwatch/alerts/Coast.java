@@ -2,6 +2,7 @@ package harborwatch.alerts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.alerts.patrol.Beat;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
@@ -205,7 +206,8 @@ final class Coast {
 
         void step() {
             if (watch == null || forgets) {
-                watch = new Watch(number, tables, steppedMs, () -> SHARDS, () -> ++lastId, crowdedOut::add);
+                watch = new Watch(
+                        number, tables, steppedMs, () -> SHARDS, () -> ++lastId, crowdedOut::add, Beat.WITHOUT_RULES);
                 watch.resume(new TrackRows());
             }
             steppedMs = nowMs;

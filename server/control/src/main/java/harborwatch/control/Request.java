@@ -3,6 +3,8 @@ package harborwatch.control;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
+import harborwatch.control.registry.Table;
+import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
@@ -189,7 +191,13 @@ public sealed interface Request {
                     throw new Refusal("the cluster's " + one.table() + " changed meanwhile; ask again");
                 }
             }
-            if (state.after(new Entry(state.version(), edit)).tableChars() > Registry.MAX_CHARS) {
+            ClusterState after = state.after(new Entry(state.version(), edit));
+            long ofOrders = Table.copyOf(after.table(Tables.ORDERS)).chars();
+            if (ofOrders > Registry.MAX_CHARS_OF_ORDERS) {
+                throw new Refusal(
+                        "there is no room for more zones and watch lists; delete some, or give them fewer vertices");
+            }
+            if (after.tableChars() - ofOrders > Registry.MAX_CHARS) {
                 throw new Refusal("the registry is full: it holds " + Registry.MAX_CHARS + " characters");
             }
             return edit;

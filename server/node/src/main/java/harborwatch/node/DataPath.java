@@ -2,6 +2,7 @@ package harborwatch.node;
 
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
+import harborwatch.api.zones.Editions;
 import harborwatch.history.Backups;
 import harborwatch.history.History;
 import harborwatch.history.Retention;
@@ -34,11 +35,13 @@ record DataPath(
         AlertPicture alerts,
         History history,
         Backups backups,
-        NameDirectory names) {
+        NameDirectory names,
+        Editions rules) {
     /** Of the 3 s that are promised, the rest is for a report's wait before its commit. */
     private static final long LONGEST_READERS_LAG_MS = 2_000;
 
-    static DataPath create(NodeConfig config, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names)
+    static DataPath create(
+            NodeConfig config, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names, Editions rules)
             throws IOException {
         Directory directory = gossip.directory();
         long firstRequestId = new SecureRandom().nextLong(1L << 60);
@@ -64,7 +67,7 @@ record DataPath(
                 config.tuning().historyAge(), Math.min(config.tuning().historyBytes(), mostForHistory));
         var history = new History(peers, directory, router::barrier, retention);
         var backups = new Backups(history, peers, directory, shards);
-        return new DataPath(network, shards, picture, alerts, history, backups, names);
+        return new DataPath(network, shards, picture, alerts, history, backups, names, rules);
     }
 
     Router router() {

@@ -35,6 +35,7 @@ import harborwatch.api.standards.CotEndpoints;
 import harborwatch.api.standards.NameEndpoints;
 import harborwatch.api.standards.OgcEndpoints;
 import harborwatch.api.tokens.TokenEndpoints;
+import harborwatch.api.zones.ZoneEndpoints;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
@@ -130,6 +131,7 @@ final class HttpFront implements AutoCloseable {
                         ranBefore070,
                         data.backups(),
                         new AlertBackup(data.alerts(), desk),
+                        data.rules()::areAllowed,
                         cluster.controller(),
                         tokens,
                         clock),
@@ -139,6 +141,7 @@ final class HttpFront implements AutoCloseable {
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
                 new AlertEndpoints(data.alerts(), desk, data.names(), clock),
                 new WebhookEndpoints(cluster.controller(), clock),
+                new ZoneEndpoints(cluster.controller(), data.rules(), desk),
                 new EmergencyEndpoint(data.alerts(), data.names()),
                 new CallEndpoint(desk, ledger::isMuted, clock),
                 new NameEndpoints(data.names(), tokens),

@@ -4,6 +4,7 @@ import harborwatch.api.access.FoundingToken;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
+import harborwatch.api.zones.Editions;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
@@ -147,7 +148,7 @@ public final class Node implements Closeable {
                 () -> gossip.lastReport(Topology.CONTROLLER)
                         .map(GroupReport::epoch)
                         .orElse(0L));
-        data = DataPath.create(config, peers, gossip, shards, names);
+        data = DataPath.create(config, peers, gossip, shards, names, new Editions(copy, names));
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         var metrics = new PrometheusRegistry();
         links.register(metrics);
@@ -173,6 +174,7 @@ public final class Node implements Closeable {
                         new PromiseWatch(metrics),
                         new QuarantineFolder(config.data(), metrics),
                         heap,
+                        data.rules(),
                         config.tuning().tickMs()));
         hosting = new Hosting(config.id(), logs, machines, shards, heap);
         ControllerClient.serve(peers, machines::decide);

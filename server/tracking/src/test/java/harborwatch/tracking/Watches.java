@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import harborwatch.alerts.Turn;
 import harborwatch.alerts.Watch;
+import harborwatch.alerts.patrol.Beat;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
@@ -58,6 +59,7 @@ final class Watches {
     }
 
     private Watch newWatch(int number) {
-        return new Watch(number, tables.get(number), steppedMs, tables::size, () -> ++lastId, _ -> {});
+        return new Watch(
+                number, tables.get(number), steppedMs, tables::size, () -> ++lastId, _ -> {}, Beat.WITHOUT_RULES);
     }
 }

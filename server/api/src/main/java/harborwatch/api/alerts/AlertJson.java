@@ -36,8 +36,7 @@ final class AlertJson implements AlertLines {
     }
 
     PublishedAlert published(Alert alert) {
-        String identity = alert.identity();
-        return PublishedAlert.of(alert, identity == null ? null : titleOf(names.find(Identity.keyOf(identity))));
+        return PublishedAlert.of(alert, titleOf(alert.identity()), titleOf(alert.otherIdentity()));
     }
 
     @Override
@@ -54,7 +53,8 @@ final class AlertJson implements AlertLines {
         return Bytes.concat(Replies.JSON.writeValueAsBytes(value), new byte[] {'\n'});
     }
 
-    private static @Nullable String titleOf(@Nullable Name name) {
+    private @Nullable String titleOf(@Nullable String identity) {
+        Name name = identity == null ? null : names.find(Identity.keyOf(identity));
         return name == null ? null : name.name() == null ? name.callsign() : name.name();
     }
 }

@@ -11,6 +11,7 @@ import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups;
@@ -39,7 +40,8 @@ public final class BackupEndpoints implements Endpoints {
     private static final String TOKENS = "tokens";
     private static final String ALERTS = "alerts";
     /** The tables of the registry that are worth keeping, and the shards' alerts. */
-    private static final List<String> TABLES = List.of("names", "sensors", "muted-sensors", TOKENS, ALERTS);
+    private static final List<String> TABLES =
+            List.of("names", "sensors", "muted-sensors", TOKENS, ALERTS, Tables.ORDERS);
 
     private static final String TABLE_PREFIX = BackupItem.TABLE + "-";
 
@@ -49,6 +51,7 @@ public final class BackupEndpoints implements Endpoints {
     private static final String GAPS = "gaps";
 
     public static final int ENTRIES_PER_PART = 5_000;
+    private static final int CHARS_PER_PART = 4 << 20;
     private static final int MAX_PARTS = 1 << 20;
     private static final int MAX_PART_BYTES = 30 << 20;
     private static final int READS_AT_ONCE = 4;
@@ -63,6 +66,7 @@ public final class BackupEndpoints implements Endpoints {
     private final String cluster;
     private final Backups backups;
     private final AlertBackup alerts;
+    private final BooleanSupplier hasOrders;
     private final Registry registry;
     private final Tokens tokens;
     private final InstantSource clock;
@@ -89,6 +93,7 @@ public final class BackupEndpoints implements Endpoints {
             BooleanSupplier ranBefore070,
             Backups backups,
             AlertBackup alerts,
+            BooleanSupplier hasOrders,
             Registry registry,
             Tokens tokens,
             InstantSource clock) {
@@ -96,6 +101,7 @@ public final class BackupEndpoints implements Endpoints {
         this.cluster = cluster;
         this.backups = backups;
         this.alerts = alerts;
+        this.hasOrders = hasOrders;
         this.registry = registry;
         this.tokens = tokens;
         this.clock = clock;
@@ -141,11 +147,19 @@ public final class BackupEndpoints implements Endpoints {
         var items = new ArrayList<BackupItem>();
         CompletableFuture<Void> listed = registry.sync();
         for (String name : TABLES) {
+            // An earlier release would refuse to restore it.
+            if (name.equals(Tables.ORDERS) && !hasOrders.getAsBoolean()) {
+                continue;
+            }
             listed = listed.thenCompose(_ -> table(name))
-                    .thenAccept(table -> items.add(
-                            new BackupItem(TABLE_PREFIX + name, "at" + now, 1 + table.size() / ENTRIES_PER_PART, 0)));
+                    .thenAccept(table -> items.add(new BackupItem(TABLE_PREFIX + name, "at" + now, partsOf(table), 0)));
         }
         return listed.thenApply(_ -> items);
+    }
+
+    private static int partsOf(Map<String, String> table) {
+        long chars = table.values().stream().mapToLong(String::length).sum();
+        return 1 + Math.max(table.size() / ENTRIES_PER_PART, (int) (chars / CHARS_PER_PART));
     }
 
     private void noteDone(RoutingContext request) {

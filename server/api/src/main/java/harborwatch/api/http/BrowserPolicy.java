@@ -29,6 +29,7 @@ final class BrowserPolicy {
                     .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_CREDENTIALS, "true");
             if (request.request().method().equals(HttpMethod.OPTIONS)) {
                 response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type")
+                        .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, "PUT, DELETE")
                         .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "7200")
                         .setStatusCode(204)
                         .end();

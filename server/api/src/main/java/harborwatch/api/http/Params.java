@@ -84,11 +84,15 @@ public final class Params {
                                 .formatted(key, keys.length == 0 ? "none" : String.join(", ", keys)));
             }
         }
+        refuseParameters(request);
+        return body;
+    }
+
+    public static void refuseParameters(RoutingContext request) {
         if (!request.queryParams().isEmpty()) {
             String name = request.queryParams().names().iterator().next();
             throw new ApiException(400, "unknown parameter \"" + name + "\"; this request takes none in its address");
         }
-        return body;
     }
 
     /** The body of a POST or PUT, which must be a JSON object. */

@@ -98,10 +98,18 @@ public final class Routes {
     /** The same for bodies that can come in floods. */
     public void postInTurns(
             String path, Access access, int maxBytes, @Nullable Turnstile turnstile, Handler<RoutingContext> handler) {
-        Route route = add(HttpMethod.POST, path, access)
-                .handler(request -> Upload.receive(request, maxBytes, turnstile, memory));
+        withBody(HttpMethod.POST, path, access, maxBytes, turnstile).handler(handler);
+    }
+
+    public void put(String path, Access access, int maxBytes, Handler<RoutingContext> handler) {
+        withBody(HttpMethod.PUT, path, access, maxBytes, null).handler(handler);
+    }
+
+    private Route withBody(HttpMethod method, String path, Access access, int maxBytes, @Nullable Turnstile turnstile) {
+        Route route =
+                add(method, path, access).handler(request -> Upload.receive(request, maxBytes, turnstile, memory));
         // A sender can hold a body back until after its token is revoked.
-        checkToken(route, access).handler(handler);
+        return checkToken(route, access);
     }
 
     /** Tells of every reply to a POST, also of those that its handler never sees. Call it before adding that. */

@@ -202,12 +202,17 @@ components:
       properties:
         alert: {type: string, description: One id for one occurrence.}
         version: {type: integer, format: int64}
-        'on': {type: string, enum: [distress, sensor]}
+        'on': {type: string, enum: [distress, sensor, enter, exit, cross, dwell, drag, collision, dark, spoof, listed, meet, loiter]}
         priority: {type: string, enum: [emergency, alarm, warning, caution]}
         emergency: {type: string, description: Absent if a text only mentions distress.}
         track: {type: string}
         identity: {type: string}
         name: {type: string}
+        zone: {type: string, description: The one whose rule raised it.}
+        list: {type: string, description: The watch list that raised it.}
+        other_track: {type: string, description: Of a pair.}
+        other_identity: {type: string}
+        other_name: {type: string}
         sensor: {type: string, description: The one that raised it.}
         raised: {type: integer, format: int64}
         changed: {type: integer, format: int64}
@@ -219,7 +224,7 @@ components:
         lost: {type: boolean, description: Its track has ended.}
         doubt: {type: string, description: Why it may be false.}
         text: {type: string, description: The caller's own words.}
-        count: {type: integer, format: int64, description: 'If it stands for a storm of calls, how many.'}
+        count: {type: integer, format: int64, description: 'If it stands for a storm of them, how many.'}
         acknowledged: {$ref: '#/components/schemas/AlertEntry'}
         shelved: {type: object, required: [by, until], properties: {by: {type: string}, until: {type: integer, format: int64}}}
         notes: {type: array, items: {$ref: '#/components/schemas/AlertEntry'}}

@@ -14,6 +14,9 @@ public interface Registry {
     /** The most that all keys and values together may hold, in characters. */
     int MAX_CHARS = 24 << 20;
 
+    /** The same for {@link Tables#ORDERS}, which does not count toward that. */
+    int MAX_CHARS_OF_ORDERS = 64 << 20;
+
     /** What a key must hold when a change is decided. A null value means that it must be absent. */
     record Expected(String table, String key, @Nullable String value) {}
 

@@ -2,13 +2,16 @@ package harborwatch.control.registry;
 
 import java.util.Set;
 
-/** The {@link Registry}'s tables that say who may do what, and at which level. */
+/** The {@link Registry}'s tables that the controller or a node treats specially. */
 public final class Tables {
     public static final String TOKENS = "tokens";
     public static final String FOUNDING_TOKEN = "founding-token";
     public static final String REVOKED_FOUNDING_TOKENS = "revoked-founding-tokens";
     public static final String NODE_KEYS = "node-keys";
     public static final String LEVELS = "levels";
+
+    /** Zones and watch lists. They have room of their own, so that they cannot crowd out a token. */
+    public static final String ORDERS = "orders";
 
     /** A change to these waits behind no other table's, and each node saves it at once. */
     public static final Set<String> URGENT = Set.of(TOKENS, FOUNDING_TOKEN, REVOKED_FOUNDING_TOKENS, NODE_KEYS, LEVELS);

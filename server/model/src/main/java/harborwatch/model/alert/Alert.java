@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param previous the origin of the version before, unless this cluster has published none
  * @param emergency {@link Emergency#NONE} unless it is a call of distress
  * @param track 0 if none is known
+ * @param zone the zone or the watch list whose rule raised it
+ * @param otherTrack of a pair, or 0
  * @param sensor the one whose report raised it
  * @param place where it was raised, or where its craft was first found
  * @param isActive its condition still holds, for all that is known
@@ -33,6 +35,9 @@ public record Alert(
         Emergency emergency,
         long track,
         @Nullable String identity,
+        @Nullable String zone,
+        long otherTrack,
+        @Nullable String otherIdentity,
         @Nullable String sensor,
         long raisedMs,
         @Nullable Place place,

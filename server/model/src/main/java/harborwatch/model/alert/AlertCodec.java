@@ -24,6 +24,9 @@ public final class AlertCodec {
     private static final int CLOSED = 10;
     private static final int PREVIOUS = 11;
     private static final int SHELVED = 12;
+    private static final int ZONE = 13;
+    private static final int OTHER_TRACK = 14;
+    private static final int OTHER_IDENTITY = 15;
 
     private AlertCodec() {}
 
@@ -32,6 +35,11 @@ public final class AlertCodec {
         out.putSection(HEAD, head -> writeHead(alert, head));
         out.putSection(STATE, state -> writeState(alert, state));
         putText(out, IDENTITY, alert.identity());
+        putText(out, ZONE, alert.zone());
+        if (alert.otherTrack() != 0) {
+            out.putSection(OTHER_TRACK, body -> body.putVarint(alert.otherTrack()));
+        }
+        putText(out, OTHER_IDENTITY, alert.otherIdentity());
         putText(out, SENSOR, alert.sensor());
         putPlace(out, PLACE, alert.place());
         putText(out, DOUBT, alert.doubt());
@@ -52,10 +60,14 @@ public final class AlertCodec {
     }
 
     public static Alert decode(byte[] bytes) {
-        Sections sections = Sections.read("an alert", new ByteReader(bytes), SHELVED);
+        Sections sections = Sections.read("an alert", new ByteReader(bytes), OTHER_IDENTITY);
         AlertDraft alert = readHead(sections.reader(HEAD));
         readState(alert, sections.reader(STATE));
         alert.identity = text(sections, IDENTITY);
+        alert.zone = text(sections, ZONE);
+        alert.otherTrack =
+                sections.has(OTHER_TRACK) ? sections.reader(OTHER_TRACK).getVarint() : 0;
+        alert.otherIdentity = text(sections, OTHER_IDENTITY);
         alert.sensor = text(sections, SENSOR);
         alert.place = place(sections, PLACE);
         alert.doubt = text(sections, DOUBT);

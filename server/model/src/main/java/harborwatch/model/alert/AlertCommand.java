@@ -55,6 +55,14 @@ public sealed interface AlertCommand {
         }
     }
 
+    /** Has every shard judge by this edition of the rules, or a later one, from now on. */
+    record Heed(long edition) implements AlertCommand {
+        @Override
+        public int level() {
+            return Levels.SECOND;
+        }
+    }
+
     /** Puts back an alert of a backup, unless the cluster has it. */
     record Restore(Alert alert) implements AlertCommand {
         @Override

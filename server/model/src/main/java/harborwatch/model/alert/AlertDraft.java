@@ -22,6 +22,9 @@ public final class AlertDraft {
     public Emergency emergency = Emergency.NONE;
     public long track;
     public @Nullable String identity;
+    public @Nullable String zone;
+    public long otherTrack;
+    public @Nullable String otherIdentity;
     public @Nullable String sensor;
     public @Nullable Place place;
     public boolean isActive = true;
@@ -51,6 +54,9 @@ public final class AlertDraft {
         emergency = alert.emergency();
         track = alert.track();
         identity = alert.identity();
+        zone = alert.zone();
+        otherTrack = alert.otherTrack();
+        otherIdentity = alert.otherIdentity();
         sensor = alert.sensor();
         place = alert.place();
         isActive = alert.isActive();
@@ -78,6 +84,9 @@ public final class AlertDraft {
                 emergency,
                 track,
                 identity,
+                zone,
+                otherTrack,
+                otherIdentity,
                 sensor,
                 raisedMs,
                 place,

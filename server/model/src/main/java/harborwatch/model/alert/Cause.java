@@ -5,7 +5,23 @@ import java.util.Locale;
 /** What an alert is raised on. The ordinals are stored. */
 public enum Cause {
     DISTRESS,
-    SENSOR;
+    SENSOR,
+    ENTER,
+    EXIT,
+    CROSS,
+    DWELL,
+    DRAG,
+    COLLISION,
+    DARK,
+    SPOOF,
+    LISTED,
+    MEET,
+    LOITER;
+
+    /** A zone or a watch list raises it. */
+    public boolean isRule() {
+        return this != DISTRESS && this != SENSOR;
+    }
 
     /** The name in the public interface. */
     public String label() {

@@ -13,9 +13,14 @@ public record PublishedAlert(
         String on,
         String priority,
         @Nullable String emergency,
+        @Nullable String zone,
+        @Nullable String list,
         @Nullable String track,
         @Nullable String identity,
         @Nullable String name,
+        @Nullable String otherTrack,
+        @Nullable String otherIdentity,
+        @Nullable String otherName,
         @Nullable String sensor,
         long raised,
         long changed,
@@ -44,7 +49,7 @@ public record PublishedAlert(
 
     public record Shelving(String by, long until) {}
 
-    public static PublishedAlert of(Alert alert, @Nullable String name) {
+    public static PublishedAlert of(Alert alert, @Nullable String name, @Nullable String otherName) {
         Place place = alert.place();
         Alert.Mark shelved = alert.shelved();
         return new PublishedAlert(
@@ -53,9 +58,14 @@ public record PublishedAlert(
                 alert.on().label(),
                 alert.priority().label(),
                 alert.emergency() == Emergency.NONE ? null : alert.emergency().label(),
+                alert.on() == Cause.LISTED ? null : alert.zone(),
+                alert.on() == Cause.LISTED ? alert.zone() : null,
                 idOrNull(alert.track()),
                 alert.identity(),
                 name,
+                idOrNull(alert.otherTrack()),
+                alert.otherIdentity(),
+                otherName,
                 alert.sensor(),
                 alert.raisedMs(),
                 alert.origin().timeMs(),

@@ -27,6 +27,7 @@ public final class QueryCodec {
     private static final int TEXT = 7;
     private static final int UNTIL = 8;
     private static final int DEAD_SENSORS = 9;
+    private static final int HEED = 10;
 
     // Of a finding.
     private static final int HOLDING = 1;
@@ -66,13 +67,14 @@ public final class QueryCodec {
                     body.putVarint(sensors.size());
                     sensors.forEach((sensor, heardMs) -> body.putString(sensor).putLong(heardMs));
                 });
+            case AlertCommand.Heed(long edition) -> out.putSection(HEED, body -> body.putVarint(edition));
             case Restore(Alert alert) -> out.putSection(RESTORE, body -> body.putBlob(AlertCodec.encode(alert)));
         }
         return out.toBytes();
     }
 
     public static Query decodeQuery(byte[] bytes) {
-        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), DEAD_SENSORS);
+        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), HEED);
         return new Query(commandIn(sections), oneOf(Query.Mode.values(), sections.reader(MODE)));
     }
 
@@ -105,6 +107,9 @@ public final class QueryCodec {
     private static AlertCommand commandIn(Sections sections) {
         if (sections.has(RESTORE)) {
             return new Restore(AlertCodec.decode(sections.reader(RESTORE).getBlob()));
+        }
+        if (sections.has(HEED)) {
+            return new AlertCommand.Heed(sections.reader(HEED).getVarint());
         }
         if (sections.has(DEAD_SENSORS)) {
             ByteReader in = sections.reader(DEAD_SENSORS);

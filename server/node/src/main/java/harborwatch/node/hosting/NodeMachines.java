@@ -1,6 +1,7 @@
 package harborwatch.node.hosting;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.control.Controller;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the machine behind each replica: the controller, or a shard with the picture and history listening. */
@@ -46,6 +48,7 @@ public final class NodeMachines implements Hosting.Machines {
             PromiseWatch promises,
             Evidence evidence,
             HeapBudget heap,
+            Supplier<Edition> rules,
             int tickMs) {}
 
     private final LogServer logs;
@@ -120,7 +123,8 @@ public final class NodeMachines implements Hosting.Machines {
                 parts.picture()::publishingLagMs,
                 () -> Math.max(parts.picture().viewsLagMs(), PictureEndpoints.compressionLagMs()),
                 background);
-        return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
+        return new ShardReplica(
+                new ShardConfig(shard, founding, parts.tickMs()), log, context.judgedBy(parts.rules()), listener);
     }
 
     private record Listeners(List<CommitListener> inOrder) implements CommitListener {

@@ -71,6 +71,7 @@ final class Errand {
             case Hear hear -> errand.hear(hear, false);
             case Act act -> errand.act(act);
             case Restore restore -> errand.restore(restore);
+            case AlertCommand.Heed heed -> errand.everywhere(heed);
             case DeadSensors dead -> errand.at(HOME_OF_SENSORS, dead);
         };
         var _ = outcome.whenComplete((done, failure) -> {
@@ -106,6 +107,13 @@ final class Errand {
         int giver = (int) (restore.alert().id() & ((1 << ShardConfig.SHARD_BITS) - 1));
         return wherever(restore, false)
                 .thenCompose(known -> known.result() == Result.UNKNOWN ? at(giver % shards(), restore) : done(known));
+    }
+
+    private CompletableFuture<AlertOutcome> everywhere(AlertCommand command) {
+        return askAll(new Query(command, Mode.ANYWAY), _ -> false, 0, null)
+                .thenCompose(findings -> findings.values().stream().allMatch(finding -> finding.outcome() != null)
+                        ? done(AlertOutcome.of(Result.DONE))
+                        : after(RETRY_MS).thenCompose(_ -> everywhere(command)));
     }
 
     private CompletableFuture<AlertOutcome> wherever(AlertCommand command, boolean wasMissed) {

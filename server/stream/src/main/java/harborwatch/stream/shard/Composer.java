@@ -1,7 +1,9 @@
 package harborwatch.stream.shard;
 
+import harborwatch.alerts.Pledge;
 import harborwatch.alerts.Turn;
 import harborwatch.alerts.Watch;
+import harborwatch.alerts.patrol.Beat;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
@@ -121,6 +123,11 @@ final class Composer {
     /** The tracker is restored from committed state at the first step, so no record may be pending then. */
     boolean hasTracker() {
         return tracker != null;
+    }
+
+    /** True while this node has yet to get rules that the shard has promised to judge by. */
+    boolean lacksRules() {
+        return context.rules().get().version() < Pledge.of(shard, tables);
     }
 
     /** The log entry of a record that has no step. Only before the first step. */
@@ -327,8 +334,15 @@ final class Composer {
     /** Made within a step, since it reads the tables and may fail on them. */
     private Watch watch() {
         if (watch == null) {
+            var beat = new Beat(context.rules(), context.directory()::cells, state::trackTable);
             watch = new Watch(
-                    shard, tables, state.logTime, context.directory()::shardCount, this::newTrackId, this::logDropped);
+                    shard,
+                    tables,
+                    state.logTime,
+                    context.directory()::shardCount,
+                    this::newTrackId,
+                    this::logDropped,
+                    beat);
         }
         return watch;
     }

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.message.Message;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
  * @param deliveryLagMs the same for its views and for compression, on which readers can put any load
  * @param background runs, in order, what would hold up the replica's thread
  * @param keepers makes what decides on a shard's tables
+ * @param rules this node's newest edition of the zones and watch lists
  */
 public record ShardContext(
         LongSupplier nanoTime,
@@ -32,7 +34,8 @@ public record ShardContext(
         LongSupplier publishingLagMs,
         LongSupplier deliveryLagMs,
         Executor background,
-        Supplier<TableKeeper> keepers) {
+        Supplier<TableKeeper> keepers,
+        Supplier<Edition> rules) {
 
     /** For shards whose tables stay as they are. */
     public ShardContext(
@@ -55,10 +58,19 @@ public record ShardContext(
                 publishingLagMs,
                 deliveryLagMs,
                 background,
-                () -> TableKeeper.NONE);
+                () -> TableKeeper.NONE,
+                () -> Edition.BLANK);
     }
 
     public ShardContext keptBy(Supplier<TableKeeper> others) {
+        return with(others, rules);
+    }
+
+    public ShardContext judgedBy(Supplier<Edition> others) {
+        return with(keepers, others);
+    }
+
+    private ShardContext with(Supplier<TableKeeper> otherKeepers, Supplier<Edition> otherRules) {
         return new ShardContext(
                 nanoTime,
                 time,
@@ -69,7 +81,8 @@ public record ShardContext(
                 publishingLagMs,
                 deliveryLagMs,
                 background,
-                others);
+                otherKeepers,
+                otherRules);
     }
 
     /** For a trial run. */

@@ -53,6 +53,8 @@ final class Worker {
     private static final long STALL_LIMIT_MS = 5_000;
 
     private static final long LONGEST_HOLD_MS = 1_000;
+    // Any node can supply them in a moment. If none does, reports matter more.
+    private static final long LONGEST_WAIT_FOR_RULES_MS = 2_000;
 
     private record Held(Submit submit, long sinceMs) {}
 
@@ -73,6 +75,7 @@ final class Worker {
     private final Asks asks = new Asks();
     private final Stepper stepper;
     private final Recovery recovery;
+    private final long startedAtMs;
     private Pending.@Nullable Restored restored;
     private long lastRecordAtMs;
     private long lastMessageAtMs;
@@ -104,6 +107,7 @@ final class Worker {
         recovery = new Recovery(config.shard(), epoch, state, context, stepper);
         lastRecordAtMs = context.monotonicMs() - IDLE_TICK_MS;
         lastMessageAtMs = context.monotonicMs();
+        startedAtMs = context.monotonicMs();
     }
 
     void receive(Message.ToShard message) {
@@ -134,7 +138,7 @@ final class Worker {
         reviewHeld(now);
         if (now >= nextRecordAtMs()) {
             long clusterTime = context.time().nowMs();
-            if (clusterTime == 0 || !recovery.mayAppend(clusterTime, now) || !hasRoomInFlight()) {
+            if (clusterTime == 0 || awaitsRules(now) || !recovery.mayAppend(clusterTime, now) || !hasRoomInFlight()) {
                 return config.tickMs();
             }
             appendRecord(clusterTime);
@@ -300,6 +304,11 @@ final class Worker {
             return lastRecordAtMs + tickMs;
         }
         return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : IDLE_TICK_MS);
+    }
+
+    private boolean awaitsRules(long nowMs) {
+        return nowMs - startedAtMs < LONGEST_WAIT_FOR_RULES_MS
+                && stepper.composer().lacksRules();
     }
 
     private boolean mayRest() {

@@ -2,12 +2,14 @@ package harborwatch.stream.shard;
 
 import static harborwatch.model.ObservationFormat.NO_DEADLINE;
 
+import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
@@ -65,7 +67,8 @@ final class ShardRig implements ReplicatedLog {
                 () -> publishingLagMs,
                 () -> deliveryLagMs,
                 Runnable::run,
-                () -> keeper);
+                () -> keeper,
+                () -> Edition.BLANK);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
 

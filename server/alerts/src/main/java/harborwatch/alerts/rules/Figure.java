@@ -1,0 +1,185 @@
+package harborwatch.alerts.rules;
+
+import com.google.common.geometry.S2LatLng;
+import com.google.common.geometry.S2Point;
+import harborwatch.model.FormatException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import java.util.function.ToDoubleFunction;
+import org.locationtech.jts.algorithm.Orientation;
+import org.locationtech.jts.algorithm.RayCrossingCounter;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LinearRing;
+import org.locationtech.jts.geom.impl.PackedCoordinateSequence;
+import org.locationtech.jts.geom.impl.PackedCoordinateSequenceFactory;
+import org.locationtech.jts.index.strtree.STRtree;
+import org.locationtech.jts.operation.distance.FacetSequence;
+import org.locationtech.jts.operation.distance.FacetSequenceTreeBuilder;
+import org.locationtech.jts.operation.valid.IsValidOp;
+import org.locationtech.jts.operation.valid.TopologyValidationError;
+
+/**
+ * One polygon, line or point. It is kept on the gnomonic map around its own centre, where every great circle is straight, so
+ * plane geometry says exactly what is inside and what is crossed. Immutable and thread-safe.
+ */
+public final class Figure {
+    /** Further out, the map is too stretched to find the nearest edge. */
+    private static final double WIDEST_RADIANS = Math.toRadians(60);
+    /** The map ends at a quarter of the way round. What lies beyond this cosine is drawn at it. */
+    private static final double HORIZON = 0.01;
+
+    private static final GeometryFactory PLANE = new GeometryFactory(PackedCoordinateSequenceFactory.DOUBLE_FACTORY);
+
+    private final S2Point centre;
+    private final S2Point xAxis;
+    private final S2Point yAxis;
+    private final double radians;
+    private final int dimension;
+    private final double rightmost;
+    private final STRtree edges;
+
+    private Figure(List<List<S2Point>> paths, int dimension) {
+        this.dimension = dimension;
+        List<S2Point> all = paths.stream().flatMap(List::stream).toList();
+        centre = S2Point.normalize(
+                new S2Point(middle(all, S2Point::getX), middle(all, S2Point::getY), middle(all, S2Point::getZ)));
+        radians = centre.angle(Collections.max(all, Comparator.comparingDouble(centre::getDistance2)));
+        if (radians > WIDEST_RADIANS || centre.norm2() == 0) {
+            throw new FormatException("the shape reaches over 6,600 km from its middle; split it into a MultiPolygon");
+        }
+        xAxis = centre.ortho();
+        yAxis = S2Point.crossProd(centre, xAxis);
+        Geometry drawn = draw(paths);
+        TopologyValidationError fault = new IsValidOp(drawn).getValidationError();
+        if (fault != null) {
+            var where = new S2LatLng(onEarth(fault.getCoordinate()));
+            throw new FormatException(String.format(
+                    Locale.ROOT,
+                    "the shape is not valid: %s at [%.6f,%.6f]",
+                    fault.getMessage(),
+                    where.lngDegrees(),
+                    where.latDegrees()));
+        }
+        rightmost = drawn.getEnvelopeInternal().getMaxX();
+        edges = FacetSequenceTreeBuilder.build(drawn);
+    }
+
+    /** The outline, and then the holes. Each ends where it begins. */
+    public static Figure polygon(List<List<S2Point>> rings) {
+        return new Figure(rings, 2);
+    }
+
+    public static Figure line(List<S2Point> points) {
+        return new Figure(List.of(points), 1);
+    }
+
+    public static Figure point(S2Point point) {
+        return new Figure(List.of(List.of(point)), 0);
+    }
+
+    int dimension() {
+        return dimension;
+    }
+
+    List<Envelope> boxes(double marginM) {
+        return Globe.boxesAround(centre, radians * Globe.LEAST_RADIUS_M + marginM);
+    }
+
+    boolean contains(S2Point position) {
+        Coordinate point = onMap(position);
+        if (dimension < 2 || point.x > rightmost) {
+            return false;
+        }
+        var ray = new RayCrossingCounter(point);
+        forEdgesIn(new Envelope(point.x, rightmost, point.y, point.y), ray::countSegment);
+        return ray.isPointInPolygon();
+    }
+
+    /** From its nearest edge to a position, or to the way between two. */
+    double metresTo(List<S2Point> way) {
+        var sought = new FacetSequence(onMap(way), 0, way.size());
+        var nearest = (FacetSequence) edges.nearestNeighbour(
+                sought.getEnvelope(),
+                sought,
+                (one, other) -> ((FacetSequence) one.getItem()).distance((FacetSequence) other.getItem()));
+        var ends = nearest.nearestLocations(sought);
+        return Globe.metres(onEarth(ends[0].getCoordinate()), onEarth(ends[1].getCoordinate()));
+    }
+
+    /** How many edges a way crosses. What lies exactly on a line counts as on its right, so a shared corner counts once. */
+    int crossings(S2Point from, S2Point to) {
+        Coordinate start = onMap(from);
+        Coordinate end = onMap(to);
+        int[] count = {0};
+        forEdgesIn(new Envelope(start, end), (first, last) -> {
+            if (parts(first, last, start, end) && parts(start, end, first, last)) {
+                count[0]++;
+            }
+        });
+        return count[0];
+    }
+
+    private static boolean parts(Coordinate from, Coordinate to, Coordinate one, Coordinate other) {
+        return (Orientation.index(from, to, one) == Orientation.LEFT)
+                != (Orientation.index(from, to, other) == Orientation.LEFT);
+    }
+
+    private void forEdgesIn(Envelope box, BiConsumer<Coordinate, Coordinate> visitor) {
+        edges.query(box, item -> {
+            var run = (FacetSequence) item;
+            for (int i = 1; i < run.size(); i++) {
+                visitor.accept(run.getCoordinate(i - 1), run.getCoordinate(i));
+            }
+        });
+    }
+
+    private Geometry draw(List<List<S2Point>> paths) {
+        CoordinateSequence first = onMap(paths.getFirst());
+        return switch (dimension) {
+            case 0 -> PLANE.createPoint(first);
+            case 1 -> PLANE.createLineString(first);
+            default ->
+                PLANE.createPolygon(
+                        PLANE.createLinearRing(first),
+                        paths.stream()
+                                .skip(1)
+                                .map(hole -> PLANE.createLinearRing(onMap(hole)))
+                                .toArray(LinearRing[]::new));
+        };
+    }
+
+    private CoordinateSequence onMap(List<S2Point> path) {
+        var points = new Coordinate[path.size()];
+        Arrays.setAll(points, i -> onMap(path.get(i)));
+        return new PackedCoordinateSequence.Double(points, 2);
+    }
+
+    private Coordinate onMap(S2Point position) {
+        double height = position.dotProd(centre);
+        double x = position.dotProd(xAxis);
+        double y = position.dotProd(yAxis);
+        if (height < HORIZON) {
+            double bearing = Math.atan2(y, x);
+            return new Coordinate(Math.cos(bearing) / HORIZON, Math.sin(bearing) / HORIZON);
+        }
+        return new Coordinate(x / height, y / height);
+    }
+
+    private S2Point onEarth(Coordinate point) {
+        return S2Point.normalize(
+                S2Point.add(centre, S2Point.add(S2Point.mul(xAxis, point.x), S2Point.mul(yAxis, point.y))));
+    }
+
+    private static double middle(List<S2Point> points, ToDoubleFunction<S2Point> axis) {
+        var spread = points.stream().mapToDouble(axis).summaryStatistics();
+        return (spread.getMin() + spread.getMax()) / 2;
+    }
+}

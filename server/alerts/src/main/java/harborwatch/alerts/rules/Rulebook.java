@@ -1,0 +1,129 @@
+package harborwatch.alerts.rules;
+
+import com.google.common.geometry.S2Point;
+import harborwatch.alerts.rules.Order.WatchList;
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.model.Hull;
+import harborwatch.model.Identity;
+import harborwatch.model.Name;
+import harborwatch.model.Names;
+import harborwatch.model.alert.Cause;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.index.strtree.STRtree;
+
+/** All the standing orders, indexed. A node's workers share one. Immutable and thread-safe. */
+public final class Rulebook {
+    public static final Rulebook EMPTY = new Rulebook(List.of(), Names.NONE);
+
+    /** The book as of a version of the cluster's state. Nodes get each at different moments. */
+    public record Edition(Rulebook book, long version) {
+        public static final Edition BLANK = new Edition(EMPTY, 0);
+    }
+
+    private final Names names;
+    private final STRtree zones = new STRtree();
+    private final STRtree zonesOfPairs = new STRtree();
+    private final Map<String, Zone> zonesById = new HashMap<>();
+    private final Long2ObjectMap<Rule> rules = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<List<Rule>> listings = new Long2ObjectOpenHashMap<>();
+    private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
+    private final Map<Limit, Double> greatestOfPairs = new EnumMap<>(Limit.class);
+
+    /** {@code names} has the ships' hulls. */
+    public Rulebook(Collection<? extends Order> orders, Names names) {
+        this.names = names;
+        for (Order order : orders) {
+            order.rules().forEach(this::add);
+            switch (order) {
+                case Zone zone -> add(zone);
+                case WatchList list ->
+                    list.byIdentity()
+                            .forEach((identity, rule) -> listings.computeIfAbsent(
+                                            identity.longValue(), _ -> new ArrayList<>())
+                                    .add(rule));
+            }
+        }
+        zones.build();
+        zonesOfPairs.build();
+    }
+
+    public boolean isEmpty() {
+        return rules.isEmpty();
+    }
+
+    public boolean has(Cause on) {
+        return causes.contains(on);
+    }
+
+    public @Nullable Rule rule(long key) {
+        return rules.get(key);
+    }
+
+    public @Nullable Zone zoneOf(Rule rule) {
+        return rule.on() == Cause.LISTED ? null : zonesById.get(rule.owner());
+    }
+
+    public List<Rule> listing(long identity) {
+        return listings.getOrDefault(identity, List.of());
+    }
+
+    /** The zones with rules that may come within a distance, each once. */
+    public List<Zone> near(S2Point position, double distanceM) {
+        var found = new TreeMap<String, Zone>();
+        for (Envelope box : Globe.boxesAround(position, distanceM)) {
+            zones.query(box, zone -> found.put(((Zone) zone).id(), (Zone) zone));
+        }
+        return List.copyOf(found.values());
+    }
+
+    public boolean hasPairsJudgedNear(S2Point position, double distanceM) {
+        return !zonesOfPairs.isEmpty()
+                && Globe.boxesAround(position, distanceM).stream()
+                        .anyMatch(box -> !zonesOfPairs.query(box).isEmpty());
+    }
+
+    /** The greatest value that a rule about pairs gives, or 0. */
+    public double greatestOfPairs(Limit limit) {
+        return greatestOfPairs.getOrDefault(limit, 0.0);
+    }
+
+    public Hull hullOf(long identity) {
+        Name name = identity == Identity.NONE ? null : names.find(identity);
+        return name == null ? Hull.UNKNOWN : name.hull();
+    }
+
+    private void add(Rule rule) {
+        rules.put(rule.key(), rule);
+        causes.add(rule.on());
+        if (rule.isAboutPairs()) {
+            rule.limits().forEach((limit, value) -> greatestOfPairs.merge(limit, value, Math::max));
+        }
+    }
+
+    private void add(Zone zone) {
+        if (zone.rules().isEmpty()) {
+            return;
+        }
+        zonesById.put(zone.id(), zone);
+        for (Figure figure : zone.shape().figures()) {
+            for (Envelope box : figure.boxes(zone.shape().radiusM())) {
+                zones.insert(box, zone);
+                if (zone.rules().stream().anyMatch(Rule::isAboutPairs)) {
+                    zonesOfPairs.insert(box, zone);
+                }
+            }
+        }
+    }
+}

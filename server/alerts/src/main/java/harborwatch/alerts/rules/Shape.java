@@ -1,0 +1,59 @@
+package harborwatch.alerts.rules;
+
+import com.google.common.geometry.S2Point;
+import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
+import java.util.List;
+import org.locationtech.jts.geom.Envelope;
+
+/**
+ * Where a zone lies: in its figures or within {@code radiusM} of them, and between two altitudes, which may be infinite.
+ *
+ * @param print differs between shapes
+ */
+public record Shape(List<Figure> figures, double radiusM, double minAltM, double maxAltM, long print) {
+    public boolean hasArea() {
+        return radiusM > 0 || figures.getFirst().dimension() == 2;
+    }
+
+    public boolean isLine() {
+        return figures.getFirst().dimension() == 1;
+    }
+
+    /** By the circles around its figures. */
+    public boolean mayMeet(Bbox box) {
+        List<Envelope> sought = Globe.boxes(
+                Degrees.fromE7(box.westE7()),
+                Degrees.fromE7(box.southE7()),
+                Degrees.fromE7(box.eastE7()),
+                Degrees.fromE7(box.northE7()));
+        return figures.stream()
+                .flatMap(figure -> figure.boxes(radiusM).stream())
+                .anyMatch(own -> sought.stream().anyMatch(own::intersects));
+    }
+
+    /** How far inside the edge a position is, on the map. It is negative outside. */
+    public double depthM(S2Point position) {
+        double deepestM = Double.NEGATIVE_INFINITY;
+        for (Figure figure : figures) {
+            double distanceM = figure.metresTo(List.of(position));
+            deepestM = Math.max(deepestM, figure.contains(position) ? distanceM : -distanceM);
+        }
+        return deepestM + radiusM;
+    }
+
+    /** Whether the way between two positions outside leads through it. */
+    public boolean liesBetween(S2Point from, S2Point to) {
+        return crossings(from, to) > 0
+                || (radiusM > 0 && figures.stream().anyMatch(figure -> figure.metresTo(List.of(from, to)) <= radiusM));
+    }
+
+    public int crossings(S2Point from, S2Point to) {
+        return figures.stream().mapToInt(figure -> figure.crossings(from, to)).sum();
+    }
+
+    /** Positive above it, negative below it, and 0 for an altitude that is within it or unknown. */
+    public double beyondM(double altM) {
+        return altM > maxAltM ? altM - maxAltM : altM < minAltM ? altM - minAltM : 0;
+    }
+}

@@ -1,0 +1,87 @@
+package harborwatch.api.zones;
+
+import harborwatch.alerts.rules.Order;
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.alerts.rules.Rulebook.Edition;
+import harborwatch.control.registry.Table;
+import harborwatch.control.registry.Tables;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.StateCopy;
+import harborwatch.control.state.Upgrade;
+import harborwatch.model.Bbox;
+import harborwatch.model.Levels;
+import harborwatch.model.Names;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node's rulebook up with its copy of the cluster's state. Shapes are indexed in the background. Thread-safe. */
+public final class Editions implements Supplier<Edition> {
+    private static final Logger LOG = LoggerFactory.getLogger(Editions.class);
+
+    private record Compiled(Table source, Edition edition) {}
+
+    private final Supplier<ClusterState> state;
+    private final Names names;
+    private final Map<String, Order> orders = new ConcurrentSkipListMap<>();
+    private volatile Compiled compiled = new Compiled(Table.EMPTY, Edition.BLANK);
+
+    public Editions(StateCopy copy, Names names) {
+        this.names = names;
+        state = copy::get;
+        Executor background = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("zones").daemon().factory());
+        copy.listen((_, _) -> background.execute(this::catchUp));
+        background.execute(this::catchUp);
+    }
+
+    @Override
+    public Edition get() {
+        return compiled.edition;
+    }
+
+    /** An earlier release would stop at their alerts. */
+    public boolean areAllowed() {
+        return new Upgrade(state.get()).level() >= Levels.SECOND;
+    }
+
+    /** True also for a zone that has yet to be indexed. */
+    boolean mayMeet(String key, Bbox box) {
+        return !(orders.get(key) instanceof Zone zone) || zone.shape().mayMeet(box);
+    }
+
+    /** That of an edition with all that this node knows of. */
+    long newestVersion() {
+        return state.get().version();
+    }
+
+    private void catchUp() {
+        ClusterState now = state.get();
+        Map<String, String> stored = now.table(Tables.ORDERS);
+        Table table = stored.isEmpty() ? Table.EMPTY : Table.copyOf(stored);
+        var changed = new ArrayList<String>();
+        table.forEachChangeSince(compiled.source, changed::add);
+        changed.forEach(key -> compile(key, table.get(key)));
+        Rulebook book = changed.isEmpty() ? compiled.edition.book() : new Rulebook(orders.values(), names);
+        compiled = new Compiled(table, new Edition(book, now.version()));
+    }
+
+    private void compile(String key, @Nullable String value) {
+        orders.remove(key);
+        try {
+            if (value != null) {
+                orders.put(key, Shelf.orderOf(key, value));
+            }
+        } catch (RuntimeException unreadable) {
+            // It was checked when it was put. The others must hold all the same.
+            LOG.error("order-unreadable key={}", key, unreadable);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package harborwatch.api.zones;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import harborwatch.alerts.rules.Limit;
+import harborwatch.alerts.rules.Order.WatchList;
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rule;
+import harborwatch.alerts.rules.Schedule;
+import harborwatch.alerts.rules.Shape;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Priority;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.DayOfWeek;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Reads zones and watch lists. A {@link FormatException} says what is wrong with one. */
+public final class OrderJson {
+    private static final int MOST_RULES = 100;
+    private static final int MOST_IDENTITIES = 20_000;
+    private static final int LONGEST_IDENTITY = 128;
+    private static final List<Cause> CAUSES = Arrays.stream(Cause.values())
+            .filter(on -> on.isRule() && on != Cause.LISTED)
+            .toList();
+
+    private OrderJson() {}
+
+    public static Zone zone(String id, JsonNode json) {
+        var feature = new Fields(id, json);
+        var _ = feature.oneOf("type", List.of("Feature"), type -> type);
+        Fields properties = feature.object("properties");
+        Shape shape = ShapeJson.read(feature.object("geometry"), properties);
+        Schedule schedule = schedule(properties.object("schedule"));
+        var rules = new ArrayList<Rule>();
+        Multiset<Long> alike = HashMultiset.create();
+        for (Fields given : properties.objects("rules", MOST_RULES)) {
+            Cause on = given.oneOf("on", CAUSES, Cause::label);
+            if (on == Cause.CROSS && !shape.isLine()) {
+                throw given.wrong("on", "enter or exit, since cross needs a LineString");
+            }
+            if (on != Cause.CROSS && !shape.hasArea()) {
+                throw given.wrong("on", "cross, not %s, since the line has no radius_m".formatted(on.label()));
+            }
+            rules.add(rule(id, on, given, schedule, alike));
+        }
+        return new Zone(id, shape, List.copyOf(rules));
+    }
+
+    static WatchList watchList(String id, JsonNode json) {
+        var list = new Fields(id, json);
+        list.allowOnly(List.of("id", "name", "priority", "entries"));
+        Priority priority = priority(list, Cause.LISTED);
+        var rules = new LinkedHashMap<Long, Rule>();
+        for (Fields entry : list.objects("entries", MOST_IDENTITIES)) {
+            entry.allowOnly(List.of("identity", "reason", "until"));
+            String identity = entry.text("identity", LONGEST_IDENTITY);
+            var rule = new Rule(
+                    Fields.print("%s lists %s as %s".formatted(id, identity, priority.label())),
+                    id,
+                    Cause.LISTED,
+                    priority,
+                    Schedule.until(entry.time("until", Long.MAX_VALUE)),
+                    Rule.ALL_KINDS,
+                    LongSet.of(),
+                    Map.of(),
+                    entry.has("reason") ? entry.text("reason", AlertCommand.LONGEST_TEXT) : null);
+            if (rules.put(keyOf(identity, entry, "identity"), rule) != null) {
+                throw entry.wrong("identity", "listed only once");
+            }
+        }
+        return new WatchList(rules);
+    }
+
+    /** {@code alike} has the prints of the zone's earlier rules, since two equal ones each have their own alerts. */
+    private static Rule rule(String zone, Cause on, Fields given, Schedule schedule, Multiset<Long> alike) {
+        given.allowOnly(Stream.concat(
+                        Stream.of("on", "kinds", "except", "priority"),
+                        Limit.of(on).stream().map(Limit::label))
+                .toList());
+        var limits = new EnumMap<Limit, Double>(Limit.class);
+        for (Limit limit : Limit.of(on)) {
+            if (given.has(limit.label())) {
+                limits.put(limit, given.number(limit.label(), 0, limit.most, 0));
+            }
+        }
+        var except = new LongOpenHashSet(0);
+        given.texts("except", MOST_IDENTITIES, LONGEST_IDENTITY)
+                .forEach(text -> except.add(keyOf(text, given, "except")));
+        Set<Kind> kinds = given.someOf("kinds", Rule.ALL_KINDS.stream().sorted().toList(), Kind::label);
+        Priority priority = priority(given, on);
+        long print = Fields.print(given.json());
+        long key = Fields.print(zone + " " + print + " " + alike.add(print, 1));
+        return new Rule(key, zone, on, priority, schedule, EnumSet.copyOf(kinds), except, limits, null);
+    }
+
+    /** A bare number would match nothing, and nobody would notice. */
+    private static long keyOf(String identity, Fields in, String key) {
+        if (!identity.contains(":")) {
+            throw in.wrong(key, "written as in reports, such as mmsi:240000123, not " + identity);
+        }
+        return Identity.keyOf(identity);
+    }
+
+    private static Priority priority(Fields given, Cause on) {
+        if (given.has("priority")) {
+            return given.oneOf("priority", List.of(Priority.values()), Priority::label);
+        }
+        return switch (on) {
+            case MEET, LOITER -> Priority.CAUTION;
+            case DARK, SPOOF, LISTED -> Priority.WARNING;
+            default -> Priority.ALARM;
+        };
+    }
+
+    private static Schedule schedule(Fields given) {
+        if (given.json().isEmpty()) {
+            return Schedule.ALWAYS;
+        }
+        given.allowOnly(List.of("starts", "ends", "days", "from", "to", "time_zone"));
+        var schedule = new Schedule(
+                given.time("starts", 0),
+                given.time("ends", Long.MAX_VALUE),
+                given.someOf(
+                        "days",
+                        List.of(DayOfWeek.values()),
+                        day -> day.name().substring(0, 3).toLowerCase(Locale.ROOT)),
+                timeOfDay(given, "from"),
+                timeOfDay(given, "to"),
+                given.parsed("time_zone", ZoneId::of, "a name such as Europe/Athens", ZoneOffset.UTC));
+        if (schedule.endsMs() <= schedule.startsMs()) {
+            throw given.wrong("ends", "after starts");
+        }
+        return schedule;
+    }
+
+    private static LocalTime timeOfDay(Fields given, String key) {
+        return given.parsed(
+                key,
+                text -> LocalTime.parse(text, DateTimeFormatter.ofPattern("H:mm[:ss]", Locale.ROOT)),
+                "a time such as 22:00",
+                LocalTime.MIDNIGHT);
+    }
+}

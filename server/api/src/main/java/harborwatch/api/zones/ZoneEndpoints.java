@@ -1,0 +1,172 @@
+package harborwatch.api.zones;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Tables;
+import harborwatch.model.Bbox;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.stream.gateway.AlertDesk;
+import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads and writes zones and watch lists. A write is answered once every shard has committed to judging by it. */
+public final class ZoneEndpoints implements Endpoints {
+    static final int MOST_BODY_BYTES = 8 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ZoneEndpoints.class);
+    private static final int MOST_ORDERS = 50_000;
+    private static final String JSON = "application/json";
+
+    private final Registry registry;
+    private final Editions editions;
+    private final AlertDesk desk;
+
+    public ZoneEndpoints(Registry registry, Editions editions, AlertDesk desk) {
+        this.registry = registry;
+        this.editions = editions;
+        this.desk = desk;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        add(routes, "/v1/zones", "zone", Shelf.ZONES, "{\"type\":\"FeatureCollection\",\"features\":[");
+        add(routes, "/v1/watchlists", "list", Shelf.WATCH_LISTS, "{\"watchlists\":[");
+        routes.post("/v1/zones", Access.CORRECT, MOST_BODY_BYTES, this::putAll);
+    }
+
+    private void add(Routes routes, String path, String parameter, Shelf shelf, String opening) {
+        String one = path + "/:" + parameter;
+        // All who ask for one state of the table share one reply, which can be very large.
+        LoadingCache<Map<String, String>, byte[]> lists = CacheBuilder.newBuilder()
+                .weakKeys()
+                .weakValues()
+                .build(CacheLoader.from(table -> listOf(table, shelf::has, MOST_ORDERS, opening)));
+        routes.get(path, Access.READ, request -> {
+            Bbox box = Params.bbox(request);
+            int limit = (int) Params.number(request, "limit", 1, MOST_ORDERS, MOST_ORDERS);
+            read(
+                    request,
+                    table -> box.equals(Bbox.WORLD) && limit >= table.size()
+                            ? lists.getUnchecked(table)
+                            : listOf(table, key -> shelf.has(key) && editions.mayMeet(key, box), limit, opening));
+        });
+        routes.get(one, Access.READ, request -> get(request, shelf.keyOf(request.pathParam(parameter))));
+        routes.put(one, Access.CORRECT, MOST_BODY_BYTES, request -> put(request, shelf, request.pathParam(parameter)));
+        routes.delete(
+                one,
+                Access.CORRECT,
+                request -> Replies.when(
+                        request,
+                        write(request, Map.of(), Set.of(shelf.keyOf(request.pathParam(parameter)))),
+                        _ -> Replies.json(request, Map.of())));
+    }
+
+    private void get(RoutingContext request, String key) {
+        read(
+                request,
+                table -> Shelf.jsonOf(Optional.ofNullable(table.get(key))
+                        .orElseThrow(() -> new ApiException(404, "there is no " + key))));
+    }
+
+    private void read(RoutingContext request, Function<Map<String, String>, byte[]> reply) {
+        Replies.when(
+                request,
+                registry.sync(),
+                _ -> Replies.after(
+                        request,
+                        Replies.IN_TURN,
+                        () -> reply.apply(registry.table(Tables.ORDERS)),
+                        json -> Replies.bytes(request, JSON, json)));
+    }
+
+    private static byte[] listOf(Map<String, String> table, Predicate<String> isWanted, int limit, String opening) {
+        Collection<String> wanted = new TreeMap<>(Maps.filterKeys(table, isWanted::test)).values();
+        var parts = new ArrayList<byte[]>(List.of(opening.getBytes(UTF_8)));
+        for (String value : Iterables.limit(wanted, limit)) {
+            if (parts.size() > 1) {
+                parts.add(new byte[] {','});
+            }
+            parts.add(Shelf.jsonOf(value));
+        }
+        parts.add((wanted.size() > limit ? "],\"more\":true}" : "]}").getBytes(UTF_8));
+        return Bytes.concat(parts.toArray(byte[][]::new));
+    }
+
+    private void put(RoutingContext request, Shelf shelf, String id) {
+        String key = shelf.keyOf(id);
+        save(request, () -> Map.of(key, shelf.pack(id, Params.jsonBody(request))));
+    }
+
+    private void putAll(RoutingContext request) {
+        save(request, () -> {
+            var collection = new Fields("the body", Params.jsonBody(request));
+            var _ = collection.oneOf("type", List.of("FeatureCollection"), type -> type);
+            var puts = new HashMap<String, String>();
+            for (Fields feature : collection.objects("features", MOST_ORDERS)) {
+                String id = feature.json().path("id").asString("");
+                if (!feature.has("id")
+                        || puts.put(Shelf.ZONES.keyOf(id), Shelf.ZONES.pack(id, feature.json())) != null) {
+                    throw feature.wrong("id", "given, and unlike the others");
+                }
+            }
+            return puts;
+        });
+    }
+
+    private void save(RoutingContext request, Supplier<Map<String, String>> checked) {
+        Replies.after(
+                request,
+                Replies.IN_TURN,
+                checked,
+                puts -> Replies.when(
+                        request,
+                        write(request, puts, Set.of()),
+                        _ -> Replies.json(request, Map.of("saved", puts.size()))));
+    }
+
+    private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {
+        Params.refuseParameters(request);
+        if (!editions.areAllowed()) {
+            throw new ApiException(409, "zones and watch lists need the upgrade to be finalized");
+        }
+        Map<String, String> table = registry.table(Tables.ORDERS);
+        long added =
+                puts.keySet().stream().filter(key -> !table.containsKey(key)).count();
+        if (added > 0 && table.size() + added > MOST_ORDERS) {
+            throw new ApiException(409, "a cluster holds at most " + MOST_ORDERS + " zones and watch lists");
+        }
+        LOG.info(
+                "orders-written token={} put={} deleted={}",
+                Routes.caller(request).id(),
+                puts.keySet(),
+                removals);
+        return registry.update(Tables.ORDERS, puts, removals)
+                .thenCompose(_ -> desk.submit(List.of(new AlertCommand.Heed(editions.newestVersion()))));
+    }
+}

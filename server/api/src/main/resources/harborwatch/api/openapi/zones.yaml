@@ -1,0 +1,161 @@
+paths:
+  /v1/zones:
+    get:
+      operationId: listZones
+      summary: All zones, as they were put
+      parameters:
+        - {name: bbox, in: query, description: 'Only those near west,south,east,north.', schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000}}
+      responses:
+        '200': {description: By id., content: {application/json: {schema: {$ref: '#/components/schemas/Zones'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: importZones
+      summary: Puts all the features of a collection, each under its `id`, or none of them
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Zones'}}}}
+      responses:
+        '200': {description: Every later observation is judged by them., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/zones/{zone}:
+    get:
+      operationId: getZone
+      summary: One zone
+      parameters:
+        - {name: zone, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: As it was put., content: {application/json: {schema: {$ref: '#/components/schemas/Zone'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: putZone
+      summary: Adds or replaces a zone. It is safe to repeat.
+      parameters:
+        - {name: zone, in: path, required: true, schema: {type: string, maxLength: 128}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Zone'}}}}
+      responses:
+        '200': {description: Every later observation is judged by it., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteZone
+      summary: Removes a zone, and makes its alerts inactive. It is safe to repeat.
+      parameters:
+        - {name: zone, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: There is no such zone now., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/watchlists:
+    get:
+      operationId: listWatchLists
+      summary: All watch lists
+      responses:
+        '200':
+          description: By id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [watchlists]
+                properties: {watchlists: {type: array, items: {$ref: '#/components/schemas/WatchList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/watchlists/{list}:
+    get:
+      operationId: getWatchList
+      summary: One watch list
+      parameters:
+        - {name: list, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: As it was put., content: {application/json: {schema: {$ref: '#/components/schemas/WatchList'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: putWatchList
+      summary: Adds or replaces a watch list. It is safe to repeat.
+      parameters:
+        - {name: list, in: path, required: true, schema: {type: string, maxLength: 128}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/WatchList'}}}}
+      responses:
+        '200': {description: Every later observation is judged by it., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteWatchList
+      summary: Removes a watch list, and makes its alerts inactive. It is safe to repeat.
+      parameters:
+        - {name: list, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: There is no such list now., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  schemas:
+    SavedOrders: {type: object, required: [saved], properties: {saved: {type: integer}}}
+    Zones:
+      type: object
+      required: [type, features]
+      properties:
+        type: {type: string, enum: [FeatureCollection]}
+        more: {type: boolean, description: The limit has cut it short.}
+        features: {type: array, items: {$ref: '#/components/schemas/Zone'}}
+    Zone:
+      type: object
+      required: [type, geometry]
+      properties:
+        type: {type: string, enum: [Feature]}
+        id: {type: string}
+        geometry:
+          type: object
+          required: [type, coordinates]
+          properties:
+            type: {type: string, enum: [Polygon, MultiPolygon, LineString, Point]}
+            coordinates: {type: array, items: {}}
+        properties:
+          type: object
+          description: Any others are kept.
+          additionalProperties: true
+          properties:
+            name: {type: string}
+            radius_m: {type: number, description: A Point needs it. A LineString without it can only be crossed.}
+            min_alt_m: {type: number}
+            max_alt_m: {type: number}
+            schedule: {$ref: '#/components/schemas/ZoneSchedule'}
+            rules: {type: array, maxItems: 100, items: {$ref: '#/components/schemas/ZoneRule'}}
+    ZoneSchedule:
+      type: object
+      additionalProperties: false
+      properties:
+        starts: {type: integer, format: int64}
+        ends: {type: integer, format: int64}
+        days: {type: array, items: {type: string, enum: [mon, tue, wed, thu, fri, sat, sun]}}
+        from: {type: string, description: 'A time of day, such as 22:00.'}
+        to: {type: string, description: 'If it is not after `from`, it is on the next day.'}
+        time_zone: {type: string, default: UTC}
+    ZoneRule:
+      type: object
+      required: ['on']
+      additionalProperties: false
+      properties:
+        'on': {type: string, enum: [enter, exit, cross, dwell, drag, collision, dark, spoof, meet, loiter]}
+        kinds: {type: array, items: {type: string, enum: [vessel, aircraft, drone]}}
+        except: {type: array, description: Identities., items: {type: string}}
+        priority: {type: string, enum: [emergency, alarm, warning, caution]}
+        after_s: {type: number, description: How long the condition must last first.}
+        under_mps: {type: number, description: For dwell and meet.}
+        over_mps: {type: number, description: For dwell.}
+        swing_m: {type: number, description: For drag.}
+        cpa_m: {type: number, description: For collision.}
+        tcpa_s: {type: number, description: For collision.}
+        within_m: {type: number, description: For meet and loiter.}
+    WatchList:
+      type: object
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        name: {type: string}
+        priority: {type: string, enum: [emergency, alarm, warning, caution]}
+        entries:
+          type: array
+          maxItems: 20000
+          items:
+            type: object
+            required: [identity]
+            additionalProperties: false
+            properties:
+              identity: {type: string}
+              reason: {type: string, maxLength: 1000, description: It becomes the alert's text.}
+              until: {type: integer, format: int64}

@@ -1,0 +1,100 @@
+package harborwatch.api.zones;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.alerts.rules.Globe;
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rule;
+import harborwatch.alerts.rules.Schedule;
+import harborwatch.alerts.rules.Shape;
+import harborwatch.api.http.Replies;
+import harborwatch.model.FormatException;
+import harborwatch.model.Rfc3339;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class OrderJsonTest {
+    private static final String SQUARE = "[[[0,0],[1,0],[1,1],[0,1],[0,0]]]";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Polygon    | [[[0,0],[1,1],[1,0],[0,1],[0,0]]]      | {}  | Self-intersection at [0.5
+            Polygon    | [[[0,0],[1,0],[1,1],[0,1]]]            | {}  | closed rings
+            Polygon    | [[[0,0],[1,0],[0,0]]]                  | {}  | 4 to
+            Polygon    | [[[0,0],[120,0],[-120,0],[0,0]]]       | {}  | 6,600 km
+            Polygon    | []                                     | {}  | rings
+            MultiPoint | [[0,0]]                                | {}  | MultiPoint
+            Point      | [0,91]        | {'radius_m':5}               | [0,91]
+            Point      | ['0',9]       | {'radius_m':5}               | coordinates
+            Point      | [0,0]         | {}                           | radius_m
+            Point      | [0,0]         | {'radius_m':-5}              | radius_m
+            Point      | [0,0]         | {'radius_m':'5'}             | radius_m
+            LineString | [[0,0],[0,0]] | {}                           | not valid
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'enter'}]}   | no radius_m
+            LineString | [[0,0],[1,1]] | {'rules':{'on':'cross'}}     | rules must be a list
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'distress'}]}                 | distress
+            LineString | [[0,0],[1,1]] | {'rules':[{}]}                                | rules[0].on
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','afters':1}]}         | afters
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','cpa_m':1}]}          | cpa_m
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','after_s':-1}]}       | after_s
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','kinds':['ship']}]}   | ship
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','except':['2400']}]}  | mmsi:
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','priority':'high'}]}  | high
+            LineString | [[0,0],[1,1]] | {'schedule':{'from':'25:00'}}                 | from
+            LineString | [[0,0],[1,1]] | {'schedule':{'time_zone':'Mars'}}             | time_zone
+            LineString | [[0,0],[1,1]] | {'min_alt_m':9,'max_alt_m':1}                 | min_alt_m
+            """)
+    void whatIsWrongIsNamed(String type, String coordinates, String properties, String named) {
+        assertThatThrownBy(() -> zone(type, coordinates, properties))
+                .isInstanceOf(FormatException.class)
+                .hasMessageContaining(named);
+    }
+
+    @Test
+    void aRuleKeepsItsKeyHoweverItIsSpeltAndTwoEqualOnesDiffer() {
+        List<Rule> before = zone("Polygon", SQUARE, "{'rules':[{'on':'dwell','after_s':5,'kinds':['drone','vessel']}]}")
+                .rules();
+        String same = "{'kinds':['vessel','drone'],'after_s':5.0,'on':'dwell','except':null}";
+        List<Rule> after = zone(
+                        "Polygon", SQUARE, "{'name':'x','rules':[{'on':'dwell','after_s':6},%s,%1$s]}".formatted(same))
+                .rules();
+
+        assertThat(after.get(1).key()).isEqualTo(before.getFirst().key());
+        assertThat(after).extracting(Rule::key).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void edgesTakeTheShorterWayRoundTheEarth() {
+        Shape pacific = zone("Polygon", "[[[179,-1],[-179,-1],[-179,1],[179,1],[179,-1]]]", "null")
+                .shape();
+        Shape arctic =
+                zone("Polygon", "[[[0,80],[120,80],[-120,80],[0,80]]]", "{}").shape();
+
+        assertThat(pacific.depthM(Globe.at(0, -179.5))).isCloseTo(55_660, within(5.0));
+        assertThat(pacific.depthM(Globe.at(0, 178))).isCloseTo(-111_319, within(5.0));
+        assertThat(pacific.depthM(Globe.at(0, 0))).isNegative();
+        assertThat(arctic.depthM(Globe.at(90, 0))).isPositive();
+        assertThat(arctic.depthM(Globe.at(84, 60))).isNegative();
+    }
+
+    @Test
+    void aNightBelongsToTheDayOnWhichItBeginsByTheLocalClock() {
+        Schedule nights = zone("Polygon", SQUARE, """
+                {'rules':[{'on':'enter'}],'schedule':{'days':['fri'],'from':'22:00','to':'6:00','time_zone':'Europe/Athens'}}""").rules().getFirst().schedule();
+
+        assertThat(Stream.of("08T03:00", "08T19:59", "08T20:00", "09T03:59", "09T04:00", "09T21:00")
+                        .filter(time -> nights.holdsAt(Rfc3339.toMillis("2027-01-" + time + ":00Z"))))
+                .containsExactly("08T20:00", "09T03:59");
+    }
+
+    static Zone zone(String type, String coordinates, String properties) {
+        String json = "{'type':'Feature','geometry':{'type':'%s','coordinates':%s},'properties':%s}"
+                .formatted(type, coordinates, properties);
+        return OrderJson.zone("z", Replies.JSON.readTree(json.replace('\'', '"')));
+    }
+}
