@@ -11,6 +11,7 @@ from audit.binary import encode_observations, version_for
 from audit.log import Log
 from audit.traffic import Report, Traffic
 
+MOST_LINES = 10_000
 TICK_S = 0.1
 TIMEOUT_S = 1.2
 SHUN_S = 3
@@ -41,7 +42,8 @@ class Sender:
                     repeats.append((now + self._random.choice(REPEAT_AFTER_S), reports[:: self._random.randint(1, 3)]))
                 bodies = [reports] + [body for due, body in repeats if due <= now]
                 repeats = [repeat for repeat in repeats if repeat[0] > now]
-                deliveries += [pool.submit(self.deliver, body) for body in bodies if body]
+                pieces = [body[at : at + MOST_LINES] for body in bodies for at in range(0, len(body), MOST_LINES)]
+                deliveries += [pool.submit(self.deliver, piece) for piece in pieces]
             for delivery in deliveries:
                 delivery.result()
 
