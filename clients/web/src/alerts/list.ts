@@ -4,6 +4,7 @@ export const PRIORITIES: Alert['priority'][] = ['emergency', 'alarm', 'warning',
 
 const byUrgency = (one: Alert, other: Alert) =>
   Number(one.acknowledged !== undefined) - Number(other.acknowledged !== undefined) ||
+  Number(one.shelved !== undefined) - Number(other.shelved !== undefined) ||
   PRIORITIES.indexOf(one.priority) - PRIORITIES.indexOf(other.priority) ||
   one.raised - other.raised ||
   one.alert.localeCompare(other.alert);

@@ -15,3 +15,30 @@ export function rangeAndBearing(from: LonLat, to: LonLat): { rangeM: number; bea
   const up = Math.sin(lat1) * Math.sin(lat2) + Math.cos(lat1) * Math.cos(lat2) * Math.cos(dLon);
   return { rangeM: EARTH_RADIUS_M * Math.atan2(Math.hypot(east, north), up), bearingDeg: bearingOf(east, north) };
 }
+
+export interface Course {
+  timeMs: number;
+  lon: number;
+  lat: number;
+  eastMps: number;
+  northMps: number;
+}
+
+/** By dead reckoning. */
+export function placeAt({ timeMs, lon, lat, eastMps, northMps }: Course, atMs: number): LonLat {
+  const degrees = (atMs - timeMs) / 1000 / EARTH_RADIUS_M / RADIANS;
+  return [lon + (eastMps * degrees) / Math.cos(lat * RADIANS), lat + northMps * degrees];
+}
+
+/** How close two craft come if they hold their courses, and how soon. Undefined if they are not closing. */
+export function closestApproach(
+  one: Course,
+  other: Course,
+  nowMs: number,
+): { rangeM: number; inMs: number } | undefined {
+  const { rangeM, bearingDeg } = rangeAndBearing(placeAt(one, nowMs), placeAt(other, nowMs));
+  const [east, north] = [rangeM * Math.sin(bearingDeg * RADIANS), rangeM * Math.cos(bearingDeg * RADIANS)];
+  const [eastMps, northMps] = [other.eastMps - one.eastMps, other.northMps - one.northMps];
+  const inS = -(east * eastMps + north * northMps) / (eastMps ** 2 + northMps ** 2);
+  return inS > 0 ? { rangeM: Math.hypot(east + eastMps * inS, north + northMps * inS), inMs: 1000 * inS } : undefined;
+}

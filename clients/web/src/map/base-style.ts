@@ -5,7 +5,7 @@ import type { MapSetting } from '../server/shapes';
 import { PALETTES, type PaletteName } from './palette';
 
 /** The GeoJSON sources, whose data is set apart from the style. */
-export const SOURCES = ['world', 'own', 'stale', 'overloaded', 'cells'] as const;
+export const SOURCES = ['world', 'own', 'stale', 'overloaded', 'cells', 'zones', 'sectors', 'sketch'] as const;
 export type SourceName = (typeof SOURCES)[number];
 
 export const NO_FEATURES: FeatureCollection = { type: 'FeatureCollection', features: [] };
@@ -15,6 +15,65 @@ const AMBER = [230, 135, 0];
 
 const isLand: ExpressionSpecification = ['==', ['get', 'kind'], 'land'];
 const isPoint: ExpressionSpecification = ['==', ['geometry-type'], 'Point'];
+
+/** So many times a zone's radius, which is given in pixels at zoom 0. */
+const radii = (count: number): ExpressionSpecification => [
+  'interpolate',
+  ['exponential', 2],
+  ['zoom'],
+  0,
+  ['*', ['get', 'radiusPx'], count],
+  20,
+  ['*', ['get', 'radiusPx'], count * 2 ** 20],
+];
+
+function zoneLayers(paletteName: PaletteName): LayerSpecification[] {
+  const { drone: zone, faded: sector, accent, water } = PALETTES[paletteName];
+  const opacity = 0.12;
+  const is = (type: string): ExpressionSpecification => ['==', ['geometry-type'], type];
+  const names = (source: SourceName, colour: string, placement: 'point' | 'line'): LayerSpecification => ({
+    id: `${source}-names`,
+    type: 'symbol',
+    source,
+    layout: {
+      'text-field': ['to-string', ['get', 'name']],
+      'text-font': ['sans-serif'],
+      'text-size': 12,
+      'symbol-placement': placement,
+    },
+    paint: { 'text-color': colour, 'text-halo-color': water, 'text-halo-width': 1.5 },
+  });
+  return [
+    {
+      id: 'zones',
+      type: 'fill',
+      source: 'zones',
+      filter: is('Polygon'),
+      paint: { 'fill-color': zone, 'fill-opacity': opacity },
+    },
+    {
+      id: 'zone-circles',
+      type: 'circle',
+      source: 'zones',
+      filter: isPoint,
+      paint: { 'circle-color': zone, 'circle-opacity': opacity, 'circle-radius': radii(1) },
+    },
+    {
+      id: 'zone-corridors',
+      type: 'line',
+      source: 'zones',
+      filter: is('LineString'),
+      layout: { 'line-cap': 'round', 'line-join': 'round' },
+      paint: { 'line-color': zone, 'line-opacity': opacity, 'line-width': radii(2) },
+    },
+    { id: 'zone-edges', type: 'line', source: 'zones', paint: { 'line-color': zone } },
+    names('zones', zone, 'point'),
+    { id: 'sectors', type: 'line', source: 'sectors', paint: { 'line-color': sector, 'line-dasharray': [8, 3, 1, 3] } },
+    names('sectors', sector, 'line'),
+    { id: 'sketch', type: 'line', source: 'sketch', paint: { 'line-color': accent, 'line-width': 2 } },
+    { id: 'sketch-corners', type: 'circle', source: 'sketch', paint: { 'circle-color': accent, 'circle-radius': 4 } },
+  ];
+}
 
 function baseLayers(paletteName: PaletteName, tiled: boolean): LayerSpecification[] {
   const colours = PALETTES[paletteName];
@@ -63,6 +122,7 @@ function baseLayers(paletteName: PaletteName, tiled: boolean): LayerSpecificatio
       },
       paint: { 'text-color': colours.place, 'text-halo-color': colours.land, 'text-halo-width': 1 },
     },
+    ...zoneLayers(paletteName),
     {
       id: 'cells',
       type: 'fill',
@@ -93,8 +153,9 @@ export function baseStyle(paletteName: PaletteName, setting: MapSetting): StyleS
     layers: baseLayers(paletteName, Boolean(tiles)),
   };
   const world = needsWorld(setting) ? 'Coastline: Natural Earth' : '';
-  const credits = { world, own: escapeHtml(attribution ?? ''), stale: '', overloaded: '', cells: '' };
-  for (const name of SOURCES) style.sources[name] = { type: 'geojson', data: NO_FEATURES, attribution: credits[name] };
+  const credits: Partial<Record<SourceName, string>> = { world, own: escapeHtml(attribution ?? '') };
+  for (const name of SOURCES)
+    style.sources[name] = { type: 'geojson', data: NO_FEATURES, attribution: credits[name] ?? '' };
   if (tiles) style.sources.tiles = { type: 'raster', tiles: [tiles], tileSize: 256 };
   return style;
 }

@@ -4,15 +4,20 @@ import type { Bbox, LonLat } from '../geo/mercator';
 import type { Overloaded } from '../picture/frames';
 import { engine } from '../state/engine';
 import { cells, mapSetting, record } from '../state/remote';
+import { measurement } from '../state/ruler';
+import { sectors } from '../state/sectors';
 import * as store from '../state/store';
+import { zones } from '../state/zones';
 import { needsWorld } from './base-style';
 import { Chart } from './chart';
 import { PALETTES } from './palette';
 import { cellShapes, overloadedShapes, staleShapes } from './shapes';
 import { Traffic } from './traffic';
 import { worldCoastline } from './world';
+import { sectorShapes, sketchShapes, zoneShapes } from './zone-shapes';
 
 const CLICK_REACH_PX = 16;
+const STICKING_PX = 8;
 const FOLLOW_SLACK_PX = 40;
 const NO_POINTS: LonLat[] = [];
 
@@ -38,7 +43,7 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
   chart.map.on('mousemove', ({ lngLat }) => (store.pointer.value = lngLat.toArray()));
   chart.map.on('mouseout', () => (store.pointer.value = undefined));
   chart.map.on('click', ({ lngLat, originalEvent: { clientX, clientY } }) => {
-    const labelled = !store.ruler.peek() && traffic.tags.labelAt(clientX, clientY);
+    const labelled = !store.ruler.peek() && !store.sketch.peek() && traffic.tags.labelAt(clientX, clientY);
     if (labelled) store.select(labelled);
     else void pointAt(lngLat.toArray(), CLICK_REACH_PX);
   });
@@ -49,7 +54,9 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
 }
 
 async function pointAt(place: LonLat, reachPx: number): Promise<void> {
-  if (store.ruler.peek()) store.mark(place);
+  const corners = store.sketch.peek();
+  if (corners) store.sketch.value = [...corners, place];
+  else if (store.ruler.peek()) store.mark(place, (await engine.nearest(place, STICKING_PX))?.id);
   else store.select((await engine.nearest(place, reachPx))?.id ?? '');
 }
 
@@ -61,6 +68,9 @@ function showBase(chart: Chart, follow: Follow): void {
     if (setting.value && needsWorld(setting.value)) void worldCoastline().then((land) => chart.setData('world', land));
   });
   follow(() => chart.setData('cells', cellShapes(cells.value.reply?.cells ?? [])));
+  follow(() => chart.setData('zones', zoneShapes(zones.value)));
+  follow(() => chart.setData('sectors', sectorShapes(sectors.value)));
+  follow(() => chart.setData('sketch', sketchShapes(store.sketch.value ?? [])));
   // As text, so that the base map is drawn again only when the areas differ.
   const stale = computed(() => JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.staleAreas));
   follow(() => chart.setData('stale', staleShapes(JSON.parse(stale.value) as LonLat[][])));
@@ -77,11 +87,6 @@ function showTraffic(traffic: Traffic, follow: Follow): void {
     if (past.length === 0 || store.page.value === 'health') return NO_POINTS;
     return selected ? [...past, [selected.track.lon, selected.track.lat] as LonLat] : past;
   });
-  const ruler = computed(() => {
-    const points = store.ruler.value ?? NO_POINTS;
-    const { lon = 0, lat = 0 } = store.camera.value ?? {};
-    return points.length === 1 ? [...points, store.pointer.value ?? ([lon, lat] as LonLat)] : points;
-  });
   follow(() => {
     const page = store.page.value;
     const scene = store.scene.value;
@@ -91,7 +96,8 @@ function showTraffic(traffic: Traffic, follow: Follow): void {
       rate: page === 'playback' ? store.playRate.value : 1,
       palette: PALETTES[store.paletteName.value],
       trail: trail.value,
-      ruler: ruler.value,
+      ruler: measurement.value.ends,
+      reading: measurement.value.text,
     });
   });
 }

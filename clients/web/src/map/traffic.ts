@@ -3,8 +3,6 @@ import { PathLayer, ScatterplotLayer } from '@deck.gl/layers';
 import { MapLibreOverlay } from '@deck.gl/maplibre';
 import type { MapLibreMap } from 'maplibre-gl';
 import { lonNear, worldPx, type LonLat } from '../geo/mercator';
-import { rangeAndBearing } from '../geo/range';
-import { bearingText, rangeText } from '../geo/units';
 import type { Scene } from '../picture/scene';
 import { positionOf } from './motion';
 import { rgba, type Palette } from './palette';
@@ -24,6 +22,7 @@ export interface TrafficProps {
   palette: Palette;
   trail: LonLat[];
   ruler: LonLat[];
+  reading: string;
 }
 
 /** Everything that moves over the chart: symbols, vectors, labels, the selection's trail and the ruler. */
@@ -93,7 +92,7 @@ export class Traffic {
 
   private placeTags(): void {
     if (!this.props) return;
-    const { scene, ruler } = this.props;
+    const { scene, ruler, reading } = this.props;
     const elapsedS = this.drawnS || 0;
     const centreLon = this.map.getCenter().lng;
     const tags: Tag[] = [];
@@ -107,10 +106,7 @@ export class Traffic {
     }
     if (scene?.selected) pin('selection', 'selection', '', positionOf(scene, scene.selected.motion, elapsedS));
     const [from, to] = ruler;
-    if (from && to) {
-      const { rangeM, bearingDeg } = rangeAndBearing(from, to);
-      pin('ruler', 'reading', `${rangeText(rangeM)}  ${bearingText(bearingDeg)}`, to, [12, -30]);
-    }
+    if (from && to) pin('ruler', 'reading', reading, to, [12, -30]);
     this.tags.show(tags);
   }
 }

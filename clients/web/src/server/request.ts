@@ -8,9 +8,14 @@ export class Refusal extends Error {
   }
 }
 
-/** With something to post, it is a POST. */
-export function request(url: string, token: string, signal: AbortSignal, posted?: object): Promise<Response> {
-  return send(url, token, { signal, ...(posted && { method: 'POST', body: JSON.stringify(posted) }) });
+export function request(
+  url: string,
+  token: string,
+  signal: AbortSignal,
+  posted?: object,
+  method = posted ? 'POST' : 'GET',
+): Promise<Response> {
+  return send(url, token, { signal, method, body: posted && JSON.stringify(posted) });
 }
 
 /**

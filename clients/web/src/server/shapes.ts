@@ -97,9 +97,22 @@ export interface Alert {
   text?: string;
   /** In a storm, how many calls it stands for. */
   count?: number;
+  zone?: string;
+  other_track?: string;
+  other_identity?: string;
+  other_name?: string;
   acknowledged?: Mark;
+  shelved?: { by: string; until: number };
+  closed_by?: Mark;
   notes: (Mark & { text: string })[];
   closed: boolean;
+}
+
+export interface Sector {
+  name: string;
+  corners: LonLat[];
+  /** With the id of the holder's token. */
+  held?: Mark & { token: string };
 }
 
 /** It ends each batch of the alerts' stream. */

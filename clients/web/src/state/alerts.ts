@@ -18,11 +18,13 @@ const feeds = wrap<Feeds>(new SharedWorker(new URL('../alerts/worker.ts', import
 
 /** The open ones, in the order in which they need an officer. */
 export const alerts = signal<Alert[]>([]);
-export const unacknowledged = computed(() => alerts.value.filter(({ acknowledged }) => !acknowledged));
+export const unacknowledged = computed(() =>
+  alerts.value.filter(({ acknowledged, shelved }) => !acknowledged && !shelved),
+);
 /** What the officer is told while an empty list does not mean that all is well. */
 export const unheard = signal('');
 
-type Action = 'acknowledge' | 'close' | 'note';
+type Action = 'acknowledge' | 'close' | 'note' | 'shelve';
 
 interface Unsaved {
   text: string;
@@ -75,7 +77,7 @@ function failureOf(error: unknown): string {
 }
 
 /** It is for the version that the officer saw, and is safe to send again. Returns whether it was saved. */
-export async function act({ alert, version }: Alert, action: Action, note = ''): Promise<boolean> {
+export async function act({ alert, version }: Alert, action: Action, note = '', forS?: number): Promise<boolean> {
   const officer = token.peek();
   const tell = (state?: Unsaved) => {
     if (token.peek() === officer) unsaved.value = { ...unsaved.peek(), [alert]: state && { ...state, action } };
@@ -84,7 +86,7 @@ export async function act({ alert, version }: Alert, action: Action, note = ''):
   const untilMs = performance.now() + ACTION_PATIENCE_MS;
   while (token.peek() === officer) {
     try {
-      const posted = { action, version, note: note.trim() || undefined };
+      const posted = { action, version, note: note.trim() || undefined, for_s: forS };
       await feeds.take(officer, await askAny<Alert>(`/v1/alerts/${alert}`, posted, ACTION_TIMEOUT_MS));
       tell();
       return true;

@@ -26,6 +26,14 @@ export async function askAny<T>(path: string, posted?: object, timeoutMs = TIMEO
   return (await response.json()) as T;
 }
 
+/** The same, for a change whose reply is not needed. */
+export async function tellAny(method: string, path: string, posted?: object): Promise<void> {
+  const asker = token.peek();
+  await requestAny(nodesInOrder(), (node) =>
+    request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS), posted, method),
+  );
+}
+
 export interface Notice {
   text: string;
   bad?: boolean;

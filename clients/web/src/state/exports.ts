@@ -3,6 +3,7 @@ import { bboxOf, type Bbox } from '../geo/mercator';
 import { countOf, dateText, durationText } from '../geo/units';
 import { bboxParameter } from '../picture/coverage';
 import type { ExportFormat } from '../playback/export';
+import type { AlertList } from '../server/shapes';
 import type { Period, Summary } from '../playback/history';
 import { explain } from '../server/request';
 import { askAny } from './ask';
@@ -30,6 +31,13 @@ async function report(saving: Promise<string>): Promise<void> {
 
 export const download = (format: ExportFormat, summary: Summary) =>
   report(saveTracks(format, period.peek() ?? summary));
+
+export const downloadAlerts = (list: AlertList, fromMs: number, toMs: number) =>
+  report(
+    save(new Blob([JSON.stringify(list)]), 'json', fromMs, `from=${Math.floor(fromMs)}&to=${Math.floor(toMs)}`).then(
+      () => `Saved ${countOf(list.alerts.length, 'alert')}.`,
+    ),
+  );
 
 /** All that is kept of the selected track, or else those of the period in the area on the screen. */
 export const downloadObservations = (summary: Summary) => report(saveObservations(period.peek() ?? summary));

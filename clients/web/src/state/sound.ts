@@ -2,7 +2,7 @@
 import { computed, effect, signal } from '@preact/signals';
 import { ring } from '../alerts/bell';
 import type { Alert } from '../server/shapes';
-import { unacknowledged } from './alerts';
+import { calling } from './sectors';
 
 export const SILENCE_MS = 30_000;
 
@@ -15,13 +15,11 @@ let silenceTimer: ReturnType<typeof setTimeout> | undefined;
 const keyOf = ({ alert, priority, emergency }: Alert) => `${alert} ${priority} ${emergency}`;
 
 /** The priority of the most urgent alert that sounds. */
-export const sounding = computed(
-  () => unacknowledged.value.find((alert) => !silenced.value.has(keyOf(alert)))?.priority,
-);
+export const sounding = computed(() => calling.value.find((alert) => !silenced.value.has(keyOf(alert)))?.priority);
 
 /** In this window and for a moment, as while a call is heard or nothing can be acknowledged. A new alert still sounds. */
 export function silence(): void {
-  silenced.value = new Set(unacknowledged.peek().map(keyOf));
+  silenced.value = new Set(calling.peek().map(keyOf));
   clearTimeout(silenceTimer);
   silenceTimer = setTimeout(() => (silenced.value = new Set()), SILENCE_MS);
 }

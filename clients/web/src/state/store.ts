@@ -30,8 +30,10 @@ export const destination = signal<Settings['at']>();
 /** Whether the map keeps the selected track in its middle. */
 export const following = signal(false);
 export const pointer = signal<LonLat>();
-/** The points marked for range and bearing, while that tool is on. */
-export const ruler = signal<LonLat[]>();
+/** The points marked for range and bearing, while that tool is on. One that was put on a track has its id. */
+export const ruler = signal<{ place: LonLat; id?: string }[]>();
+/** The corners of a zone or a sector, while that is being drawn. */
+export const sketch = signal<LonLat[]>();
 export const helpOpen = signal(false);
 export const playheadMs = signal(settings.peek().momentMs ?? 0);
 /** Recorded seconds for each real second; 0 while paused. */
@@ -59,7 +61,7 @@ export function goTo({ lon, lat }: { lon: number; lat: number }): void {
 }
 
 /** Adds a point for range and bearing. A third starts a new line. */
-export function mark(place: LonLat): void {
+export function mark(place: LonLat, id?: string): void {
   const points = ruler.peek() ?? [];
-  ruler.value = points.length === 1 ? [...points, place] : [place];
+  ruler.value = points.length === 1 ? [...points, { place, id }] : [{ place, id }];
 }

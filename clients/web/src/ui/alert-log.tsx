@@ -6,6 +6,7 @@ import { isDistress, kindText, statesOf, subjectText } from './alert-words';
 import { Modal } from './modal';
 
 const LONGEST_NOTE = 1000;
+const SHELVINGS_S = { 'Shelve for 15 min': 900, '1 h': 3600, '4 h': 14_400 };
 
 /** Who did what about one alert. It stays open if someone else closes that, so that nothing which was typed is lost. */
 export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }) {
@@ -19,8 +20,8 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
     ...alert.notes,
   ].sort((one, other) => one.time - other.time);
   const failure = unsavedOf(alert);
-  const save = async (action: 'note' | 'close') => {
-    if (await act(alert, action, note.value)) onClose();
+  const save = async (action: 'note' | 'close' | 'shelve', forS?: number) => {
+    if (await act(alert, action, note.value, forS)) onClose();
   };
   const mayClose = current && acknowledged && (alert.on === 'distress' || !active);
   return (
@@ -58,6 +59,15 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
         {failure && (
           <p class={failure.isSending ? '' : 'problem'} role="status">
             {failure.text}
+          </p>
+        )}
+        {current && !acknowledged && alert.priority !== 'emergency' && (
+          <p>
+            {Object.entries(alert.shelved ? { Unshelve: 0 } : SHELVINGS_S).map(([label, forS]) => (
+              <button disabled={failure?.isSending} onClick={() => void save('shelve', forS)}>
+                {label}
+              </button>
+            ))}
           </p>
         )}
         <p>

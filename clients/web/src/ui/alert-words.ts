@@ -1,4 +1,4 @@
-import { countOf } from '../geo/units';
+import { clockText, countOf } from '../geo/units';
 import { titleOf } from '../picture/track';
 import type { Alert } from '../server/shapes';
 
@@ -10,19 +10,29 @@ export function kindText({ on, emergency, priority }: Alert): string {
 }
 
 /** Whom it is about, as far as is known. */
-export function subjectText({ track, identity = '', name = '', sensor, count }: Alert): string {
-  if (count !== undefined) return `${countOf(count, 'more call')}${sensor ? ` from ${sensor}` : ''}`;
+export function subjectText(alert: Alert): string {
+  const { on, sensor = '', zone, other_track: id, other_identity: identity = '', other_name: name = '' } = alert;
+  if (on === 'sensor') return `${sensor} is silent`;
+  return [craftText(alert), id && `and ${titleOf({ id, identity, name })}`, zone && `in ${zone}`]
+    .filter(Boolean)
+    .join(' ');
+}
+
+function craftText({ on, track, identity = '', name = '', sensor, count }: Alert): string {
+  if (count !== undefined)
+    return `${countOf(count, on === 'distress' ? 'more call' : 'track')}${sensor ? ` from ${sensor}` : ''}`;
   if (track === undefined && identity === '' && name === '') return sensor ? `heard by ${sensor}` : 'unknown caller';
   const title = titleOf({ id: track ?? '', identity, name });
   return name && identity ? `${title} (${titleOf({ id: '', identity, name: '' })})` : title;
 }
 
 /** What an officer must know before acting on it. */
-export function statesOf({ on, active, lost, stale, doubt }: Alert): string[] {
+export function statesOf({ on, active, lost, stale, doubt, shelved }: Alert): string[] {
   const ended = on === 'distress' ? 'cancelled' : 'no longer active';
   return [
     lost ? 'track lost' : !active && ended,
     active && stale && 'no longer heard',
+    shelved && `shelved by ${shelved.by} until ${clockText(shelved.until)}`,
     doubt && `in doubt: ${doubt}`,
   ].filter((state) => typeof state === 'string');
 }

@@ -1,8 +1,10 @@
-import { signal } from '@preact/signals';
+import { computed, signal } from '@preact/signals';
 import { useLayoutEffect, useRef } from 'preact/hooks';
+import { sectorsOf, TO_SUPERVISORS_MS } from '../alerts/routing';
 import { clockText, countOf, countText, dateText, durationText, positionText } from '../geo/units';
 import type { Alert } from '../server/shapes';
 import { act, alerts, unacknowledged, unheard, unsavedOf } from '../state/alerts';
+import { calling, secondMs, sectors } from '../state/sectors';
 import { onChangeOfOfficer } from '../state/session';
 import { silence, SILENCE_MS, soundIsBlocked, sounding } from '../state/sound';
 import { change, following, goTo, select } from '../state/store';
@@ -32,10 +34,27 @@ function show({ track = '', lat, lon }: Alert): void {
   if (track === '' && lat !== undefined && lon !== undefined) goTo({ lat, lon });
 }
 
+/** This officer's come first. */
+const listed = computed(() => [...new Set([...calling.value, ...alerts.value])].slice(0, MOST_ROWS));
+
+function Whose({ alert }: { alert: Alert }) {
+  if (sectors.value.length === 0) return null;
+  const own = sectorsOf(alert, sectors.value).map(({ name, held }) => `${name}: ${held?.by ?? 'nobody'}`);
+  const isOverdue = !alert.acknowledged && !alert.shelved && secondMs.value - alert.raised >= TO_SUPERVISORS_MS;
+  return (
+    <>
+      <mark>
+        <bdi>{own.join(', ') || 'no sector'}</bdi>
+      </mark>{' '}
+      {isOverdue && <mark>unanswered</mark>}
+    </>
+  );
+}
+
 function Row({ alert, index }: { alert: Alert; index: number }) {
   const { acknowledged, priority, track, lat, lon, notes } = alert;
   const row = useRef<HTMLLIElement>(null);
-  const isFirstInLine = !acknowledged && priority === unacknowledged.peek()[0]?.priority;
+  const isFirstInLine = priority === calling.peek()[0]?.priority && calling.peek().includes(alert);
   useLayoutEffect(() => {
     const before = row.current?.parentElement?.scrollTop;
     if (isFirstInLine) row.current?.scrollIntoView({ block: 'nearest' });
@@ -54,13 +73,18 @@ function Row({ alert, index }: { alert: Alert; index: number }) {
   const note = notes.at(-1);
   const place = lat !== undefined && lon !== undefined && positionText([lon, lat]);
   return (
-    <li ref={row} role={acknowledged ? undefined : 'alert'} data-priority={priority} data-active={alert.active}>
+    <li
+      ref={row}
+      role={(acknowledged ?? alert.shelved) ? undefined : 'alert'}
+      data-priority={priority}
+      data-active={alert.active}
+    >
       <p>
         <strong>{kindText(alert)}</strong> <bdi>{subjectText(alert)}</bdi>{' '}
         {statesOf(alert).map((state) => (
           <mark>{state}</mark>
         ))}{' '}
-        {track === undefined && !place && <mark>position unknown</mark>}{' '}
+        {track === undefined && !place && <mark>position unknown</mark>} <Whose alert={alert} />{' '}
         {alert.text && (
           <q>
             <bdi>{alert.text}</bdi>
@@ -104,6 +128,7 @@ function Count() {
     >
       <p class="alarm-count">
         {countOf(open, 'alert')}, {waiting.length > 0 ? `${countText(waiting.length)} not` : 'all'} acknowledged
+        {waiting.length === 0 && alerts.value.some(({ acknowledged }) => !acknowledged) && ' or shelved'}
         {open > MOST_ROWS && `. The first ${MOST_ROWS} are listed.`}
       </p>
       {waiting.length > 0 && (
@@ -131,7 +156,7 @@ export function Alerts() {
       )}
       <Count />
       <SteadyList class="alarms" label="Alerts">
-        {alerts.value.slice(0, MOST_ROWS).map((alert, index) => (
+        {listed.value.map((alert, index) => (
           <Row key={alert.alert} alert={alert} index={index} />
         ))}
       </SteadyList>

@@ -3,8 +3,9 @@ import { useEffect, useRef } from 'preact/hooks';
 import { mountMap } from '../map/mount';
 import { loaded } from '../state/playback';
 import { token } from '../state/session';
-import { following, page, ruler, selectedId, settings } from '../state/store';
+import { following, page, ruler, selectedId, settings, sketch } from '../state/store';
 import { Alerts } from './alerts';
+import { Areas, SketchBar } from './areas';
 import { Contained } from './contained';
 import { CorrectionBar } from './corrections';
 import { Details } from './details';
@@ -62,6 +63,9 @@ export function App() {
           )}
         </div>
       </main>
+      <Contained name="The list of sectors and zones">
+        <Areas />
+      </Contained>
       <Contained name="The help">
         <Help />
       </Contained>
@@ -83,7 +87,7 @@ function MapView() {
   }, []);
   if (failure.value) throw failure.value;
   return (
-    <div class="chart" data-measuring={ruler.value !== undefined} data-following={following.value}>
+    <div class="chart" data-measuring={(ruler.value ?? sketch.value) !== undefined} data-following={following.value}>
       <div class="map" ref={map} />
       <div class="tags" ref={tags} />
       <div class="crosshair" />
@@ -94,8 +98,11 @@ function MapView() {
       ) : (
         <PastWarning />
       )}
+      {sketch.value && <SketchBar drawn={sketch.value} />}
       {ruler.value && (
-        <p class="hint">Range and bearing: click two points, or move the map and press Enter at each. Esc ends it.</p>
+        <p class="hint">
+          Range and bearing: click two points or tracks, or move the map and press Enter at each. Esc ends it.
+        </p>
       )}
     </div>
   );

@@ -1,4 +1,4 @@
-import { computed, useSignal } from '@preact/signals';
+import { useSignal } from '@preact/signals';
 import { useLayoutEffect, useRef } from 'preact/hooks';
 import { rangeAndBearing } from '../geo/range';
 import { durationText, rangeText } from '../geo/units';
@@ -22,10 +22,9 @@ import {
 import { caller } from '../state/remote';
 import { status } from '../state/store';
 import { parseIdentity } from './identity';
+import { supervises } from './editing';
 import { Modal } from './modal';
 import { SteadyList } from './steady-list';
-
-const mayCorrect = computed(() => ['supervisor', 'admin'].includes(caller.value.reply?.role ?? ''));
 
 interface Question {
   track: Track;
@@ -35,7 +34,7 @@ interface Question {
 /** For a supervisor. A correction changes every officer's picture, so each is asked about first. */
 export function Corrections({ track }: { track: Track }) {
   const asking = useSignal<'identify' | 'end' | Track>();
-  if (!mayCorrect.value) return null;
+  if (!supervises.value) return null;
   const close = () => (asking.value = merging.value = undefined);
   const other = merging.value;
   // The other has moved since it was picked, and may be off the screen.
@@ -182,7 +181,7 @@ function Corrected({ done }: { done: Undoable }) {
 
 /** It outlasts the selection, since the track that was corrected is gone. The last outcome stays in sight below the rows. */
 export function CorrectionBar() {
-  if (!mayCorrect.value) return null;
+  if (!supervises.value) return null;
   const own = undoable.value.filter(({ by, untilMs }) => by === caller.value.reply?.id && untilMs > status.value.nowMs);
   return (
     <div class="corrected">

@@ -1,5 +1,5 @@
 import { merging } from '../state/corrections';
-import { change, changeFilter, following, helpOpen, ruler, select, settings } from '../state/store';
+import { change, changeFilter, following, helpOpen, ruler, select, settings, sketch } from '../state/store';
 
 const focus = (selector: string) => document.querySelector<HTMLElement>(selector)?.focus();
 export const focusMap = () => focus('.maplibregl-canvas');
@@ -18,6 +18,7 @@ function enterList(): void {
 
 function escape(): void {
   if (ruler.peek()) ruler.value = undefined;
+  else if (sketch.peek()) sketch.value = undefined;
   else if (merging.peek()) merging.value = undefined;
   else if (document.activeElement?.matches('body, canvas, .details *')) select('');
   focusMap();
@@ -39,7 +40,7 @@ export const SHORTCUTS: Record<string, [does: string, run: () => void]> = {
   '2': ['Playback', () => change({ page: 'playback' })],
   '3': ['Health', () => change({ page: 'health' })],
   '?': ['This help', () => (helpOpen.value = true)],
-  Escape: ['End measuring or merging, clear the selection, or leave a field', escape],
+  Escape: ['End measuring, drawing or merging, clear the selection, or leave a field', escape],
 };
 
 export function onKey(event: KeyboardEvent): void {

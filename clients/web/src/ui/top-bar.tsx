@@ -6,6 +6,7 @@ import { cluster } from '../state/remote';
 import { signOut } from '../state/session';
 import { PAGES } from '../state/settings';
 import { change, helpOpen, page, paletteName, ruler, settings, status } from '../state/store';
+import { areasOpen } from './areas';
 import { togglePalette, toggleRuler } from './keys';
 import { Search } from './search';
 import { trustOf } from './trust';
@@ -37,6 +38,7 @@ export function TopBar() {
       <button aria-pressed={ruler.value !== undefined} onClick={toggleRuler}>
         Range
       </button>
+      <button onClick={() => (areasOpen.value = true)}>Areas</button>
       <ShareLink />
       <button onClick={togglePalette}>{paletteName.value === 'day' ? 'Night' : 'Day'}</button>
       <button class="keys" onClick={() => (helpOpen.value = true)}>

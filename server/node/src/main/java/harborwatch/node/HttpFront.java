@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
@@ -142,6 +143,7 @@ final class HttpFront implements AutoCloseable {
                 new AlertEndpoints(data.alerts(), desk, data.names(), clock),
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),
+                new SectorEndpoints(cluster.controller(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),
                 new CallEndpoint(desk, ledger::isMuted, clock),
                 new NameEndpoints(data.names(), tokens),

@@ -1,5 +1,6 @@
 package harborwatch.api.history;
 
+import harborwatch.api.alerts.SectorEndpoints;
 import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
@@ -41,7 +42,7 @@ public final class BackupEndpoints implements Endpoints {
     private static final String ALERTS = "alerts";
     /** The tables of the registry that are worth keeping, and the shards' alerts. */
     private static final List<String> TABLES =
-            List.of("names", "sensors", "muted-sensors", TOKENS, ALERTS, Tables.ORDERS);
+            List.of("names", "sensors", "muted-sensors", SectorEndpoints.TABLE, TOKENS, ALERTS, Tables.ORDERS);
 
     private static final String TABLE_PREFIX = BackupItem.TABLE + "-";
 

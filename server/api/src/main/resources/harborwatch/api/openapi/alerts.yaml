@@ -135,6 +135,49 @@ paths:
       responses:
         '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Webhooks'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/sectors:
+    get:
+      operationId: listSectors
+      summary: The sectors, and who holds each
+      responses:
+        '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Sectors'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/sectors/{name}:
+    post:
+      operationId: drawSector
+      summary: Makes a sector, or gives it another shape
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [corners], additionalProperties: false, properties: {corners: {$ref: '#/components/schemas/Corners'}}}
+      responses:
+        '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Sectors'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteSector
+      summary: Removes a sector
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Sectors'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/sectors/{name}/holder:
+    post:
+      operationId: holdSector
+      summary: Takes a sector, also from another officer, or leaves it
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [action], additionalProperties: false, properties: {action: {type: string, enum: [take, leave]}}}
+      responses:
+        '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Sectors'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/emergencies:
     get:
       operationId: listEmergencies
@@ -232,6 +275,20 @@ components:
         closed_by: {$ref: '#/components/schemas/AlertEntry'}
         into: {type: string, description: The alert that it was merged into.}
         shard: {type: integer, description: The one that published this version.}
+    Corners: {type: array, description: Longitude and latitude., minItems: 3, maxItems: 100, items: {type: array, items: {type: number}}}
+    Sectors:
+      type: object
+      required: [sectors]
+      properties:
+        sectors:
+          type: array
+          items:
+            type: object
+            required: [name, corners]
+            properties:
+              name: {type: string}
+              corners: {$ref: '#/components/schemas/Corners'}
+              held: {type: object, properties: {token: {type: string, description: Its id.}, by: {type: string}, time: {type: integer, format: int64}}}
     Webhooks:
       type: object
       required: [webhooks]

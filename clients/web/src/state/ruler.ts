@@ -1,0 +1,44 @@
+/** An end of the ruler that was put on a track goes with it. */
+import { computed, effect, signal } from '@preact/signals';
+import type { LonLat } from '../geo/mercator';
+import { closestApproach, placeAt, rangeAndBearing, type Course } from '../geo/range';
+import { bearingText, durationText, rangeText } from '../geo/units';
+import { speedMps, UNDER_WAY_MPS, type Track } from '../picture/track';
+import { engine } from './engine';
+import { camera, page, playheadMs, pointer, ruler, scene, status } from './store';
+
+/** As long as symbols move without a report. */
+const RECKONED_MS = 30_000;
+
+const followed = signal<Track[]>([]);
+effect(() => {
+  const ids = ruler.value?.flatMap(({ id }) => id ?? []) ?? [];
+  if (ids.length > 0 && scene.value) void engine.describe(ids).then((tracks) => (followed.value = tracks));
+});
+
+function approachText(one: Course, other: Course, nowMs: number): string {
+  const closest = closestApproach(one, other, nowMs);
+  return closest ? `CPA ${rangeText(closest.rangeM)} in ${durationText(closest.inMs)}` : 'not closing';
+}
+
+export const measurement = computed((): { ends: LonLat[]; text: string } => {
+  const marks = ruler.value ?? [];
+  if (marks.length === 0) return { ends: [], text: '' };
+  const nowMs = page.value === 'playback' ? playheadMs.value : status.value.nowMs;
+  const tracks = marks.map(({ id }) =>
+    followed.value.find(
+      (each) => each.id === id && (nowMs - each.timeMs < RECKONED_MS || speedMps(each) < UNDER_WAY_MPS),
+    ),
+  );
+  const courseOf = (end: number): Course => {
+    const [lon = 0, lat = 0] = marks[end]?.place ?? pointer.value ?? [camera.value?.lon, camera.value?.lat];
+    return tracks[end] ?? { timeMs: nowMs, lon, lat, eastMps: 0, northMps: 0 };
+  };
+  const [one, other] = [courseOf(0), courseOf(1)];
+  const [from, to] = [placeAt(one, nowMs), placeAt(other, nowMs)];
+  if (marks.some(({ id }, end) => id && !tracks[end]))
+    return { ends: [from, to], text: 'A track is out of view or silent' };
+  const { rangeM, bearingDeg } = rangeAndBearing(from, to);
+  const approach = tracks.some(Boolean) ? `  ${approachText(one, other, nowMs)}` : '';
+  return { ends: [from, to], text: `${rangeText(rangeM)}  ${bearingText(bearingDeg)}${approach}` };
+});

@@ -1,0 +1,135 @@
+/** Sectors and zones: their lists, and how a new one is drawn. */
+import { signal } from '@preact/signals';
+import { sectorsOf } from '../alerts/routing';
+import { lonNear, type LonLat } from '../geo/mercator';
+import { clockText, countOf } from '../geo/units';
+import type { Sector } from '../server/shapes';
+import { alerts } from '../state/alerts';
+import { tellAny } from '../state/ask';
+import { caller } from '../state/remote';
+import { sectors } from '../state/sectors';
+import { onChangeOfOfficer } from '../state/session';
+import { ruler, sketch } from '../state/store';
+import { importZones, MOST_ZONES_SHOWN, zones, type Zone } from '../state/zones';
+import { supervises, useEdits } from './editing';
+import { focusMap } from './keys';
+import { Modal } from './modal';
+import { ZoneForm } from './zone-form';
+
+export const areasOpen = signal(false);
+const edited = signal<Zone>();
+onChangeOfOfficer(() => ([areasOpen.value, edited.value, sketch.value] = [false, undefined, undefined]));
+
+const pathOf = (sector: string) => `/v1/sectors/${encodeURIComponent(sector)}`;
+
+function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<void>) => void }) {
+  const { name, held } = sector;
+  const isOwn = held !== undefined && held.token === caller.value.reply?.id;
+  const open = alerts.value.filter((alert) => sectorsOf(alert, [sector]).length > 0).length;
+  return (
+    <li>
+      <p>
+        <bdi>{name}</bdi>
+        <small class="quiet">
+          <bdi>{held ? `${held.by} since ${clockText(held.time)}` : 'Nobody'}</bdi>, {countOf(open, 'open alert')}
+        </small>
+      </p>
+      <button onClick={() => edit(tellAny('POST', `${pathOf(name)}/holder`, { action: isOwn ? 'leave' : 'take' }))}>
+        {isOwn ? 'Leave' : held ? 'Relieve' : 'Take'}
+      </button>
+      {supervises.value && (
+        <button onClick={() => confirm(`Delete ${name}?`) && edit(tellAny('DELETE', pathOf(name)))}>Delete</button>
+      )}
+    </li>
+  );
+}
+
+function Lists() {
+  const { edit, outcome } = useEdits();
+  const close = () => (areasOpen.value = false);
+  const draw = () => {
+    [areasOpen.value, sketch.value, ruler.value] = [false, [], undefined];
+    requestAnimationFrame(focusMap);
+  };
+  return (
+    <Modal title="Sectors and zones" onClose={close}>
+      <div class="areas">
+        <h3>Sectors</h3>
+        {sectors.value.length === 0 && <p class="quiet">There are none, so every alert sounds on every screen.</p>}
+        <ul>
+          {sectors.value.map((sector) => (
+            <SectorRow key={sector.name} sector={sector} edit={edit} />
+          ))}
+        </ul>
+        <h3>Zones in view</h3>
+        {zones.value.length >= MOST_ZONES_SHOWN && <p class="problem">There are more. Zoom in to see them.</p>}
+        <ul>
+          {zones.value.map((zone) => (
+            <li key={zone.id}>
+              <p>
+                <bdi>{zone.properties.name ?? zone.id}</bdi>
+                <small class="quiet">
+                  {zone.properties.rules?.length ? zone.properties.rules.map(({ on }) => on).join(', ') : 'no rules'}
+                </small>
+              </p>
+              {supervises.value && <button onClick={() => (edited.value = zone)}>Edit</button>}
+            </li>
+          ))}
+        </ul>
+        {supervises.value && (
+          <label>
+            Import GeoJSON{' '}
+            <input
+              type="file"
+              accept=".geojson,.json"
+              onChange={({ currentTarget: { files } }) => files?.[0] && edit(importZones(files[0]))}
+            />
+          </label>
+        )}
+        {outcome}
+        <p>
+          <button onClick={close}>Close</button>{' '}
+          {supervises.value && (
+            <button class="primary" onClick={draw}>
+              Draw one
+            </button>
+          )}
+        </p>
+      </div>
+    </Modal>
+  );
+}
+
+export function SketchBar({ drawn }: { drawn: LonLat[] }) {
+  const { edit, outcome } = useEdits();
+  const corners = drawn.map(([lon, lat]): LonLat => [Number(lonNear(lon, 0).toFixed(6)), Number(lat.toFixed(6))]);
+  const [first] = corners;
+  const end = () => (sketch.value = undefined);
+  const asZone = (label: string, geometry: Zone['geometry']) => (
+    <button onClick={() => ([edited.value, sketch.value] = [{ id: '', geometry, properties: {} }, undefined])}>
+      {label}
+    </button>
+  );
+  const asSector = () => {
+    const name = prompt('Name of the sector')?.trim();
+    if (name && (sectors.peek().every((each) => each.name !== name) || confirm(`Give ${name} this shape?`)))
+      edit(tellAny('POST', pathOf(name), { corners }), end);
+  };
+  return (
+    <div class="hint">
+      <p>Click each corner, or move the map and press Enter there. Then say what it is.</p>
+      <button onClick={end}>Cancel</button>{' '}
+      {first && <button onClick={() => (sketch.value = drawn.slice(0, -1))}>Undo</button>}{' '}
+      {first && corners.length === 1 && asZone('Circle', { type: 'Point', coordinates: first })}
+      {corners.length > 1 && asZone('Line or corridor', { type: 'LineString', coordinates: corners })}{' '}
+      {first && corners.length > 2 && asZone('Zone', { type: 'Polygon', coordinates: [[...corners, first]] })}{' '}
+      {corners.length > 2 && <button onClick={asSector}>Sector</button>}
+      {outcome}
+    </div>
+  );
+}
+
+export function Areas() {
+  if (edited.value) return <ZoneForm zone={edited.value} onClose={() => (edited.value = undefined)} />;
+  return areasOpen.value && <Lists />;
+}

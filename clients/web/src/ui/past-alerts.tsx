@@ -1,0 +1,53 @@
+import { clockText } from '../geo/units';
+import { poll } from '../server/polling';
+import type { AlertList } from '../server/shapes';
+import { downloadAlerts } from '../state/exports';
+import { period } from '../state/playback';
+import { goTo, page, playheadMs, select } from '../state/store';
+import { kindText, subjectText } from './alert-words';
+
+const MOST_LISTED = 200;
+
+const past = poll<AlertList>(() => {
+  const chosen = page.value === 'playback' && period.value;
+  return chosen ? `/v1/alerts?from=${Math.floor(chosen.fromMs)}&to=${Math.floor(chosen.toMs)}` : false;
+});
+
+/** The whole coast's alerts that were open in the period. Choosing one goes to when and where it was raised. */
+export function PastAlerts({ fromMs, toMs }: { fromMs: number; toMs: number }) {
+  const { reply, problem } = past.value;
+  const alerts = reply?.alerts.toSorted((one, other) => one.raised - other.raised) ?? [];
+  const show = (id: string) => {
+    const { raised = fromMs, lon, lat, track = '' } = alerts.find(({ alert }) => alert === id) ?? {};
+    playheadMs.value = Math.max(fromMs, raised);
+    select(track);
+    if (lon !== undefined && lat !== undefined) goTo({ lon, lat });
+  };
+  return (
+    <>
+      {Boolean(problem ?? reply?.missing_shards?.length) && (
+        <p class="problem">Some alerts of this period may be missing.</p>
+      )}
+      {reply && alerts.length > 0 && (
+        <>
+          <select
+            class="past-alerts"
+            aria-label="Alerts of this period"
+            value=""
+            onChange={(event) => show(event.currentTarget.value)}
+          >
+            <option value="">Alerts: {alerts.length}</option>
+            {alerts.slice(0, MOST_LISTED).map((alert) => (
+              <option value={alert.alert}>
+                {clockText(alert.raised)} {kindText(alert)}: {subjectText(alert)}
+                {alert.acknowledged &&
+                  `, acknowledged by ${alert.acknowledged.by} at ${clockText(alert.acknowledged.time)}`}
+              </option>
+            ))}
+          </select>
+          <button onClick={() => void downloadAlerts(reply, fromMs, toMs)}>Export alerts</button>
+        </>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,150 @@
+import { useSignal } from '@preact/signals';
+import { PRIORITIES } from '../alerts/list';
+import { KNOT_MPS } from '../geo/units';
+import { deleteZone, newZoneId, saveZone, type Rule, type Zone } from '../state/zones';
+import { useEdits } from './editing';
+import { Modal } from './modal';
+
+/** Each with its label, and its unit in the interface's. */
+const LIMITS = {
+  after_s: ['For at least, s', 1],
+  under_mps: ['Slower than, kn', KNOT_MPS],
+  over_mps: ['Faster than, kn', KNOT_MPS],
+  swing_m: ['Swing, m', 1],
+  cpa_m: ['Passing within, m', 1],
+  tcpa_s: ['In the next, s', 1],
+} as const;
+
+const RULES: Record<string, [words: string, ...limits: (keyof typeof LIMITS)[]]> = {
+  enter: ['enters', 'after_s'],
+  exit: ['leaves'],
+  cross: ['crosses the line'],
+  dwell: ['stays inside', 'after_s', 'under_mps', 'over_mps'],
+  drag: ['drags its anchor', 'swing_m'],
+  collision: ['may collide', 'cpa_m', 'tcpa_s'],
+  dark: ['goes dark', 'after_s'],
+  spoof: ['gives a false position'],
+};
+
+function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule) => void }) {
+  const [words = rule.on, ...limits] = RULES[rule.on] ?? [];
+  const listOf = (key: string) => (rule[key] as string[] | undefined)?.join(' ') ?? '';
+  const setList = (key: string, text: string) => onChange({ ...rule, [key]: text.match(/[^\s,]+/g) ?? undefined });
+  return (
+    <fieldset>
+      <legend>When a track {words}</legend>
+      {limits.map((key) => (
+        <label>
+          {LIMITS[key][0]}
+          <input
+            type="number"
+            min={0}
+            step="any"
+            value={rule[key] === undefined ? '' : Number((Number(rule[key]) / LIMITS[key][1]).toFixed(2))}
+            onChange={({ currentTarget: { value } }) =>
+              onChange({ ...rule, [key]: value === '' ? undefined : Number(value) * LIMITS[key][1] })
+            }
+          />
+        </label>
+      ))}
+      <label>
+        Kind
+        <select value={listOf('kinds')} onChange={(event) => setList('kinds', event.currentTarget.value)}>
+          {[...new Set(['', 'vessel', 'aircraft', 'drone', listOf('kinds')])].map((kind) => (
+            <option value={kind}>{kind || 'any'}</option>
+          ))}
+        </select>
+      </label>
+      <label>
+        Priority
+        <select
+          value={(rule.priority as string | undefined) ?? ''}
+          onChange={(event) => onChange({ ...rule, priority: event.currentTarget.value || undefined })}
+        >
+          {['', ...PRIORITIES].map((priority) => (
+            <option value={priority}>{priority || 'usual'}</option>
+          ))}
+        </select>
+      </label>
+      <label>
+        Except
+        <input
+          placeholder="mmsi:240000123"
+          value={listOf('except')}
+          onChange={(event) => setList('except', event.currentTarget.value)}
+        />
+      </label>
+      <button type="button" onClick={() => onChange()}>
+        Remove the rule
+      </button>
+    </fieldset>
+  );
+}
+
+/** A zone that is not saved yet has no id. What the form has no field for, such as a schedule, stays as it is. */
+export function ZoneForm({ zone, onClose }: { zone: Zone; onClose: () => void }) {
+  const { edit, outcome } = useEdits();
+  const properties = useSignal(zone.properties);
+  const { name = '', radius_m, rules = [] } = properties.value;
+  const change = (changes: Zone['properties']) => (properties.value = { ...properties.peek(), ...changes });
+  const id = useSignal(zone.id);
+  const submit = (event: Event) => {
+    event.preventDefault();
+    id.value ||= newZoneId(name);
+    edit(saveZone({ ...zone, id: id.value, properties: properties.value }), onClose);
+  };
+  return (
+    <Modal title="Zone" onClose={onClose}>
+      <form class="question" onSubmit={submit}>
+        <label>
+          Name
+          <input required value={name} onInput={(event) => change({ name: event.currentTarget.value })} />
+        </label>
+        {!zone.geometry.type.endsWith('Polygon') && (
+          <label>
+            Radius, m
+            <input
+              type="number"
+              min={1}
+              required={zone.geometry.type === 'Point'}
+              value={radius_m}
+              onInput={(event) => change({ radius_m: event.currentTarget.valueAsNumber || undefined })}
+            />
+          </label>
+        )}
+        {rules.map((rule) => (
+          <RuleFields
+            rule={rule}
+            onChange={(changed) => change({ rules: rules.flatMap((each) => (each === rule ? (changed ?? []) : each)) })}
+          />
+        ))}
+        <select
+          aria-label="Add a rule"
+          value=""
+          onChange={(event) => change({ rules: [...rules, { on: event.currentTarget.value }] })}
+        >
+          <option value="">Raise an alert when a track…</option>
+          {Object.entries(RULES).map(([on, [words]]) => (
+            <option value={on}>{words}</option>
+          ))}
+        </select>
+        {outcome}
+        <p>
+          <button type="button" onClick={onClose}>
+            Cancel
+          </button>{' '}
+          <button class="primary">Save</button>{' '}
+          {zone.id && (
+            <button
+              type="button"
+              class="danger"
+              onClick={() => confirm(`Delete ${name}?`) && edit(deleteZone(zone), onClose)}
+            >
+              Delete
+            </button>
+          )}
+        </p>
+      </form>
+    </Modal>
+  );
+}

@@ -1,0 +1,134 @@
+/** Sectors, zones, shelving and the ruler, on three nodes. */
+import type { Page } from 'playwright-core';
+import { expect, test } from 'vitest';
+import { acknowledge, listenTo, rowOf, sounds, wordsOf } from '../rig/alerts';
+import { click, Desk, exported, LAPTOP, soon, textOf } from '../rig/desk';
+
+const desk = new Desk(3);
+
+async function open(name: string, role: string, node: number, view: string): Promise<Page> {
+  const page = await desk.open(
+    view,
+    await listenTo(await desk.profile(LAPTOP)),
+    node,
+    await desk.cluster.issue(name, role),
+  );
+  await page.keyboard.press('m');
+  return page;
+}
+
+/** From the middle of the chart. */
+async function clickChart(page: Page, rightPx: number, downPx: number): Promise<void> {
+  const { x = 0, y = 0, width = 0, height = 0 } = (await page.locator('.map').boundingBox()) ?? {};
+  await page.mouse.click(x + width / 2 + rightPx, y + height / 2 + downPx);
+}
+
+async function drawAroundTheMiddle(page: Page, as: string): Promise<void> {
+  await click(page, 'Areas');
+  await click(page, 'Draw one');
+  for (const [x, y] of [
+    [-120, 90],
+    [120, 90],
+    [0, -120],
+  ] as const)
+    await clickChart(page, x, y);
+  await click(page, as);
+}
+
+test('the ruler sticks to two ships, and gives their closest approach', async () => {
+  const page = await open('measurer', 'officer', 1, 'at=0,10,13');
+  const startMs = Date.now();
+  const closing = {
+    identity: 'mmsi:240000602',
+    lat: 0.002,
+    speed_mps: 2,
+    course_deg: 270,
+    get lon() {
+      return 10.02 - (2 * (Date.now() - startMs)) / 111_195_000;
+    },
+  };
+  await desk.keepReporting({ identity: 'mmsi:240000601', lat: 0, lon: 10 }, closing);
+  await soon(textOf(page, '.tracks tbody')).toMatch(/601[^]*602|602[^]*601/);
+  await click(page, 'Range');
+  const pxPerDegree = (512 * 2 ** 13) / 360;
+  await clickChart(page, 0, 0);
+  await clickChart(page, (closing.lon - 10) * pxPerDegree, -0.002 * pxPerDegree);
+
+  await soon(textOf(page, '.reading')).toMatch(/CPA (0\.12 NM|22\d m) in 1\d min/i);
+});
+
+test('an alert sounds for whoever holds its sector, until it is shelved, and is then in playback', async () => {
+  const view = 'at=39,23,12';
+  const [chief, first, relief] = [
+    await open('chief', 'supervisor', 1, view),
+    await open('first', 'officer', 2, view),
+    await open('relief', 'officer', 3, view),
+  ];
+  const hearing = () => Promise.all([chief, first, relief].map((page) => sounds(page)()));
+  chief.once('dialog', (dialog) => void dialog.accept('Βόρειος 1'));
+  await drawAroundTheMiddle(chief, 'Sector');
+  const call = { sensor: 'dsc', identity: 'mmsi:240000603', emergency: 'mentioned', text: 'FIRE', lat: 39, lon: 23 };
+  await desk.cluster.post('/v1/calls', JSON.stringify({ calls: [call] }));
+  await soon(wordsOf(relief, 240_000_603)).toContain('Βόρειος 1: nobody');
+  await soon(hearing).toEqual([true, false, false]);
+
+  for (const name of ['Areas', 'Take', 'Close']) await click(first, name);
+  await soon(hearing).toEqual([false, true, false]);
+  await click(relief, 'Areas');
+  await soon(textOf(relief, '.areas')).toMatch(/first since .*, 1 open alert/);
+  for (const name of ['Relieve', 'Close']) await click(relief, name);
+  await soon(async () => (await hearing()).slice(1)).toEqual([false, true]);
+
+  await rowOf(relief, 240_000_603).getByRole('button', { name: 'Note' }).click();
+  await click(relief, 'Shelve for 15 min');
+  await soon(wordsOf(first, 240_000_603)).toContain('shelved by relief');
+  await soon(hearing).toEqual([false, false, false]);
+  await click(first, 'playback');
+  await soon(textOf(first, '.past-alerts')).toContain('240000603');
+  expect(await exported(first, 'Export alerts')).toContain('"text":"FIRE"');
+});
+
+test('a zone that is drawn, and one that is imported, raise alerts after the death of their node', async () => {
+  const page = await open('planner', 'supervisor', 3, 'at=41,20,12');
+  await drawAroundTheMiddle(page, 'Zone');
+  await page.getByLabel('Name', { exact: true }).fill('Range <b>');
+  await page.getByLabel('Add a rule').selectOption('enter');
+  await click(page, 'Save');
+  await click(page, 'Areas');
+  const properties = { name: 'Cable', radius_m: 300, rules: [{ on: 'dwell', after_s: 2 }] };
+  const cable = {
+    type: 'Feature',
+    id: 'cable',
+    geometry: {
+      type: 'LineString',
+      coordinates: [
+        [20.04, 40.99],
+        [20.04, 41.01],
+      ],
+    },
+    properties,
+  };
+  const upload = (...features: object[]) =>
+    page
+      .getByLabel('Import GeoJSON')
+      .setInputFiles({
+        name: 'zones.geojson',
+        mimeType: 'application/geo+json',
+        buffer: Buffer.from(`\ufeff${JSON.stringify({ features })}`),
+      });
+  await upload(cable, { ...cable, id: 'wreck', properties: { rules: [{ on: 'sink' }] } });
+  await soon(textOf(page, '.areas .problem')).toContain('wreck');
+  await upload(cable);
+  await soon(textOf(page, '.areas')).toMatch(/Cable[^]*Range <b>/);
+  await click(page, 'Close');
+
+  desk.cluster.signal(3, 'SIGKILL');
+  desk.keepTrying(
+    { identity: 'mmsi:240000604', lat: 41, lon: 20 },
+    { identity: 'mmsi:240000605', lat: 41, lon: 20.04 },
+  );
+
+  await soon(wordsOf(page, 240_000_604)).toMatch(/ENTER .* in range-b/);
+  await soon(wordsOf(page, 240_000_605)).toMatch(/DWELL .* in cable/);
+  await acknowledge(page, 240_000_604);
+});

@@ -1,0 +1,120 @@
+package harborwatch.api.alerts;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Grant;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.control.registry.Registry;
+import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/** The parts of the coast that officers hold. Consoles sound an alert for the holder of its sector. */
+public record SectorEndpoints(Registry registry, InstantSource clock) implements Endpoints {
+    /** By name, the corners as JSON. */
+    public static final String TABLE = "sectors";
+
+    private static final Logger LOG = LoggerFactory.getLogger(SectorEndpoints.class);
+    private static final String HOLDERS = "sector-holders";
+    private static final int MOST = 500;
+    private static final int MOST_CORNERS = 100;
+
+    private record Holder(String token, String by, long time) {}
+
+    private record Sector(String name, JsonNode corners, @Nullable Holder held) {}
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/sectors", Access.READ, this::list);
+        routes.post("/v1/sectors/:name", Access.CORRECT, this::draw);
+        routes.delete("/v1/sectors/:name", Access.CORRECT, this::delete);
+        routes.post("/v1/sectors/:name/holder", Access.ACKNOWLEDGE, this::hold);
+    }
+
+    private void list(RoutingContext request) {
+        List<Sector> all = new TreeMap<>(registry.table(TABLE)).entrySet().stream()
+                .map(row -> new Sector(row.getKey(), Replies.JSON.readTree(row.getValue()), holderIn(registry.table(HOLDERS).get(row.getKey()))))
+                .toList();
+        Replies.json(request, Map.of("sectors", all));
+    }
+
+    private void draw(RoutingContext request) {
+        JsonNode corners = Params.order(request, "corners").path("corners");
+        if (!corners.isArray() || corners.size() < 3 || corners.size() > MOST_CORNERS || !corners.valueStream().allMatch(SectorEndpoints::isPlace)) {
+            throw new ApiException(400, "corners must be 3 to " + MOST_CORNERS + " pairs of longitude and latitude");
+        }
+        String name = nameIn(request);
+        if (registry.table(TABLE).size() >= MOST && !registry.table(TABLE).containsKey(name)) {
+            throw new ApiException(409, "there are " + MOST + " sectors already");
+        }
+        listAfter(request, "drawn", registry.update(TABLE, Map.of(name, corners.toString()), Set.of()));
+    }
+
+    private void delete(RoutingContext request) {
+        Set<String> name = Set.of(nameIn(request));
+        listAfter(request, "deleted", registry.update(TABLE, Map.of(), name).thenCompose(_ -> registry.update(HOLDERS, Map.of(), name)));
+    }
+
+    private void hold(RoutingContext request) {
+        String name = nameIn(request);
+        Grant caller = Routes.caller(request);
+        switch (Params.order(request, "action").path("action").stringValue("")) {
+            case "take" -> listAfter(request, "taken", registry.sync().thenCompose(_ -> take(name, caller)));
+            case "leave" -> listAfter(request, "left", registry.sync().thenCompose(_ -> leave(name, caller)));
+            default -> throw new ApiException(400, "action must be take or leave");
+        }
+    }
+
+    private CompletableFuture<Void> take(String name, Grant caller) {
+        if (!registry.table(TABLE).containsKey(name)) {
+            throw new ApiException(404, "no sector has that name");
+        }
+        var holder = new Holder(caller.id(), caller.name(), clock.millis());
+        return registry.update(HOLDERS, Map.of(name, Replies.JSON.writeValueAsString(holder)), Set.of());
+    }
+
+    /** One who has been relieved meanwhile must not take it from the relief. */
+    private CompletableFuture<Void> leave(String name, Grant caller) {
+        String row = registry.table(HOLDERS).get(name);
+        Holder holder = holderIn(row);
+        return holder == null || !holder.token.equals(caller.id())
+                ? CompletableFuture.allOf()
+                : registry.update(HOLDERS, Map.of(), Set.of(name), List.of(new Registry.Expected(HOLDERS, name, row)));
+    }
+
+    private void listAfter(RoutingContext request, String deed, CompletableFuture<Void> done) {
+        Replies.when(request, done, _ -> {
+            LOG.info("sector-{} token={} name=\"{}\"", deed, Routes.caller(request).id(), nameIn(request));
+            list(request);
+        });
+    }
+
+    private static @Nullable Holder holderIn(@Nullable String row) {
+        return row == null ? null : Replies.JSON.readValue(row, Holder.class);
+    }
+
+    private static boolean isPlace(JsonNode corner) {
+        return corner.size() == 2
+                && Math.abs(corner.path(0).doubleValue(Double.NaN)) <= 180
+                && Math.abs(corner.path(1).doubleValue(Double.NaN)) <= 90;
+    }
+
+    private static String nameIn(RoutingContext request) {
+        String name = request.pathParam("name");
+        if (!name.matches("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} _.'-]{0,63}")) {
+            throw new ApiException(400, "a sector's name has up to 64 letters, digits, spaces and hyphens");
+        }
+        return name;
+    }
+}
