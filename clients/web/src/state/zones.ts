@@ -2,7 +2,6 @@ import { computed } from '@preact/signals';
 import type { LineString, MultiPolygon, Point, Polygon } from 'geojson';
 import { bboxOf } from '../geo/mercator';
 import { poll } from '../server/polling';
-import { explain } from '../server/request';
 import { tellAny } from './ask';
 import { editCount } from './sectors';
 import { camera } from './store';

@@ -14,6 +14,7 @@ import { importZones, MOST_ZONES_SHOWN, zones, type Zone } from '../state/zones'
 import { supervises, useEdits } from './editing';
 import { focusMap } from './keys';
 import { Modal } from './modal';
+import { WatchLists } from './watch-lists';
 import { ZoneForm } from './zone-form';
 
 export const areasOpen = signal(false);
@@ -87,6 +88,7 @@ function Lists() {
           </label>
         )}
         {outcome}
+        <WatchLists />
         <p>
           <button onClick={close}>Close</button>{' '}
           {supervises.value && (

@@ -54,7 +54,7 @@ test('the ruler sticks to two ships, and gives their closest approach', async ()
   await clickChart(page, 0, 0);
   await clickChart(page, (closing.lon - 10) * pxPerDegree, -0.002 * pxPerDegree);
 
-  await soon(textOf(page, '.reading')).toMatch(/CPA (0\.12 NM|22\d m) in 1\d min/i);
+  await soon(textOf(page, '.reading')).toMatch(/CPA 0\.12 NM .* in 1\d min/);
 });
 
 test('an alert sounds for whoever holds its sector, until it is shelved, and is then in playback', async () => {
@@ -109,26 +109,31 @@ test('a zone that is drawn, and one that is imported, raise alerts after the dea
     properties,
   };
   const upload = (...features: object[]) =>
-    page
-      .getByLabel('Import GeoJSON')
-      .setInputFiles({
-        name: 'zones.geojson',
-        mimeType: 'application/geo+json',
-        buffer: Buffer.from(`\ufeff${JSON.stringify({ features })}`),
-      });
+    page.getByLabel('Import GeoJSON').setInputFiles({
+      name: 'zones.geojson',
+      mimeType: 'application/geo+json',
+      buffer: Buffer.from(`\ufeff${JSON.stringify({ features })}`),
+    });
   await upload(cable, { ...cable, id: 'wreck', properties: { rules: [{ on: 'sink' }] } });
   await soon(textOf(page, '.areas .problem')).toContain('wreck');
   await upload(cable);
   await soon(textOf(page, '.areas')).toMatch(/Cable[^]*Range <b>/);
+  await page.getByText('Watch lists').click();
+  await page.getByLabel('MMSI or identity').fill('240000606');
+  await page.getByLabel('Reason').fill('detained');
+  await click(page, 'Add');
+  await soon(textOf(page, '.areas')).toContain('mmsi:240000606');
   await click(page, 'Close');
 
   desk.cluster.signal(3, 'SIGKILL');
   desk.keepTrying(
     { identity: 'mmsi:240000604', lat: 41, lon: 20 },
     { identity: 'mmsi:240000605', lat: 41, lon: 20.04 },
+    { identity: 'mmsi:240000606', lat: 42, lon: 20 },
   );
 
   await soon(wordsOf(page, 240_000_604)).toMatch(/ENTER .* in range-b/);
   await soon(wordsOf(page, 240_000_605)).toMatch(/DWELL .* in cable/);
+  await soon(wordsOf(page, 240_000_606)).toMatch(/LISTED .*detained/);
   await acknowledge(page, 240_000_604);
 });

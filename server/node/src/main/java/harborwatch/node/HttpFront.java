@@ -1,6 +1,5 @@
 package harborwatch.node;
 
-import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
@@ -9,6 +8,7 @@ import harborwatch.api.alerts.AlertMetrics;
 import harborwatch.api.alerts.CallEndpoint;
 import harborwatch.api.alerts.EmergencyEndpoint;
 import harborwatch.api.alerts.ListedCalls;
+import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.alerts.WebhookEndpoints;
 import harborwatch.api.alerts.WebhookSender;
 import harborwatch.api.cluster.AdminEndpoints;

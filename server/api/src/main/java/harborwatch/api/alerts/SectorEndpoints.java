@@ -32,7 +32,8 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
 
     private record Holder(String token, String by, long time) {}
 
-    private record Sector(String name, JsonNode corners, @Nullable Holder held) {}
+    private record Sector(
+            String name, JsonNode corners, @Nullable Holder held) {}
 
     @Override
     public void addTo(Routes routes) {
@@ -43,15 +44,22 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
     }
 
     private void list(RoutingContext request) {
-        List<Sector> all = new TreeMap<>(registry.table(TABLE)).entrySet().stream()
-                .map(row -> new Sector(row.getKey(), Replies.JSON.readTree(row.getValue()), holderIn(registry.table(HOLDERS).get(row.getKey()))))
-                .toList();
+        List<Sector> all = new TreeMap<>(registry.table(TABLE))
+                .entrySet().stream()
+                        .map(row -> new Sector(
+                                row.getKey(),
+                                Replies.JSON.readTree(row.getValue()),
+                                holderIn(registry.table(HOLDERS).get(row.getKey()))))
+                        .toList();
         Replies.json(request, Map.of("sectors", all));
     }
 
     private void draw(RoutingContext request) {
         JsonNode corners = Params.order(request, "corners").path("corners");
-        if (!corners.isArray() || corners.size() < 3 || corners.size() > MOST_CORNERS || !corners.valueStream().allMatch(SectorEndpoints::isPlace)) {
+        if (!corners.isArray()
+                || corners.size() < 3
+                || corners.size() > MOST_CORNERS
+                || !corners.valueStream().allMatch(SectorEndpoints::isPlace)) {
             throw new ApiException(400, "corners must be 3 to " + MOST_CORNERS + " pairs of longitude and latitude");
         }
         String name = nameIn(request);
@@ -63,7 +71,10 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
 
     private void delete(RoutingContext request) {
         Set<String> name = Set.of(nameIn(request));
-        listAfter(request, "deleted", registry.update(TABLE, Map.of(), name).thenCompose(_ -> registry.update(HOLDERS, Map.of(), name)));
+        listAfter(
+                request,
+                "deleted",
+                registry.update(TABLE, Map.of(), name).thenCompose(_ -> registry.update(HOLDERS, Map.of(), name)));
     }
 
     private void hold(RoutingContext request) {
@@ -95,7 +106,11 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
 
     private void listAfter(RoutingContext request, String deed, CompletableFuture<Void> done) {
         Replies.when(request, done, _ -> {
-            LOG.info("sector-{} token={} name=\"{}\"", deed, Routes.caller(request).id(), nameIn(request));
+            LOG.info(
+                    "sector-{} token={} name=\"{}\"",
+                    deed,
+                    Routes.caller(request).id(),
+                    nameIn(request));
             list(request);
         });
     }

@@ -1,10 +1,10 @@
 package harborwatch.api.history;
 
-import harborwatch.api.alerts.SectorEndpoints;
 import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
+import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
