@@ -1,0 +1,86 @@
+package harborwatch.clustersim;
+
+import harborwatch.clustersim.CommitRecord.ObservationId;
+import harborwatch.model.Lineage;
+import harborwatch.model.UpdateFrame;
+import harborwatch.picture.port.PictureException;
+import harborwatch.picture.port.Subscriber;
+import harborwatch.picture.updates.UpdateQuery;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A stream that begins while a shard has no majority, compared with one that was open on its worker's node. */
+class NewStreamTest {
+    private static final int SHARD = 0;
+
+    @ParameterizedTest
+    @CsvSource({"1,false", "2,false", "3,true", "4,true"})
+    void itRepeatsNothingAndHasAllThatALivingWorkerHadYetToCommit(long seed, boolean workerDies) {
+        var cluster = new SimulatedCluster(seed, 10, 6, 300);
+        cluster.hosts.forEach(Host::start);
+        cluster.scheduler.runFor(3_000);
+        Host worker = cluster.host(Objects.requireNonNull(cluster.host(1).process()).leader(SHARD).node());
+        List<Host> followers = cluster.replicasOf(SHARD).stream().filter(node -> node != worker.node).limit(3).map(cluster::host).toList();
+        var old = new Listed(worker);
+        cluster.scheduler.runFor(1_000);
+
+        followers.forEach(Host::pause);
+        if (workerDies) {
+            worker.kill();
+        }
+        cluster.scheduler.runFor(200);
+        Set<ObservationId> shown = Set.copyOf(old.ids);
+        var fresh = new Listed(cluster.hosts.stream().filter(host -> !cluster.replicasOf(SHARD).contains(host.node)).findFirst().orElseThrow());
+        cluster.scheduler.runFor(4_000);
+        followers.forEach(Host::resume);
+        cluster.sensors.stop();
+        cluster.scheduler.runFor(8_000);
+
+        assertThat(fresh.ids).isNotEmpty().doesNotContainAnyElementsOf(shown);
+        assertThat(old.ids).allMatch(id -> shown.contains(id) || fresh.ids.contains(id));
+    }
+
+    /** The shard's reports that a stream from now has listed. */
+    private static final class Listed implements Subscriber {
+        final Set<ObservationId> ids = new HashSet<>();
+
+        Listed(Host host) {
+            host.run(process -> process.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(), null), this));
+        }
+
+        @Override
+        public void send(List<byte[]> frames) {
+            for (byte[] frame : frames) {
+                var body = ByteBuffer.wrap(frame, Integer.BYTES, frame.length - Integer.BYTES);
+                if (UpdateFrame.decode(body) instanceof UpdateFrame.Updates updates && updates.shard() == SHARD) {
+                    Lineage lineage = updates.lineage();
+                    for (int entry = 0; entry < lineage.size(); entry++) {
+                        ids.add(new ObservationId(lineage.sensor(entry), lineage.seq(entry)));
+                    }
+                }
+            }
+        }
+
+        @Override
+        public long unsentBytes() {
+            return 0;
+        }
+
+        @Override
+        public boolean isClosed() {
+            return false;
+        }
+
+        @Override
+        public void end(PictureException reason) {
+            throw reason;
+        }
+    }
+}
