@@ -25,7 +25,7 @@ In a profile of a real node, the views' thread spent 44% on applying commits, 15
 - **With three copies it adds a round trip.** A follower knows of a commit as it stores it. The owner knows half a round trip later, and its tiles take another half.
 - **It replaces nothing.** Reads, JSON views and a cluster at level 1 need the table of whole rows, and the rule of the highest version needs each track's state where the shards meet.
 
-So it was not built. It is worth looking at again once a node's own costs are near their floor.
+The first two points are measured, and the others follow from the design. So it was not built. It is worth looking at again once a node's own costs are near their floor.
 
 ## What a view of a whole coast needs
 

@@ -1,5 +1,7 @@
 package harborwatch.clustersim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import harborwatch.clustersim.CommitRecord.ObservationId;
 import harborwatch.model.Lineage;
 import harborwatch.model.UpdateFrame;
@@ -14,7 +16,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A stream that begins while a shard has no majority, compared with one that was open on its worker's node. */
 class NewStreamTest {
@@ -26,8 +27,13 @@ class NewStreamTest {
         var cluster = new SimulatedCluster(seed, 10, 6, 300);
         cluster.hosts.forEach(Host::start);
         cluster.scheduler.runFor(3_000);
-        Host worker = cluster.host(Objects.requireNonNull(cluster.host(1).process()).leader(SHARD).node());
-        List<Host> followers = cluster.replicasOf(SHARD).stream().filter(node -> node != worker.node).limit(3).map(cluster::host).toList();
+        Host worker = cluster.host(
+                Objects.requireNonNull(cluster.host(1).process()).leader(SHARD).node());
+        List<Host> followers = cluster.replicasOf(SHARD).stream()
+                .filter(node -> node != worker.node)
+                .limit(3)
+                .map(cluster::host)
+                .toList();
         var old = new Listed(worker);
         cluster.scheduler.runFor(1_000);
 
@@ -37,7 +43,10 @@ class NewStreamTest {
         }
         cluster.scheduler.runFor(200);
         Set<ObservationId> shown = Set.copyOf(old.ids);
-        var fresh = new Listed(cluster.hosts.stream().filter(host -> !cluster.replicasOf(SHARD).contains(host.node)).findFirst().orElseThrow());
+        var fresh = new Listed(cluster.hosts.stream()
+                .filter(host -> !cluster.replicasOf(SHARD).contains(host.node))
+                .findFirst()
+                .orElseThrow());
         cluster.scheduler.runFor(4_000);
         followers.forEach(Host::resume);
         cluster.sensors.stop();

@@ -1,5 +1,7 @@
 package harborwatch.benchmarks.views;
 
+import harborwatch.checker.offline.Partitioning;
+import harborwatch.checker.offline.TrackerGroup;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.PackedRows;
@@ -7,14 +9,12 @@ import harborwatch.model.TrackRows;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.tracking.existence.DoubleOdds;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import harborwatch.checker.offline.Partitioning;
-import harborwatch.checker.offline.TrackerGroup;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.lang.management.ManagementFactory;
 
 /**
  * The least that an update can cost a node with officers: if it encodes each commit itself, or if it gets the owner's records.
@@ -39,7 +39,8 @@ public final class TileFloors {
 
     public static void main(String[] args) {
         List<List<PackedRows>> beats = track();
-        long updates = beats.stream().flatMap(List::stream).mapToLong(PackedRows::size).sum();
+        long updates =
+                beats.stream().flatMap(List::stream).mapToLong(PackedRows::size).sum();
         var floors = new TileFloors();
         for (int run = 0; run < 4; run++) {
             long ownNanos = 0;
@@ -49,7 +50,9 @@ public final class TileFloors {
                 passedNanos += floors.time(floors::keepRecords);
                 floors.records.clear();
             }
-            System.out.printf("ns an update: %d to apply and encode, %d to keep the owner's record%n", ownNanos / updates, passedNanos / updates);
+            System.out.printf(
+                    "ns an update: %d to apply and encode, %d to keep the owner's record%n",
+                    ownNanos / updates, passedNanos / updates);
         }
     }
 
@@ -58,7 +61,11 @@ public final class TileFloors {
         var trackers = new TrackerGroup(new Partitioning(6, 9), DoubleOdds.FITTED);
         var beats = new ArrayList<List<PackedRows>>();
         for (long nowMs = START_MS; beats.size() < BEATS; nowMs += BEAT_MS) {
-            simulation.advanceTo(nowMs, packet -> IntStream.range(0, packet.rows().size()).forEach(row -> trackers.route(packet.rows(), row)), _ -> {});
+            simulation.advanceTo(
+                    nowMs,
+                    packet ->
+                            IntStream.range(0, packet.rows().size()).forEach(row -> trackers.route(packet.rows(), row)),
+                    _ -> {});
             var commits = new ArrayList<PackedRows>();
             trackers.step(nowMs, step -> commits.add(PackedRows.of(step.changes())));
             beats.add(commits);
@@ -83,7 +90,8 @@ public final class TileFloors {
         for (int row = 0; row < found.length; row++) {
             table.update(found[row], rows, row);
             stamps[found[row]]++;
-            records.putVarint(found[row]).putLong(rows.time(row) << 32 | rows.version(row) << 16 | Math.round(rows.eastMps(row)));
+            records.putVarint(found[row])
+                    .putLong(rows.time(row) << 32 | rows.version(row) << 16 | Math.round(rows.eastMps(row)));
             records.putInt(rows.latE7(row) << 13 | (rows.lonE7(row) >> 3 & 0xffff));
         }
     }
