@@ -11,4 +11,4 @@ had neither a reply nor a refusal after 15 s. At that time the shards were under
 In a dump of one node's threads, about twenty searches waited for their shards, while the only `history-areas` thread rested in `SpareTime`. After each task it rests six times as long as the task waited for a core, up to 1 s, however
 many are queued. That is the likely cause. 0.9.0 rests in the same way, but the audit asks it for no playbacks or searches before an upgrade, so this run does not compare the two.
 
-No judge names this, since the archivist records only the short reads that are answered.
+A thread now rests for at most twenty times as long as its task ran, so light tasks no longer queue up. The run has not been repeated, and no judge names this.
