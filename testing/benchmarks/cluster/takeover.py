@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Fills one worker with moving ships, kills or freezes its node, and prints the longest time in which its cells gave no answer."""
+"""Fills one worker with ships, kills or freezes its node, and prints the longest time in which its cells gave no answer."""
 
 import argparse
 import http.client

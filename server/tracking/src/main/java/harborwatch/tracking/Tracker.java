@@ -248,6 +248,7 @@ public final class Tracker implements Tracking {
     @Override
     public void noteOverload() {
         sensors.doubtRhythms();
+        clock.noteOverload();
     }
 
     @Override

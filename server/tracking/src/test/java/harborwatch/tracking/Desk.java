@@ -149,6 +149,10 @@ final class Desk {
         trackers.forEach(tracker -> tracker.noteClosed(IntSet.of(Thinning.areaOf(Cells.leafAt(at.latE7, at.lonE7)))));
     }
 
+    void overload() {
+        trackers.forEach(Tracker::noteOverload);
+    }
+
     void restate(long identity) {
         trackers.forEach(tracker -> tracker.restate(identity, nowMs));
     }

@@ -18,6 +18,9 @@ final class Echoes {
     private static final double PARTING_MISFIT = 7;
     private static final int WINDOW_MS = 12_000;
     private static final int WINDOW_SCANS = 16;
+    /** For so long, a radar's scans that came only in part stay in that window. */
+    private static final long REMEMBERED_MS = 45_000;
+
     private static final double UNSEEN_SHARE = 0.75;
     private static final double STANDS_FOR_SHARE = 0.6;
     private static final double STANDS_FOR_TOGETHER = 0.25;
@@ -78,7 +81,7 @@ final class Echoes {
         }
         Match match = match(track, peer, whole, 1, around);
         if (match != Match.NONE && !isSized && !room.allowsLong(whole)) {
-            match = isUnseen ? Match.DOUBTFUL : Match.NONE;
+            match = isUnseen && !clock.wereScansMissingWithin(REMEMBERED_MS) ? Match.DOUBTFUL : Match.NONE;
         }
         return match == Match.NONE || isBesideAnEcho(track, peer, whole) ? Match.NONE : match;
     }

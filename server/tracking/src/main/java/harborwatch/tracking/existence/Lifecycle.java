@@ -51,6 +51,7 @@ public final class Lifecycle {
     private static final long LOST_TRANSPONDER_MS = 30_000;
     private static final double LOST_SHIP_M = 80;
     private static final double LOST_FLIGHT_M = 120;
+    private static final double MIXING_SPREADS = 3;
     private static final int MISSES_TO_HIDE = 4;
     private static final int MISSES_TO_LEAVE_SCREEN = 8;
     private static final long QUIET_TO_HIDE_MS = 5_000;
@@ -371,6 +372,7 @@ public final class Lifecycle {
                     || WildFixes.isBeliedByScans(track)
                     || Namesakes.doubt(track, tracks, clock.awakeMs())
                     || wasLostInAnOutage(track)
+                    || mayBeMixedUp(track)
                     || isTooCoarseToTell(track)
                     || duplicates.fellSilentWithBeacon(track);
         } else {
@@ -445,6 +447,20 @@ public final class Lifecycle {
     /** Plots whose errors exceed a search cannot tell a track from any other. */
     private static boolean isTooCoarseToTell(Track track) {
         return track.isCoarse() && track.lastErrorM > Search.WIDEST_M;
+    }
+
+    /** While scans are lost or refused, no backlog will say whether a boat in a crowd has kept clear of its neighbour's place. */
+    private boolean mayBeMixedUp(Track track) {
+        if (track.hasIdentity() || track.isMoored() || !clock.areScansMissing()) {
+            return false;
+        }
+        long unseenMs = Math.max(clock.nowMs() - track.timeMs, (long) track.sight.gapMs);
+        return unseenMs > QUIET_TO_HIDE_MS
+                && MIXING_SPREADS
+                                * tracks.filters
+                                        .predict(track, track.timeMs + unseenMs, belief)
+                                        .spreadM()
+                        > track.nearestM;
     }
 
     private boolean isVague(Track track) {

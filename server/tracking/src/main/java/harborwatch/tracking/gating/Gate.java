@@ -152,7 +152,10 @@ public final class Gate {
     }
 
     private boolean isBeyondBlindReach(Track track, Report report) {
-        return Blindness.holds(track, report.timeMs)
+        boolean isUnbridged = Blindness.isLongUnseen(track, report)
+                && (track.hasIdentity() || track.nearestM < 2 * FOUND_AGAIN_M)
+                && tracks.clock.areScansMissing();
+        return (Blindness.holds(track, report.timeMs) || isUnbridged)
                 && track.wasEverLive
                 && !(report.hasIdentity() && track.hasIdentity())
                 && !track.isInDistress()

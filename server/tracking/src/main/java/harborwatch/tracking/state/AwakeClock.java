@@ -3,11 +3,13 @@ package harborwatch.tracking.state;
 /** Time during which the tracker was being called. A pause or a jump of the clock must not time tracks out. */
 public final class AwakeClock {
     private static final long LONGEST_TICK_MS = 5_000;
+    private static final long RECOVERY_MS = 20_000;
     private static final long HEARD_AGAIN_MS = 10_000;
 
     private long nowMs;
     private long awakeMs;
     private long resumedAwakeMs;
+    private long overloadedAwakeMs = Long.MIN_VALUE;
     private Outage outage = Outage.NONE;
     /** The last, however short. */
     private Outage downtime = Outage.NONE;
@@ -79,6 +81,20 @@ public final class AwakeClock {
     /** What this clock would have said at an earlier time, had it been running. */
     public long awakeAt(long timeMs) {
         return awakeMs - Math.max(0, nowMs - timeMs - downtime.lostMs(timeMs, nowMs) - before.lostMs(timeMs, nowMs));
+    }
+
+    public void noteOverload() {
+        overloadedAwakeMs = awakeMs;
+    }
+
+    /** True in an overload, and for some scans after one or an outage. Any track may then lack its plots, and no backlog brings them. */
+    public boolean areScansMissing() {
+        return wereScansMissingWithin(RECOVERY_MS);
+    }
+
+    public boolean wereScansMissingWithin(long lastMs) {
+        long sinceAwakeMs = awakeMs - lastMs;
+        return overloadedAwakeMs > sinceAwakeMs || downtimeSince(sinceAwakeMs) > LONGEST_TICK_MS;
     }
 
     public long nowMs() {
