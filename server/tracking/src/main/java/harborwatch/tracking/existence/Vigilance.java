@@ -6,6 +6,7 @@ import harborwatch.model.Kind;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.identity.Partings;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
@@ -186,6 +187,7 @@ public final class Vigilance {
                 && !track.isCoarse()
                 && track.flags == 0
                 && !LateReports.awaitsRefilter(track)
+                && !Partings.watches(track)
                 && track.neighbours.length == 0
                 && isAtEase(track)
                 && tracks.holders.namesake(track) == null;

@@ -29,11 +29,11 @@ final class EchoSearch {
 
     private static final long LONGEST_SEARCH_MS = 90_000;
     private static final double SCANS_MISSED = 1.5;
-    private static final int SIGHTINGS_TO_LOSE = 5;
+    private static final int SIGHTINGS_TO_LOSE = 2;
     private static final int SIGHTINGS_TO_FIND = 3;
     private static final int SIGHTINGS_BEFORE = 8;
     private static final int SIGHTINGS_SINCE = 4;
-    private static final double MARGIN_M = 15;
+    private static final double MARGIN_M = 60;
     private static final double ABOARD_M = 50;
     private static final double ERRORS = 3;
     private static final double SAME_ECHO_SQUARED = 12;
@@ -63,13 +63,27 @@ final class EchoSearch {
 
     /** True if scans have gone on seeing one track, and have missed the other. */
     static boolean hasSeenOnly(Track echo, Track ship) {
-        return echo.sight.timeMs - ship.sight.timeMs
-                > Math.max(2.0 * Identities.ECHO_MS, SCANS_MISSED * ship.sight.gapMs);
+        return wasMissedBy(ship, echo.timeMs);
+    }
+
+    private static boolean wasMissedBy(Track ship, long timeMs) {
+        return timeMs - ship.sight.timeMs > Math.max(2.0 * Identities.ECHO_MS, SCANS_MISSED * ship.sight.gapMs);
+    }
+
+    /** True if a track has lately gone on by its fixes alone, so that its echo may yet turn up on another. */
+    static boolean isOwed(Track ship) {
+        return ship.timeMs - ship.sight.timeMs < LONGEST_SEARCH_MS
+                && ship.sight.count >= SIGHTINGS_TO_LOSE
+                && wasMissedBy(ship, ship.timeMs);
     }
 
     /** Echoes of the shore come and go around a ship at its berth. */
     static boolean eitherMoves(Track echo, Track ship) {
         return Math.max(ship.speedMps(), echo.speedMps() - echo.errMps) > Motion.ANCHORED_MPS;
+    }
+
+    private static boolean liesClearOf(Track echo, Track ship) {
+        return echo.lastErrorM < ABOARD_M && Course.of(ship).distanceTo(echo) > ABOARD_M + ERRORS * echo.lastErrorM;
     }
 
     /** False once an echo has been lost for too long. */
@@ -97,11 +111,12 @@ final class EchoSearch {
 
     /** True if its plots only kept station on fixes that hold one course, and so show no sign of being false. */
     private static boolean hadABoatsEcho(Track ship) {
-        Course[] legs = ship.transponder.route.legs;
         Sight sight = ship.sight;
-        return legs.length == 1
-                && legs[0].speedMps() > Motion.ANCHORED_MPS
-                && legs[0].distanceTo(sight.timeMs, sight.latE7, sight.lonE7) > ABOARD_M + ERRORS * sight.errorM;
+        Course leg = ship.transponder.route.legAt(sight.timeMs);
+        return leg != null
+                && Hull.mayBeShip(ship)
+                && ship.transponder.route.isStraight()
+                && leg.distanceTo(sight.timeMs, sight.latE7, sight.lonE7) > ABOARD_M + ERRORS * sight.errorM;
     }
 
     /** Its last plot, and how its fixes had it move shortly before. */
@@ -158,9 +173,9 @@ final class EchoSearch {
     private static boolean mayBeItsEcho(Track track, Track ship) {
         return isFree(track)
                 && track.isOnScreen()
-                && track.sight.count >= SIGHTINGS_TO_FIND
+                && track.hits >= SIGHTINGS_TO_FIND
                 && hasSeenOnly(track, ship)
-                && eitherMoves(track, ship)
+                && (eitherMoves(track, ship) || liesClearOf(track, ship))
                 && track.birthMs > ship.sight.timeMs - LONGEST_OVERLAP_MS
                 && !track.differsInNatureFrom(ship);
     }
@@ -181,8 +196,8 @@ final class EchoSearch {
     private static double reachM(Track echo, Track ship, long thenMs) {
         double unseenS = Math.max(0, echo.birthMs - thenMs) * 1e-3;
         return MARGIN_M
-                + ERRORS * Math.hypot(ship.sight.errorM, echo.sight.errorM)
-                + Math.max(ship.echoM(), Hull.isKnownLong(ship) ? Hull.reachM(ship) / 2 : 0)
+                + ERRORS * Math.hypot(ship.sight.errorM, echo.lastErrorM)
+                + Math.max(ship.echoM(), Hull.isKnownLong(ship) ? Hull.reachM(ship) : 0)
                 + (2 * echo.errMps + Tuning.OFF_COURSE_SHARE * echo.speedMps()) * unseenS;
     }
 

@@ -110,6 +110,9 @@ public final class FixAssociator {
         if (!fix.cancels() && !track.isGhost() && !isSurelyOld) {
             lastWord.review(fix, track, fixBefore);
         }
+        if (tracks.holds(track) && !track.isGhost() && (Partings.watches(track) || !track.transponder.hasFitted)) {
+            tracks.timers.wake(track);
+        }
         rivalry.reviewAround(track);
     }
 
@@ -126,7 +129,7 @@ public final class FixAssociator {
 
     /** Applies the fix of a craft that rests among others with its identity, and then returns true. */
     private boolean isAtAStation(Report fix) {
-        if (!Stations.mayBeAtRest(fix)) {
+        if (!Stations.mayBeAtRest(fix) || fix.sensor.isLateRelay()) {
             return false;
         }
         long intervalMs = stations.visit(fix);

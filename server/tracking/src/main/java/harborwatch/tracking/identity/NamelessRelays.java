@@ -92,7 +92,7 @@ public final class NamelessRelays {
     }
 
     private static long exactPlace(Report report) {
-        return report.position.latE7 % 100 == 0 && report.position.lonE7 % 100 == 0 ? ROUNDED : report.fingerprint;
+        return report.statedLatE7 % 100 == 0 && report.statedLonE7 % 100 == 0 ? ROUNDED : report.fingerprint;
     }
 
     private static int entryOf(long message) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Partings {
     /** A plot or two may be false. */
-    private static final long SEEN_AGAIN_MS = 6_000;
+    private static final long SEEN_AGAIN_MS = 12_000;
 
     private static final long STALE_MS = 14_000;
     private static final double PARTING_MPS = 0.8;
@@ -71,7 +71,7 @@ public final class Partings {
             own.lostEcho = null;
             return;
         }
-        Track echo = own.lostEcho == null ? null : follow(own.lostEcho);
+        Track echo = own.lostEcho == null ? null : follow(own.lostEcho, ship);
         echo = echo == null ? search.find(ship) : echo;
         LostEcho lost = echo == null ? own.lostEcho : link(ship, echo);
         if (lost == null) {
@@ -105,6 +105,11 @@ public final class Partings {
         return echo == null ? lost.wasLive : echo.isPublishedLive();
     }
 
+    /** True while a named track must be reviewed every second. */
+    public static boolean watches(Track track) {
+        return track.hasIdentity() && (track.transponder.lostEcho != null || EchoSearch.isOwed(track));
+    }
+
     private static LostEcho link(Track ship, Track echo) {
         Transponder own = ship.transponder;
         LostEcho lost = own.lostEcho == null ? new LostEcho(Course.of(echo)) : own.lostEcho;
@@ -113,15 +118,17 @@ public final class Partings {
         lost.trackId = echo.id;
         lost.course = Course.of(echo);
         lost.wasLive = echo.isPublishedLive();
-        lost.missedMs = EchoSearch.hasSeenOnly(echo, ship) ? echo.sight.timeMs : lost.missedMs;
+        lost.missedMs = EchoSearch.hasSeenOnly(echo, ship) ? echo.timeMs : lost.missedMs;
         return lost;
     }
 
-    private @Nullable Track follow(LostEcho lost) {
+    private @Nullable Track follow(LostEcho lost, Track ship) {
         Track echo = tracks.withId(tracks.heirs
                 .follow(new Target(lost.trackId, Track.NONE), Track.NONE)
                 .id());
-        if (echo == null || (EchoSearch.isFree(echo) && (echo.isOnScreen() || echo.part != null))) {
+        if (echo == null
+                || ((EchoSearch.isFree(echo) || (echo != ship && echo.identity == ship.identity))
+                        && (echo.isOnScreen() || echo.part != null))) {
             return echo;
         }
         lost.trackId = 0;
@@ -130,6 +137,7 @@ public final class Partings {
 
     private boolean mayJoin(Track echo, Track ship) {
         return !echo.isGhost()
+                && EchoSearch.isFree(echo)
                 && (echo.wasEverLive || echo.part != null)
                 && echo.timeMs > ship.timeMs - STALE_MS
                 && isOffItsHull(echo, ship);

@@ -284,7 +284,7 @@ public final class Relays {
 
     /** Feeds round a position differently, so four decimals must do. */
     static long roughHash(Report fix) {
-        return hash(fix, fix.position.latE7, fix.position.lonE7, true);
+        return hash(fix, fix.statedLatE7, fix.statedLonE7, true);
     }
 
     private static long hash(Report fix, int latE7, int lonE7, boolean isRough) {

@@ -288,12 +288,22 @@ public final class Rivalry {
         }
         Transponder first = forerunner.transponder;
         long nowMs = successor.transponder.heardMs;
-        boolean isHeld = forerunner.isSeenAt(nowMs) || (first.isParted && forerunner.isOnScreen());
+        if (isSuccessor
+                && first.lostEcho != null
+                && successor.sight.count == 0
+                && successor.transponder.lostEcho == null) {
+            successor.transponder.lostEcho = first.lostEcho;
+        }
+        boolean isHeld = isScanned(forerunner, nowMs) || (first.isParted && forerunner.isOnScreen());
         if (!isHeld) {
             if (first.intervalS > 0 && !(isSuccessor && successor.isSeenAt(nowMs))) {
                 weighUnseen(track, other);
             }
-        } else if (!successor.isSeenAt(nowMs) && hasJumped(forerunner, successor)) {
+        } else if (isScanned(successor, nowMs)) {
+            return;
+        } else if (!hasJumped(forerunner, successor)) {
+            lower(isSuccessor && forerunner.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
+        } else {
             boolean isSure = first.isParted || (successor.transponder.intervalS > 0 && first.isOverdueAt(nowMs));
             if (isSuccessor) {
                 lower(isSure && !first.wasLedAway ? Credit.VOID : Credit.ASTRAY);
@@ -304,6 +314,12 @@ public final class Rivalry {
                 changes.touch(track);
             }
         }
+    }
+
+    /** Plots that come by a slow link are as late as this. */
+    private boolean isScanned(Track track, long nowMs) {
+        return track.isSeenAt(nowMs)
+                || (track.isSeenAt(nowMs - AWAITED_MS) && tracks.clock.awakeMs() - AWAITED_MS / 2 < track.lateAwakeMs);
     }
 
     /** Where scans do not tell which of two tracks is on the object, the transponder's last word does. */

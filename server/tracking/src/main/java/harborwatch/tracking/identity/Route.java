@@ -18,6 +18,8 @@ final class Route {
     private static final double MISTIMING_S = 0.5;
     private static final double SPEED_SHARE = 0.25;
     private static final double LEAST_MPS = 1.5;
+    private static final long FALSE_START_MS = 15_000;
+    private static final double ABEAM_MPS = 0.5;
 
     /** Oldest first. Each holds until the next begins. */
     Course[] legs = NONE;
@@ -79,6 +81,20 @@ final class Route {
 
     double fastestMps() {
         return Arrays.stream(legs).mapToDouble(Course::speedMps).max().orElse(0);
+    }
+
+    /** True if it is under way, and has not turned. */
+    boolean isStraight() {
+        Course last = legAt(Long.MAX_VALUE);
+        // A first fix that states no velocity seems to be at rest.
+        boolean hasFalseStart = legs.length > 1 && legs[1].timeMs() - legs[0].timeMs() < FALSE_START_MS;
+        return last != null
+                && last.speedMps() > LEAST_MPS
+                && Arrays.stream(legs)
+                        .skip(hasFalseStart ? 1 : 0)
+                        .allMatch(leg -> leg.speedMps() > last.speedMps() / 2
+                                && Math.abs(leg.eastMps() * last.northMps() - leg.northMps() * last.eastMps())
+                                        < ABEAM_MPS * last.speedMps());
     }
 
     /** The leg of a time, or else the oldest. */

@@ -106,6 +106,10 @@ public final class Report {
 
     /** Of its position as it was sent. */
     public int fingerprint;
+    /** As it was sent, before what has been learnt of its sensor moved it. */
+    public int statedLatE7;
+
+    public int statedLonE7;
 
     /** Of the velocity as it was stated, even if that is then struck as false. */
     public int velocityPrint;
@@ -152,7 +156,9 @@ public final class Report {
         identityText = batch.identityText[row];
         condition = hasIdentity() ? Condition.withBeacon(batch.condition[row], identity) : batch.condition[row];
         statesSignalAge = batch.hasSignalAge(row);
-        fingerprint = fingerprint(batch.latE7[row], batch.lonE7[row]);
+        statedLatE7 = batch.latE7[row];
+        statedLonE7 = batch.lonE7[row];
+        fingerprint = fingerprint(statedLatE7, statedLonE7);
         position.set(batch.latE7[row], batch.lonE7[row]);
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
         readError(batch, bearingsHold);

@@ -141,6 +141,34 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "770191,craft-0 drifting-fixes misses radar-1 radar-2 receiver-0",
+        "770036,craft-3 drifting-fixes radar-0 receiver-0",
+        "541101,craft-4 drifting-fixes radar-1 receiver-0 slow-link",
+        "541141,craft-2 frozen-fixes lost-fixes radar-0 receiver-2",
+        "541082,craft-2 frozen-fixes receiver-0",
+        "541125,craft-0 radar-0 receiver-0 spoofed-fixes",
+        "770070,craft-0 radar-0 receiver-0 spoofed-fixes",
+        "541198,craft-3 radar-0 receiver-0 receiver-1 rounding spoofed-fixes whole-seconds",
+        "541007,craft-1 craft-1-station drifting-fixes receiver-0 second-identity"
+    })
+    void soIsOneUnderSlowLateOrRoughSensors(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
+    @KnownBug("false-fixes-still-double-some-craft")
+    @ParameterizedTest
+    @CsvSource({
+        "770139,craft-0 drifting-fixes radar-0 receiver-0 short-range",
+        "770117,craft-0 craft-1 frozen-fixes receiver-1 shared-identity",
+        "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
+        "541105,craft-0 late-relay receiver-0 relay spoofed-fixes"
+    })
+    void soIsOneWithASecondFault(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @KnownBug("g7-small-worlds-bounds")
     @Test
     void aWorldLooksTheSameInACluster() {
