@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
         footer = {
             "",
             "Examples:",
-            "  harbor-watch add --data coast east --zone a",
+            "  harbor-watch add --data coast east --site a",
             "  harbor-watch add --data coast spare --replaces 2"
         })
 final class AddCommand implements Callable<Integer> {
@@ -30,7 +30,10 @@ final class AddCommand implements Callable<Integer> {
     @Parameters(paramLabel = "HOST", description = "The machine's name or address; 127.0.0.1 for a local cluster.")
     private String host = "";
 
-    @Option(names = "--zone", description = "Default: that of the node replaced, or 'main'.")
+    @Option(
+            names = {"--site", "--zone"},
+            paramLabel = "SITE",
+            description = "Default: that of the node replaced, or 'main'.")
     private @Nullable String zone;
 
     @Option(names = "--replaces", paramLabel = "NODE", description = "A node, dead or alive, whose place it takes.")

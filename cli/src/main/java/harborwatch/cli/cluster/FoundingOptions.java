@@ -26,10 +26,10 @@ final class FoundingOptions {
     private @Nullable Integer basePort;
 
     @Option(
-            names = "--zones",
-            paramLabel = "ZONE",
+            names = {"--sites", "--zones"},
+            paramLabel = "SITE",
             split = ",",
-            description = "Zones, given to the nodes in turn. Copies are spread over them.")
+            description = "Sites, given to the nodes in turn. Copies are spread over them.")
     private List<String> zones = List.of(Host.DEFAULT_ZONE);
 
     @Option(

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
         name = "init",
         description =
                 "Writes the files of a new cluster on separate machines: one for each node, with its certificate.",
-        footer = {"", "Example: harbor-watch init --data coast --hosts north,middle,south --zones a,b,c"})
+        footer = {"", "Example: harbor-watch init --data coast --hosts north,middle,south --sites a,b,c"})
 final class InitCommand implements Callable<Integer> {
     @Option(names = "--data", paramLabel = "DIR", required = true, description = "For the files. Keep it safe.")
     private Path data = Path.of("");

@@ -152,6 +152,7 @@ public final class Node implements Closeable {
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         var metrics = new PrometheusRegistry();
         links.register(metrics);
+        links.registerSites(metrics, gossip.directory()::siteOf);
         var heap = new HeapBudget(
                 config.id(), Runtime.getRuntime().maxMemory(), gossip::lastReport, gossip::hasANodeWithAFullHeap);
         var machines = new NodeMachines(

@@ -240,7 +240,8 @@ final class World {
                 false,
                 Levels.FIRST,
                 shard.arrivals,
-                0);
+                0,
+                false);
         return new Commit.Draft(
                 shard.epoch,
                 sequence - 1,

@@ -38,6 +38,12 @@ public final class Placer {
     private static final int MAX_INCOMING_COPIES = 2;
     private static final int FEWEST_COPIES = 3;
 
+    /**
+     * A site is waited for so many times as long as one node. Nodes that fall silent together have lost their power or their link,
+     * and not their disks. Their copies would cross the remaining links, and cross again on their return.
+     */
+    private static final int SITE_PATIENCE = 12;
+
     private final Health health;
     private final Policy policy;
     private final Map<Integer, Integer> copies = new HashMap<>();
@@ -312,7 +318,21 @@ public final class Placer {
     }
 
     private boolean isLost(int node) {
-        return health.downForMs().getOrDefault(node, -1L) >= policy.rebuildAfterMs();
+        long downForMs = health.downForMs().getOrDefault(node, -1L);
+        return downForMs >= policy.rebuildAfterMs()
+                && (downForMs >= SITE_PATIENCE * policy.rebuildAfterMs() || !isWholeSiteDown(node));
+    }
+
+    private boolean isWholeSiteDown(int node) {
+        List<Integer> active = topology.nodesThatAre(Standing.ACTIVE);
+        long mates = zoneMates(node, active);
+        return mates > 1
+                && zoneMates(
+                                node,
+                                active.stream()
+                                        .filter(health.downForMs()::containsKey)
+                                        .toList())
+                        == mates;
     }
 
     private int copiesOn(int node) {

@@ -81,6 +81,21 @@ final class PlacementTest {
     }
 
     @Test
+    void aLostSiteIsCopiedAgainOnlyAfterMuchLongerThanALostNode() {
+        var cluster = new FakeCluster(9, 3);
+        cluster.settle();
+        cluster.down.addAll(List.of(3, 6, 9));
+        cluster.downForMs = 11 * FakeCluster.REBUILD_AFTER_MS;
+        Topology before = cluster.topology;
+        cluster.settle();
+        assertThat(cluster.topology).isEqualTo(before);
+
+        cluster.downForMs = 12 * FakeCluster.REBUILD_AFTER_MS;
+        cluster.settle();
+        assertThat(cluster.down).flatMap(cluster.topology::groupsOn).isEmpty();
+    }
+
+    @Test
     void growthMovesNoCopyFromUnderALoadedWorker() {
         var cluster = new FakeCluster(6, 3);
         cluster.load = 50_000;

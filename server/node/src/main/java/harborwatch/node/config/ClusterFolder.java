@@ -244,7 +244,7 @@ public record ClusterFolder(Path path) {
                     .formatted(id, PORT_STRIDE - 1));
         }
         if (!host.zone().matches(NodeFile.ZONE)) {
-            throw new FormatException("the zone '" + host.zone() + "' is not a short word");
+            throw new FormatException("the site '" + host.zone() + "' is not a short word");
         }
         if (host.name().contains(":") && !InetAddresses.isInetAddress(host.name())) {
             throw new FormatException("'" + host.name() + "' must be a host's name or address, without a port");

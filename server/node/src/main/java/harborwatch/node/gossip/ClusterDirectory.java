@@ -2,6 +2,7 @@ package harborwatch.node.gossip;
 
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Member;
 import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
 import harborwatch.model.StrainedAreas;
@@ -84,6 +85,12 @@ public final class ClusterDirectory implements Directory {
     @Override
     public CellMap cells() {
         return copy.get().topology().cells();
+    }
+
+    @Override
+    public String siteOf(int node) {
+        Member member = copy.get().topology().members().get(node);
+        return member == null ? "" : member.zone();
     }
 
     @Override

@@ -25,12 +25,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +67,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
     private final LongAdder dropped = new LongAdder();
     private final Map<String, LongAdder> sentBytes = new ConcurrentHashMap<>();
+    private final Map<Integer, LongAdder> sentToNode = new ConcurrentHashMap<>();
     private volatile IntConsumer onLost = _ -> {};
     private volatile boolean unwelcome;
     private volatile boolean displaced;
@@ -238,7 +241,22 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                 .register(metrics);
     }
 
-    private Frame counted(String channel, Frame frame) {
+    public void registerSites(PrometheusRegistry metrics, IntFunction<String> siteOf) {
+        CounterWithCallback.builder()
+                .name("harborwatch_site_sent_bytes_total")
+                .help("Bytes of messages and answers to the nodes of each site, without TLS and TCP.")
+                .labelNames("site")
+                .callback(counter -> {
+                    var bySite = new TreeMap<String, Double>();
+                    sentToNode.forEach(
+                            (node, bytes) -> bySite.merge(siteOf.apply(node), bytes.doubleValue(), Double::sum));
+                    bySite.forEach((site, bytes) -> counter.call(bytes, site));
+                })
+                .register(metrics);
+    }
+
+    private Frame counted(int node, String channel, Frame frame) {
+        sentToNode.computeIfAbsent(node, _ -> new LongAdder()).add(frame.bodyBytes());
         sentBytes.computeIfAbsent(channel, _ -> new LongAdder()).add(frame.bodyBytes());
         return frame;
     }
@@ -261,7 +279,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     public void send(int node, String channel, List<ByteBuffer> parts) {
         Connection connection = connection(node, Lane.of(channel));
         var frame = new Frame(Frame.VERSION, Frame.Kind.MESSAGE, 0, channel, parts);
-        if (connection == null || !connection.send(counted(channel, frame))) {
+        if (connection == null || !connection.send(counted(node, channel, frame))) {
             dropped.increment();
         }
     }
@@ -433,8 +451,10 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
 
         private void reply(Connection connection, Frame request) {
             var _ = answer(connection.peer(), request.channel(), request.body())
-                    .thenApply(reply ->
-                            counted(request.channel(), new Frame(Frame.Kind.REPLY, request.request(), "", reply)))
+                    .thenApply(reply -> counted(
+                            connection.peer(),
+                            request.channel(),
+                            new Frame(Frame.Kind.REPLY, request.request(), "", reply)))
                     .exceptionally(failure -> Frame.failure(request.request(), failure))
                     .thenAccept(connection::send);
         }

@@ -38,6 +38,9 @@ public final class Feeds {
     /** A follower learns of a commit from the append after it. */
     private static final long USUAL_LAG_COMMITS = 2;
 
+    /** One quiet moment of the best source must not have a shard fetched from another site for good. */
+    private static final long NEAREST_AGAIN_MS = 10_000;
+
     private static final long WANTED_FOR_MS = 1_000;
     private static final long RETRY_MS = 50;
     private static final long NEWS_TIMEOUT_MS = Relay.HOLD_MS + 400;
@@ -66,6 +69,7 @@ public final class Feeds {
         long askAtMs = LONG_AGO;
         long rouseAtMs = LONG_AGO;
         long fedAtMs = LONG_AGO;
+        long nearestAgainAtMs = LONG_AGO;
         int fruitlessAsks;
         /** Nodes whose last answer about this shard did not come. */
         final Set<Integer> silent = ConcurrentHashMap.newKeySet();
@@ -224,7 +228,7 @@ public final class Feeds {
                 .toList();
     }
 
-    /** A shard's replicas, those first that are likely to be current. Never empty. */
+    /** A shard's replicas, those first that are in this site, and likely to be current. Never empty. */
     List<Integer> sources(int shard) {
         Directory directory = loop.context().directory();
         int self = loop.context().peers().self();
@@ -236,7 +240,10 @@ public final class Feeds {
         return replicas.isEmpty()
                 ? List.of(self)
                 : replicas.stream()
-                        .sorted(Comparator.comparing(Set.copyOf(feed(shard).silent)::contains)
+                        .sorted(Comparator.<Integer, Boolean>comparing(Set.copyOf(feed(shard).silent)::contains)
+                                .thenComparing(node -> node == self
+                                        ? !isHere
+                                        : !directory.siteOf(node).equals(directory.siteOf(self)))
                                 .thenComparing(node -> !node.equals(best)))
                         .toList();
     }
@@ -257,6 +264,10 @@ public final class Feeds {
             return;
         }
         feed.askAtMs = Long.MAX_VALUE;
+        if (now >= feed.nearestAgainAtMs) {
+            feed.nearestAgainAtMs = now + NEAREST_AGAIN_MS;
+            feed.fruitlessAsks = 0;
+        }
         var question = new Question(Question.Type.NEWS, shard, waits ? NO_NEWS_WANTED : feed.tail.sequence());
         int node = others.get(Math.floorMod(feed.fruitlessAsks, others.size()));
         loop.when(

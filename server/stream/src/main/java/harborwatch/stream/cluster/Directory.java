@@ -23,6 +23,11 @@ public interface Directory {
 
     Leader leader(int shard);
 
+    /** Empty for a node that is not known. */
+    default String siteOf(int node) {
+        return "";
+    }
+
     /** Unlike the rest, this is no hint. */
     default ClusterLevel level() {
         return ClusterLevel.unsaved(Levels.OWN);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param trackedUntilMs if no tracker has run for this record, the log time at which one last did, and else zero
  * @param level the cluster's, at which it was written. It never falls within a log.
  * @param arrivals none are listed in a record that 0.9.0 or an earlier release wrote
+ * @param isOwnershipChecked since the log's last outage, all shards' maps have been found to agree with this one's
  */
 public record Ledger(
         long tracksBorn,
@@ -38,7 +39,8 @@ public record Ledger(
         boolean overlaps,
         int level,
         List<Arrival> arrivals,
-        long trackedUntilMs) {
+        long trackedUntilMs,
+        boolean isOwnershipChecked) {
     /** The tracks born, and what is received and delivered. */
     private static final int COUNTS = 1;
 
@@ -52,6 +54,7 @@ public record Ledger(
     private static final int LEVEL = 9;
     private static final int ARRIVALS = 10;
     private static final int TRACKED_UNTIL = Sections.FIRST_OPTIONAL;
+    private static final int OWNERSHIP_CHECKED = Sections.FIRST_OPTIONAL + 1;
 
     public Ledger(
             long tracksBorn,
@@ -76,7 +79,8 @@ public record Ledger(
                 false,
                 Levels.FIRST,
                 List.of(),
-                0);
+                0,
+                false);
     }
 
     public Ledger with(IdSet ids) {
@@ -93,7 +97,8 @@ public record Ledger(
                 overlaps,
                 level,
                 arrivals,
-                trackedUntilMs);
+                trackedUntilMs,
+                isOwnershipChecked);
     }
 
     public void write(ByteWriter out) {
@@ -123,6 +128,9 @@ public record Ledger(
         if (trackedUntilMs != 0) {
             out.putSection(TRACKED_UNTIL, body -> body.putLong(trackedUntilMs));
         }
+        if (isOwnershipChecked) {
+            out.putSection(OWNERSHIP_CHECKED, body -> body.putByte(1));
+        }
     }
 
     /** Takes the rest of the input. */
@@ -150,6 +158,7 @@ public record Ledger(
                 sections.has(OVERLAPS),
                 sections.has(LEVEL) ? sections.reader(LEVEL).getVarintAsInt() : Levels.FIRST,
                 arrivals,
-                sections.has(TRACKED_UNTIL) ? sections.reader(TRACKED_UNTIL).getLong() : 0);
+                sections.has(TRACKED_UNTIL) ? sections.reader(TRACKED_UNTIL).getLong() : 0,
+                sections.has(OWNERSHIP_CHECKED));
     }
 }

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out one command. Alerts move with their tracks, so it asks every shard. What is on its way between two may be missed by
+ * Carries out one command. Alerts move with their tracks, so unless one is still where it was raised, it asks every shard. What is on its way between two may be missed by
  * both, so "none has it" is believed only when all have said so twice.
  *
  * <p>A shard that is down must not hold up a call. After a takeover's time the call goes to another, and if the silent shard had an
@@ -81,11 +81,22 @@ final class Errand {
     }
 
     private CompletableFuture<AlertOutcome> act(Act act) {
-        return wherever(act, false).thenCompose(outcome -> {
+        return atGiverOrWherever(act).thenCompose(outcome -> {
             Alert merged = outcome.alert();
             boolean goesOn = act.action() != Action.CLOSE && outcome.result() == Result.DONE;
             return merged != null && merged.into() != 0 && goesOn ? actOnSurvivor(act, merged) : done(outcome);
         });
+    }
+
+    private CompletableFuture<AlertOutcome> atGiverOrWherever(Act act) {
+        return ask(giverOf(act.alert()), new Query(act, Mode.IF_HERE))
+                .thenApply(finding -> outcomesOf(List.of(finding)))
+                .applyToEither(after(STRAGGLERS_MS).thenApply(_ -> List.of()), outcomes -> outcomes)
+                .thenCompose(outcomes -> outcomes.isEmpty() ? wherever(act, false) : done(outcomes.getFirst()));
+    }
+
+    private int giverOf(long alert) {
+        return (int) (alert & ((1 << ShardConfig.SHARD_BITS) - 1)) % shards();
     }
 
     /** An acknowledgement holds for the survivor only if that is the emergency which its officer saw. */
@@ -104,9 +115,10 @@ final class Errand {
 
     /** It goes to the shard whose ids it is one of, so that the shard gives that id to no other. */
     private CompletableFuture<AlertOutcome> restore(Restore restore) {
-        int giver = (int) (restore.alert().id() & ((1 << ShardConfig.SHARD_BITS) - 1));
         return wherever(restore, false)
-                .thenCompose(known -> known.result() == Result.UNKNOWN ? at(giver % shards(), restore) : done(known));
+                .thenCompose(known -> known.result() == Result.UNKNOWN
+                        ? at(giverOf(restore.alert().id()), restore)
+                        : done(known));
     }
 
     private CompletableFuture<AlertOutcome> everywhere(AlertCommand command) {

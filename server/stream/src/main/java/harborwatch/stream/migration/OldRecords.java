@@ -120,7 +120,8 @@ public final class OldRecords {
                 (parts & OVERLAPS) != 0,
                 Levels.FIRST,
                 List.of(),
-                0);
+                0,
+                false);
     }
 
     private static byte[] cargo(byte[] old) {

@@ -408,7 +408,8 @@ final class Composer {
                 record.overlaps,
                 Math.max(state.level, context.directory().level().get()),
                 record.arrivals,
-                tracker == null ? stoppedAt : 0);
+                tracker == null ? stoppedAt : 0,
+                record.isOwnershipChecked);
         return new Commit.Draft(
                         epoch,
                         record.previous,

@@ -8,8 +8,10 @@ import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.Claims;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -17,8 +19,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each new worker checks that every cell has one owner, since a rewound log forgets the cells that it gave and got. It
- * collects all shards' maps. Only if two rounds agree, with no cell on its way in either, are they the maps of one moment.
+ * After an outage, workers check that every cell has one owner, since a rewound log forgets the cells that it gave and got. That
+ * falls to each new worker until one has committed that all is well. It collects all shards' maps. Only if two rounds agree, with no cell on its way in either, are they the maps of one moment.
  * Only then does it correct its own, or find all well, since a cell on its way hides one of two claimants. The checking
  * shard with the oldest state yields disputed cells and takes orphans.
  */
@@ -29,12 +31,17 @@ final class OwnershipCheck {
 
     private static final int LONGEST_BACKOFF = 30;
 
+    /** By then the cluster's map shows every move that came before the takeover. */
+    private static final long GREETS_FOR_MS = 20_000;
+
     /** A new map for this shard, valid only while its own is still {@code replaces}. */
     record Correction(CellMap replaces, CellMap corrected) {}
 
     private final int shard;
     private final ShardContext context;
     private final SortedMap<Integer, Claims> answers = new TreeMap<>();
+    private final Set<Integer> greeted = new HashSet<>();
+    private long greetsUntilMs = Long.MIN_VALUE;
     private Map<Integer, Long> lastRevisions = Map.of();
     private long stateTime;
     private long round;
@@ -68,15 +75,38 @@ final class OwnershipCheck {
     /** It asks ever less often, unless reports wait for the outcome. */
     void poll(long nowMs, boolean isAwaited) {
         if (stateTime != Claims.NOT_CHECKING && nowMs >= askAtMs) {
-            askAtMs = nowMs + Math.round(backoff * pauseMs(context));
-            backoff = isAwaited ? 1 : Math.min(1.25 * backoff, LONGEST_BACKOFF);
-            missing().forEach(other -> context.send(new ClaimQuery(other, shard, round)));
+            ask(missing(), nowMs, isAwaited);
         }
+    }
+
+    /** An earlier worker found all well, and the log has had no outage since. */
+    void inherit(long nowMs) {
+        stateTime = Claims.NOT_CHECKING;
+        greetsUntilMs = nowMs + GREETS_FOR_MS;
+    }
+
+    /** A worker that need not check still asks the shards that share a base cell with it, since that makes them send their ids. */
+    void greet(CellMap own, long nowMs) {
+        if (nowMs < greetsUntilMs && nowMs >= askAtMs) {
+            IntStream sharers =
+                    SharedCells.sharers(shard, own, context.directory().cells());
+            ask(sharers.filter(other -> !greeted.contains(other)), nowMs, false);
+        }
+    }
+
+    private void ask(IntStream shards, long nowMs, boolean isAwaited) {
+        askAtMs = nowMs + Math.round(backoff * pauseMs(context));
+        backoff = isAwaited ? 1 : Math.min(1.25 * backoff, LONGEST_BACKOFF);
+        shards.forEach(other -> context.send(new ClaimQuery(other, shard, round)));
     }
 
     @Nullable
     Correction receive(Claims claims, CellMap own) {
         if (claims.round() != round) {
+            return null;
+        }
+        if (stateTime == Claims.NOT_CHECKING) {
+            greeted.add(claims.fromShard());
             return null;
         }
         // One answer shows this, and the rest of the round may be slow to come.

@@ -61,6 +61,7 @@ final class Pending {
 
     long cutAtMs;
     boolean overlaps;
+    boolean isOwnershipChecked;
     /** What can wait, or be left out, should. */
     boolean meetsFullLinks;
 

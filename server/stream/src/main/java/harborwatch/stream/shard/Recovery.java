@@ -90,9 +90,15 @@ final class Recovery {
             resumesByMs = nowMs - sinceOutageMs + Resumption.LONGEST_WAIT_MS;
             if (skip > 0 || doubt != null) {
                 resumption = new Resumption(shard, state, context, clusterTime, doubt, followsNewEra);
+            } else if (state.isOwnershipChecked
+                    && ShardTerritory.contested(
+                                    shard, state.ownership, context.directory().cells())
+                            .isEmpty()) {
+                ownershipCheck.inherit(nowMs);
             }
         }
         ownershipCheck.poll(nowMs, !mayAdmit(nowMs));
+        ownershipCheck.greet(state.ownership, nowMs);
         if (resumption != null) {
             boolean isOver = resumption.poll(nowMs);
             doubt = resumption.doubt();
@@ -144,6 +150,7 @@ final class Recovery {
         record.takesTransfers = resumption == null;
         record.repair = repair;
         record.doubt = doubt;
+        record.isOwnershipChecked = isChecked();
         return record;
     }
 
@@ -171,7 +178,7 @@ final class Recovery {
         }
     }
 
-    /** Every new worker asks all shards, its own too. It has not been told the others' ids, and its forerunner may not have told its own. */
+    /** Every new worker asks the shards that share its cells, and its own. It has not been told the others' ids, and its forerunner may not have told its own. */
     private void shareIdsWithNewWorker(ClaimQuery query) {
         int asker = query.fromShard();
         long askersEpoch = query.round() >>> Integer.SIZE;

@@ -55,6 +55,7 @@ final class ShardState {
     ShardCounters dependencies = ShardCounters.ZERO;
     ShardCounters received = ShardCounters.ZERO;
     CellMap ownership;
+    boolean isOwnershipChecked;
     /** A sequence at which the map was as it is now. */
     long ownershipRevision;
 
@@ -178,7 +179,8 @@ final class ShardState {
                 false,
                 level,
                 List.of(),
-                trackedUntilMs);
+                trackedUntilMs,
+                isOwnershipChecked);
         return out -> {
             out.putBytes(head.view()).putSection(StateFormat.TRACKS, rows);
             ids.accept(saved -> out.putSection(StateFormat.LEDGER, ledger.with(saved)::write));
@@ -217,6 +219,7 @@ final class ShardState {
         ledger.transfers().forEach(outbox::add);
         received = ledger.received();
         doubt = ledger.doubt();
+        isOwnershipChecked = ledger.isOwnershipChecked();
         relays = relays.raise(ledger.relays());
         ownership = Objects.requireNonNullElse(ledger.ownership(), ownership);
         sensorModels = ledger.sensorModels().length > 0 ? ledger.sensorModels() : sensorModels;

@@ -2,7 +2,9 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
+import harborwatch.model.CellSet;
 import harborwatch.model.CellSet.Range;
+import harborwatch.model.Cells;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.IdSet.Group;
 import harborwatch.stream.commit.IdSet.Match;
@@ -13,6 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -59,12 +63,35 @@ final class SharedCells {
 
     /** All that a shard has saved in the cells that it shares, for workers that may have missed it. */
     static List<SharedIds> noticesOfAll(IdSet saved, int shard, IntPredicate receivers, CellMap own, CellMap hint) {
-        LongPredicate isShared = cell -> own.ownerOfWhole(cell) != shard
-                && own.runsIn(Range.of(cell)).stream().anyMatch(run -> run.owner() == shard);
-        return notices(saved, isShared, receivers.and(other -> other != shard), own, hint);
+        return notices(saved, cell -> isShared(cell, shard, own), receivers.and(other -> other != shard), own, hint);
+    }
+
+    /** The owners of the base cells that a shard has a part of, itself included. */
+    static IntStream sharers(int shard, CellMap own, CellMap hint) {
+        return own.assigned().stream()
+                .flatMapToLong(
+                        run -> LongStream.of(run.range().first(), run.range().end() - 1))
+                .map(place -> Cells.parent(CellSet.leafAt(place), own.baseLevel()))
+                .distinct()
+                .filter(cell -> isShared(cell, shard, own))
+                .boxed()
+                .flatMapToInt(cell -> ownersOf(cell, own, hint))
+                .distinct();
+    }
+
+    private static boolean isShared(long baseCell, int shard, CellMap own) {
+        return own.ownerOfWhole(baseCell) != shard
+                && own.runsIn(Range.of(baseCell)).stream().anyMatch(run -> run.owner() == shard);
     }
 
     /** Either map may be the first to know of a move. */
+    private static IntStream ownersOf(long baseCell, CellMap own, CellMap hint) {
+        return Stream.of(own, hint)
+                .flatMap(map -> map.runsIn(Range.of(baseCell)).stream())
+                .mapToInt(Run::owner)
+                .distinct();
+    }
+
     private static List<SharedIds> notices(
             IdSet ids, LongPredicate cells, IntPredicate receivers, CellMap own, CellMap hint) {
         var byReceiver = new TreeMap<Integer, IdSet>();
@@ -72,12 +99,7 @@ final class SharedCells {
         for (Group group : ids.groupsIn(cells)) {
             List<Integer> owners = ownersByCell.computeIfAbsent(
                     group.baseCell(),
-                    cell -> Stream.of(own, hint)
-                            .flatMap(map -> map.runsIn(Range.of(cell)).stream())
-                            .map(Run::owner)
-                            .filter(receivers::test)
-                            .distinct()
-                            .toList());
+                    cell -> ownersOf(cell, own, hint).filter(receivers).boxed().toList());
             owners.forEach(
                     owner -> byReceiver.computeIfAbsent(owner, _ -> new IdSet()).addGroup(ids, group));
         }
