@@ -37,3 +37,21 @@ Each row adds to the one above. The figures are for `quality --scenario misalign
 `tessaly-storm` with 6,000 objects, `convoys`, `harbor` and `fickle-echoes`. The scores on real radar are unchanged.
 
 **Limits.** Each tracker tests only its own ships and ghosts. A few ships that lie close together, or on several shards, show no turn.
+
+## One test of evidence
+
+`BiasJump` had its own arithmetic, and turned a sound radar by 2.4° onto the known part of a crowd. Both searches now only propose, and `Coincidence` judges.
+
+Chance was modelled as ships scattered at random. Ships in rows break that: if one plot fits after a shift of one row, all do, and each counted anew. Now, if the plots lie beside their ships and not among them,
+a match counts only if a step along the row loses it. A real knock over known rows leaves its plots among the ships, and is found as before.
+
+These are 288 random crowds, 50 to 300 m apart, of which the radar sees only the dark part. In half, it has seen only the named part until then.
+
+| test | crowds in which the radar was moved |
+| --- | --- |
+| 0.10.0 | 36 |
+| The best shift less the best rival, among each plot's own ships in reach | 4 of the first 96. Rows 300 m apart have no rival in reach. |
+| Steps between all matched ships, only outside their hull | 5, which is [what reports cannot decide](bugs/radar-sees-only-the-boats-beside-named-ships.md) |
+
+Three seeds each of `knocked-radar` and `misaligned-radars` scored exactly as before. In three full storms no radar was turned or shifted.
+One of those seeds showed [another fault](bugs/misaligned-radar-taken-for-a-camera.md), in the old build too.

@@ -1,10 +1,11 @@
-# After all nodes restart under overload, a dense harbor takes about two minutes to fill again, and a ship can be live twice
+# After all nodes restarted under overload, a dense harbor was slow to fill again, and a ship could be live twice
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: the audit
-- Test: none in the suite; `audit local --storm 1000 --seed 417004 --faults kill pause move-cells empty-disk partition kill-all` on three cores showed the double once
+- Test: `RefillTest`
 
-Three nodes and the audit's clients shared three cores. In two audits of an upgrade, only 134 to 181 of a harbor's 625 ships were live at the worst. In the run above, one was live twice for 27 s.
+In two audits of an upgrade, on three shared cores, only 134 to 181 of a harbor's 625 ships were live at the worst. In another, one was live twice for 27 s.
 
-Neither has been traced, nor compared with 0.9.0. An overloaded worker now [rations new tracks](../one-queue-one-deadline.md), which may be a cause of the first.
+Cold nodes save only a part of the reports for half a minute or more, and the tracker took the [missing plots](../missing-scans.md) for signs of long hulls. The ration of births was not the cause.
+While most plots are missing, many ships are still only unconfirmed, and [an id can pass to a neighbour](id-passes-to-neighbour-while-scans-are-lost.md).

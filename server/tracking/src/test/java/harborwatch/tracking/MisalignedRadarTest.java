@@ -78,6 +78,20 @@ final class MisalignedRadarTest {
         assertThat(desk.liveRows().stream().map(desk.picture.rows()::id)).containsExactlyInAnyOrderElementsOf(ids);
     }
 
+    /** A track that has taken two plots from one pass of the beam is all that is known of a period at first. */
+    @Test
+    void soIsOneThatSeemsToBeACameraAtFirst() {
+        launch(3, 60, 15, 1);
+        for (int scan = -2; scan < 0; scan++) {
+            Observations batch = desk.report("radar", 500, 500);
+            batch.scan[batch.size() - 1] = 100L + scan;
+            desk.backdate(-30L * scan);
+        }
+        play(40, () -> sweep("radar", 4, true));
+
+        assertThat(longestDoubleMs).isLessThanOrEqualTo(10_000);
+    }
+
     @Test
     void aTakeoverKeepsTheAlignment() {
         launch(2, 10, 10, 1);
@@ -163,6 +177,21 @@ final class MisalignedRadarTest {
         }
 
         assertThat(turned).isEmpty();
+    }
+
+    @ParameterizedTest(name = "{0} m apart")
+    @ValueSource(ints = {300, 500})
+    void butAKnockIsStillFoundOverRowsThatAreAllKnown(int gapM) {
+        launch(gapM, 0, 0, 1);
+        ships = IntStream.range(0, 100)
+                .mapToObj(number ->
+                        new Ship(number, 4_000 + gapM * (number % 10), gapM * Math.floorDiv(number, 10), 0, 0, true))
+                .toList();
+        play(40, () -> sweep("radar", 0, true));
+        play(40, () -> sweep("radar", 1.5, true));
+
+        assertThat(desk.bearingBiasesDeg()).anyMatch(deg -> Math.abs(deg - 1.5) < 0.3);
+        assertThat(longestDoubleMs).isLessThanOrEqualTo(10_000);
     }
 
     private void sweepOnly(Predicate<Ship> isLetIn, boolean isSwept) {

@@ -122,6 +122,10 @@ public final class Antennas {
         if (isSeenToReach && Hull.isStatedLong(ship)) {
             return true;
         }
+        // A crowd's other tracks would tell, but they are starved too.
+        if (tracks.clock.areScansMissing() && !room.allowsLong(ship)) {
+            return false;
+        }
         IntArrayList slots = room.around(antenna, timeMs, Hull.HALF_LONGEST_M);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));

@@ -92,16 +92,19 @@ public final class Aligner {
         if (sensor.rhythm.isDoubted() || clock.downtimeSince(clock.awakeMs() - FRESH_MS) > SHORT_OUTAGE_MS) {
             // After an overload or an outage, plots and ships are each known only in part, and not in the same part.
             sensor.bearings.restUntil(clock.awakeMs() + FRESH_MS);
-        } else if (tracks.unread() == null && (sensor.bearings.isDue(clock.awakeMs()) || isOffCentre(sensor))) {
+        } else if (tracks.unread() == null
+                && mayRotate(sensor.rhythm)
+                && (sensor.bearings.isDue(clock.awakeMs()) || isOffCentre(sensor))) {
             plots.forEach(sensor.bearings::offer);
             if (sensor.bearings.hasSample(sensor.rhythm.periodMs())) {
-                if (sensor.rhythm.periodMs() == 0 || sensor.rhythm.periodMs() > FASTEST_TURN_MS) {
-                    test(sensor);
-                } else {
-                    sensor.bearings.restUntil(clock.awakeMs() + RETEST_MS);
-                }
+                test(sensor);
             }
         }
+    }
+
+    /** This is asked at each scan. In its first turn over a crowd, a radar can seem as fast as a camera. */
+    private static boolean mayRotate(Rhythm rhythm) {
+        return rhythm.periodMs() == 0 || rhythm.periodMs() > FASTEST_TURN_MS;
     }
 
     /** A turn that was found before the site is a little off it, by a shift that a {@link Radar}'s biases cannot undo. */
