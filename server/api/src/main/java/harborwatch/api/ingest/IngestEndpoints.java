@@ -56,9 +56,6 @@ public final class IngestEndpoints implements Endpoints {
     /** The memory of a row in a batch that grows by doubling, with its copy on the way to a worker. */
     private static final int BYTES_PER_ROW = 256;
 
-    /** Of the memory for requests, the part that is read before the workers have shown that they can take more. */
-    private static final int MEMORY_OVER_FIXED_WINDOW = 12;
-
     private static final int JSON_OVER_BINARY = 3;
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
@@ -116,7 +113,7 @@ public final class IngestEndpoints implements Endpoints {
         this.workers = workers;
         this.savedAmong = savedAmong;
         this.areasWorthNaming = areasWorthNaming;
-        windows = new Windows(limits.inFlightBytes() / MEMORY_OVER_FIXED_WINDOW, AwakeTime.ofProcess()::nowMs);
+        windows = new Windows(limits.firstWindowBytes(), AwakeTime.ofProcess()::nowMs);
         this.sensors = sensors;
         budget = new MemoryBudget(limits.inFlightBytes(), limits.connections() / 2);
         skimmed = new MemoryBudget(limits.inFlightBytes(), limits.connections());
