@@ -9,7 +9,8 @@ package harborwatch.api.http;
  * @param clientBytes memory for all that clients make the node hold, from bodies on their way in to unread replies
  * @param firstWindowBytes how much is read before the workers have shown that they can take more
  */
-public record Limits(int connections, int subscriptions, int sensors, long inFlightBytes, long clientBytes, long firstWindowBytes) {
+public record Limits(
+        int connections, int subscriptions, int sensors, long inFlightBytes, long clientBytes, long firstWindowBytes) {
     public static final int MAX_OBSERVATION_BODY_BYTES = 16 << 20;
     public static final int MAX_OTHER_BODY_BYTES = 64 << 10;
 
@@ -19,7 +20,13 @@ public record Limits(int connections, int subscriptions, int sensors, long inFli
     private static final int IN_FLIGHT_OVER_FIRST_WINDOW = 12;
 
     public Limits(int connections, int subscriptions, int sensors, long inFlightBytes, long clientBytes) {
-        this(connections, subscriptions, sensors, inFlightBytes, clientBytes, inFlightBytes / IN_FLIGHT_OVER_FIRST_WINDOW);
+        this(
+                connections,
+                subscriptions,
+                sensors,
+                inFlightBytes,
+                clientBytes,
+                inFlightBytes / IN_FLIGHT_OVER_FIRST_WINDOW);
     }
 
     public static Limits forNode(long heapBytes, double cores) {

@@ -58,8 +58,6 @@ final class Composer {
     private static final long IDS_PER_SKIPPED_RECORD = 256;
 
     private static final int RENAMED_PER_STEP = 2_000;
-    /** The longer a starved worker's step, the more reviews are due in its next, and distress and refusals wait for both. */
-    private static final long LONGEST_REVIEWS_MS = 100;
 
     private final int shard;
     private final long epoch;
@@ -77,6 +75,7 @@ final class Composer {
 
     private final Observations admitted = new Observations();
     private final SharedCells sharedCells;
+    private final ReviewTime reviewTime;
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
@@ -107,6 +106,7 @@ final class Composer {
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
         sharedCells = new SharedCells(logTime);
+        reviewTime = new ReviewTime(context::monotonicMs);
         stoppedAt = state.trackedUntilMs == 0 ? logTime : Math.min(state.trackedUntilMs, logTime);
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
@@ -181,8 +181,7 @@ final class Composer {
             tracking.restate(renamed.removeFirstLong(), logTime);
         }
         List<CellMove> releasing = advanceMoves(record);
-        long reviewUntilMs = context.monotonicMs() + LONGEST_REVIEWS_MS;
-        tracking.limitReviews(() -> context.monotonicMs() < reviewUntilMs);
+        tracking.limitReviews(reviewTime.begin());
         Step step = tracking.finishStep(logTime);
         if (faulty != null) {
             Salvage.add(faulty, step, this::newTrackId);

@@ -37,8 +37,8 @@ final class Intake {
 
     private static final long PLAN_EVERY_MS = 250;
     private static final long FAMILIAR_FOR_MS = 900;
-/** Reading so many takes a twentieth of the worker's time. */
-private static final int FAMILIAR_TRACKS_A_MS = 100;
+    /** Reading so many takes a twentieth of the worker's time. */
+    private static final int FAMILIAR_TRACKS_A_MS = 100;
     // Strain begins with this much live work in a queue that is not draining. A cold worker is cured by doing the work,
     // so its pace foretells nothing, and only its real wait counts, and how fast that grows.
     private static final long BURST_MS = 1_200;
@@ -339,7 +339,10 @@ private static final int FAMILIAR_TRACKS_A_MS = 100;
                 && senders.size() > 1
                 && (BIRTH_ROWS * births > servedRows / 2 || !plan.spared().isEmpty());
         if (isStrained || areTurnsUnfair) {
-            if (familiar.equals(Familiar.NOTHING) || nowMs >= familiarUntilMs) { TrackRows tracks = committedTracks.get(); familiar = new Familiar(tracks); familiarUntilMs = nowMs + Math.max(FAMILIAR_FOR_MS, tracks.size() / FAMILIAR_TRACKS_A_MS);
+            if (familiar.equals(Familiar.NOTHING) || nowMs >= familiarUntilMs) {
+                TrackRows tracks = committedTracks.get();
+                familiar = new Familiar(tracks);
+                familiarUntilMs = nowMs + Math.max(FAMILIAR_FOR_MS, tracks.size() / FAMILIAR_TRACKS_A_MS);
             }
             if (isStrained && strainedAtMs >= plannedAtMs) {
                 hasKnownWater = familiar.hasKnownWater();

@@ -16,21 +16,37 @@ class StarvedStepTest {
     private final ShardRig rig = new ShardRig((territory, ids) -> starved(new Tracker(territory, ids)));
 
     @Test
-    void reviewsThatDoNotFitAStepAreMadeInTheNextOnes() {
+    void reviewsThatDoNotFitAStepAreMadeSoonAfter() {
         rig.replica.onLeader(TERM);
         rig.submit(1, rig.reports("radar", 0, PLOTS, 0));
         rig.verdicts(TERM, 1, PLOTS);
         assertThat(rig.replica.snapshot().tracks().size()).isEqualTo(PLOTS);
-        rig.commits.clear();
 
-        starvedMs = 600;
-        for (int step = 0; step < 200; step++) {
-            rig.tick();
-            rig.commitAppended(TERM);
+        while (ended() == 0) {
+            step();
         }
 
-        assertThat(rig.replica.snapshot().tracks().size()).isZero();
-        assertThat(rig.commits).allMatch(commit -> commit.tracks().size() <= PLOTS / 10);
+        starvedMs = 600;
+        rig.nowMs += 1_000;
+        int before = ended();
+        step();
+        assertThat(ended() - before).isBetween(1, PLOTS / 10);
+        assertThat(ended()).isLessThan(PLOTS / 2);
+
+        long untilMs = rig.nowMs + 2_000;
+        while (rig.nowMs < untilMs) {
+            step();
+        }
+        assertThat(ended()).isEqualTo(PLOTS);
+    }
+
+    private void step() {
+        rig.tick();
+        rig.commitAppended(TERM);
+    }
+
+    private int ended() {
+        return PLOTS - rig.replica.snapshot().tracks().size();
     }
 
     private Tracking starved(Tracking real) {
