@@ -11,6 +11,7 @@ const LIMITS = {
   under_mps: ['Slower than, kn', KNOT_MPS],
   over_mps: ['Faster than, kn', KNOT_MPS],
   swing_m: ['Swing, m', 1],
+  within_m: ['Within, m', 1],
   cpa_m: ['Passing within, m', 1],
   tcpa_s: ['In the next, s', 1],
 } as const;
@@ -24,6 +25,8 @@ const RULES: Record<string, [words: string, ...limits: (keyof typeof LIMITS)[]]>
   collision: ['may collide', 'cpa_m', 'tcpa_s'],
   dark: ['goes dark', 'after_s'],
   spoof: ['gives a false position'],
+  meet: ['meets another at sea', 'after_s', 'within_m', 'under_mps'],
+  loiter: ['loiters', 'after_s', 'within_m'],
 };
 
 function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule) => void }) {

@@ -115,7 +115,7 @@ test('a zone that is drawn, and one that is imported, raise alerts after the dea
       buffer: Buffer.from(`\ufeff${JSON.stringify({ features })}`),
     });
   await upload(cable, { ...cable, id: 'wreck', properties: { rules: [{ on: 'sink' }] } });
-  await soon(textOf(page, '.areas .problem')).toContain('wreck');
+  await soon(textOf(page, '.areas .problem')).toMatch(/wreck.*sink/i);
   await upload(cable);
   await soon(textOf(page, '.areas')).toMatch(/Cable[^]*Range <b>/);
   await page.getByText('Watch lists').click();
