@@ -11,10 +11,11 @@ import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An alert of distress, with all that is needed to decide on it and that no reader sees. */
+/** An alert, with all that is needed to decide on it and that no reader sees. */
 final class Case {
     /** The oldest of the system's own go first, and then the oldest. */
     static final int MOST_NOTES = 100;
@@ -38,6 +39,11 @@ final class Case {
     private static final int WITNESSES = 3;
     private static final int CANCELLED = 4;
     private static final int HELD = 5;
+    private static final int RULE = 6;
+
+    static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
+            .thenComparingLong(one -> one.alert.raisedMs)
+            .thenComparingLong(one -> one.alert.id);
 
     final AlertDraft alert;
     final Witnesses witnesses = new Witnesses();
@@ -69,6 +75,12 @@ final class Case {
     long cancelledMs;
 
     String cancelledBy = "";
+
+    /** The key of the rule that raised it, an edition that has that rule, and the track that it was raised on. */
+    long rule;
+
+    long edition;
+    long raisedOn;
 
     private Emergency formerEmergency = Emergency.NONE;
     private long emergencyMs;
@@ -176,6 +188,11 @@ final class Case {
 
     byte[] encode() {
         var out = new ByteWriter();
+        if (alert.on.isRule()) {
+            return out.putSection(
+                            RULE, body -> body.putLong(rule).putVarint(edition).putVarint(raisedOn))
+                    .toBytes();
+        }
         out.putSection(TIMES, times -> {
             times.putLong(saidMs).putLong(heardMs);
             times.putLong(emergencyMs).putByte(formerEmergency.ordinal());
@@ -199,7 +216,7 @@ final class Case {
     }
 
     private static Sections sectionsOf(byte[] encoded) {
-        return Sections.read("a case of distress", new ByteReader(encoded), HELD);
+        return Sections.read("an alert's case", new ByteReader(encoded), RULE);
     }
 
     static Case decode(byte[] bytes, @Nullable Alert published) {
@@ -210,6 +227,13 @@ final class Case {
         found.published = published;
         found.heldUntilMs = heldUntilMs;
 
+        if (sections.has(RULE)) {
+            ByteReader raisedBy = sections.reader(RULE);
+            found.rule = raisedBy.getLong();
+            found.edition = raisedBy.getVarint();
+            found.raisedOn = raisedBy.getVarint();
+            return found;
+        }
         ByteReader times = sections.reader(TIMES);
         found.saidMs = times.getLong();
         found.heardMs = times.getLong();

@@ -9,6 +9,7 @@ import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Origin;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertRows;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +17,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Cases {
     private final int shard;
     private final Tables tables;
+    private final int table;
     private final Map<Long, Case> byId = new LinkedHashMap<>();
     // These two may have more than is so.
     private final SetMultimap<Long, Case> byIdentity = LinkedHashMultimap.create();
@@ -34,18 +38,29 @@ final class Cases {
     private final SequencedSet<Case> changed = new LinkedHashSet<>();
     private final Map<Case, Integer> leaving = new LinkedHashMap<>();
 
-    Cases(int shard, Tables tables) {
+    Cases(int shard, Tables tables, int table) {
         this.shard = shard;
         this.tables = tables;
+        this.table = table;
+        tables.rows(table).stream().filter(this::isWhole).forEach(row -> load(row.key()));
     }
 
-    /** False for a row of {@link Table#CASES} whose alert has left ahead of it. */
-    boolean isWhole(TableRow row) {
+    /** Loads the cases that have come, or have a new anchor. */
+    List<Case> takeArrivals() {
+        return Stream.concat(tables.arrived().stream(), tables.moved().stream())
+                .map(TableRow::key)
+                .filter(key -> key.table() == table)
+                .distinct()
+                .map(this::load)
+                .toList();
+    }
+
+    /** False for a row whose alert has left ahead of it. */
+    private boolean isWhole(TableRow row) {
         return tables.get(AlertRows.keyOf(row.key().id())) != null || Case.isHeld(row.payload());
     }
 
-    /** Takes in a row of {@link Table#CASES} that is new here, or has a new anchor. */
-    Case load(TableRow.Key key) {
+    private Case load(TableRow.Key key) {
         TableRow row = Objects.requireNonNull(tables.get(key));
         TableRow alert = tables.get(AlertRows.keyOf(key.id()));
         Case loaded = Case.decode(row.payload(), alert == null ? null : AlertRows.decode(alert));
@@ -71,7 +86,46 @@ final class Cases {
         touch(which);
     }
 
-    void delete(Case which) {
+    /** Closes an alert into another, which gets its notes. */
+    void merge(Case younger, Case older, long nowMs) {
+        younger.alert.notes.forEach(note -> older.note(note.by(), note.text(), note.timeMs()));
+        touch(older);
+        if (younger.published == null) {
+            delete(younger);
+        } else {
+            younger.alert.isActive = false;
+            younger.alert.closed = new Alert.Mark(Alert.SYSTEM, nowMs);
+            younger.alert.into = older.alert.id;
+            touch(younger);
+        }
+    }
+
+    void trimClosed(int most, Consumer<Alert> onCrowdedOut) {
+        List<Case> crowdedOut = all().stream()
+                .filter(one -> !one.isOpen())
+                .sorted(Comparator.comparingLong(Cases::closedMs).reversed())
+                .skip(most)
+                .toList();
+        for (Case closed : crowdedOut) {
+            onCrowdedOut.accept(closed.alert.toAlert());
+            delete(closed);
+        }
+    }
+
+    private static long closedMs(Case closed) {
+        return Objects.requireNonNull(closed.alert.closed).timeMs();
+    }
+
+    void skipVersions(List<Case> some, long skip) {
+        for (Case one : some) {
+            if (one.published != null && !one.published.isClosed()) {
+                one.alert.version += skip;
+                touch(one);
+            }
+        }
+    }
+
+    private void delete(Case which) {
         byId.remove(which.alert.id);
         changed.remove(which);
         tables.delete(keyOf(which));
@@ -156,7 +210,7 @@ final class Cases {
         return byId.get(one.alert.id) == one && (changed.contains(one) || tables.get(first) != null);
     }
 
-    private static TableRow.Key keyOf(Case one) {
-        return new TableRow.Key(Table.CASES, one.alert.id, 0);
+    private TableRow.Key keyOf(Case one) {
+        return new TableRow.Key(table, one.alert.id, 0);
     }
 }

@@ -2,11 +2,8 @@ package harborwatch.alerts;
 
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
-import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.Alert.Mark;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +15,6 @@ final class Casualties {
 
     /** A plot cannot say that a transponder has stopped signalling. */
     private static final long HOLD_ON_PLOTS_MS = 1_800_000;
-
-    private static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
-            .thenComparingLong(one -> one.alert.raisedMs)
-            .thenComparingLong(one -> one.alert.id);
 
     private final Cases cases;
     private final Raiser raiser;
@@ -45,7 +38,7 @@ final class Casualties {
         var oldest = new HashMap<Long, Case>();
         List<Case> candidates = related.stream()
                 .filter(one -> one.stands() || (one.isOpen() && one.cancelledMs != 0))
-                .sorted(OLDEST_FIRST)
+                .sorted(Case.OLDEST_FIRST)
                 .toList();
         for (Case one : candidates) {
             Case older = oldest.putIfAbsent(one.cancelledMs, one);
@@ -111,7 +104,6 @@ final class Casualties {
         if (older.alert.acknowledged == null && older.alert.emergency == younger.alert.emergency) {
             older.alert.acknowledged = younger.alert.acknowledged;
         }
-        younger.alert.notes.forEach(note -> older.note(note.by(), note.text(), note.timeMs()));
         older.alert.isActive |= younger.alert.isActive;
         older.alert.isLost &= younger.alert.isLost;
         older.alert.isStale &= younger.alert.isStale;
@@ -122,15 +114,6 @@ final class Casualties {
         older.saidMs = Math.max(older.saidMs, younger.saidMs);
         older.heardMs = Math.max(older.heardMs, younger.heardMs);
         older.witnesses.addAll(younger.witnesses);
-        cases.touch(older);
-
-        if (younger.published == null) {
-            cases.delete(younger);
-        } else {
-            younger.alert.isActive = false;
-            younger.alert.closed = new Mark(Alert.SYSTEM, nowMs);
-            younger.alert.into = older.alert.id;
-            cases.touch(younger);
-        }
+        cases.merge(younger, older, nowMs);
     }
 }

@@ -23,16 +23,24 @@ import java.util.stream.Stream;
 /** Carries out what gateways ask. */
 final class Queries {
     private final Cases cases;
+    private final RuleAlerts rules;
     private final Calls calls;
     private final Canceller canceller;
     private final SensorAlerts sensors;
     private final LongPredicate pledges;
 
     /** {@code pledges} promises an edition of the rules, unless this node has yet to get it. */
-    Queries(Cases cases, Calls calls, Canceller canceller, SensorAlerts sensors, LongPredicate pledges) {
+    Queries(
+            Cases cases,
+            RuleAlerts rules,
+            Calls calls,
+            Canceller canceller,
+            SensorAlerts sensors,
+            LongPredicate pledges) {
         this.pledges = pledges;
         this.sensors = sensors;
         this.cases = cases;
+        this.rules = rules;
         this.calls = calls;
         this.canceller = canceller;
     }
@@ -78,17 +86,18 @@ final class Queries {
     }
 
     private Supplier<Finding> act(Act act, Mode mode, long nowMs) {
-        Case on = cases.withId(act.alert());
+        Cases holder = holderOf(act.alert());
+        Case on = holder.withId(act.alert());
         if (on == null || on.published == null || mode == Mode.LOOK) {
             return found(Stream.ofNullable(on).toList(), List.of());
         }
-        cases.touch(on);
+        holder.touch(on);
         return ruled(new Ruling(Actions.apply(act, on, nowMs), on));
     }
 
     /** A restored cluster has no tracks, so an active alert seeks its craft anew. */
     private Supplier<Finding> restore(Alert alert, Mode mode) {
-        Case known = cases.withId(alert.id());
+        Case known = holderOf(alert.id()).withId(alert.id());
         if (known != null) {
             return ruled(new Ruling(Result.DONE, known));
         }
@@ -96,6 +105,10 @@ final class Queries {
             return found(List.of(), List.of());
         }
         var restored = new Case(alert.draft());
+        if (alert.on().isRule()) {
+            rules.restore(restored);
+            return ruled(new Ruling(Result.DONE, restored));
+        }
         if (restored.isActive() && alert.track() != 0) {
             restored.alert.track = 0;
             restored.alert.version++;
@@ -105,6 +118,10 @@ final class Queries {
         restored.heardMs = alert.origin().timeMs();
         cases.add(restored);
         return ruled(new Ruling(Result.DONE, restored));
+    }
+
+    private Cases holderOf(long alert) {
+        return cases.withId(alert) == null ? rules.cases : cases;
     }
 
     private static Supplier<Finding> found(List<Case> known, List<Craft> namesakes) {

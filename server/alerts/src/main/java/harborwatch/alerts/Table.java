@@ -1,11 +1,14 @@
 package harborwatch.alerts;
 
 /** The numbers of the tables that only this module reads. Readers have {@link harborwatch.model.alert.AlertRows#TABLE}. */
-final class Table {
+public final class Table {
     static final int CASES = 2;
     static final int CANCELLATIONS = 3;
     static final int MAIL = 4;
     static final int PLEDGE = 5;
+    static final int RULE_CASES = 6;
+    public static final int CONTACTS = 7;
+    public static final int RECEIVERS = 8;
 
     private Table() {}
 }

@@ -2,9 +2,9 @@ package harborwatch.alerts;
 
 import harborwatch.alerts.Mail.Letter;
 import harborwatch.alerts.patrol.Beat;
+import harborwatch.alerts.patrol.Patrol;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
-import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
@@ -13,10 +13,7 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Finding;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Signal;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -24,7 +21,6 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Decides one shard's alerts, a record at a time. Deterministic and single-threaded. All that must last is in the shard's
@@ -47,7 +43,7 @@ public final class Watch {
     private final int shard;
     private final Tables tables;
     private final Consumer<Alert> onCrowdedOut;
-    private final Beat beat;
+    private final RuleAlerts rules;
     private final Cases cases;
     private final Mail mail;
     private final Search search;
@@ -79,12 +75,11 @@ public final class Watch {
             LongSupplier newIds,
             Consumer<Alert> onCrowdedOut,
             Beat beat) {
-        this.beat = beat;
         this.shard = shard;
         this.tables = tables;
         steppedMs = stoppedMs;
         this.onCrowdedOut = onCrowdedOut;
-        cases = new Cases(shard, tables);
+        cases = new Cases(shard, tables, Table.CASES);
         mail = new Mail(shard, tables, shardCount);
         search = new Search(shard, cases, mail);
         raiser = new Raiser(cases, search, newIds);
@@ -92,8 +87,12 @@ public final class Watch {
         canceller = new Canceller(cases, cancellations, mail);
         calls = new Calls(cases, cancellations, raiser);
         casualties = new Casualties(cases, raiser);
-        queries = new Queries(cases, calls, canceller, new SensorAlerts(cases, newIds), this::pledge);
-        tables.rows(Table.CASES).stream().filter(cases::isWhole).forEach(row -> cases.load(row.key()));
+        rules = new RuleAlerts(shard, tables, beat, newIds);
+        queries = new Queries(cases, rules, calls, canceller, new SensorAlerts(cases, newIds), this::pledge);
+    }
+
+    public Patrol patrol() {
+        return rules.patrol;
     }
 
     /** For a new tracker: all the tracks that it has been given. */
@@ -118,6 +117,7 @@ public final class Watch {
             search.read(letter, fleet, nowMs);
         }
         Set<Long> answered = hear(Heard.in(turn), fleet, nowMs);
+        List<Case> arrivalsOfRules = rules.step(turn, fleet);
         List<Supplier<Finding>> findings = turn.queries().stream()
                 .map(query -> queries.answer(query, fleet, nowMs))
                 .toList();
@@ -129,16 +129,20 @@ public final class Watch {
         unsettled.clear();
 
         if (turn.versionSkip() > 0) {
-            skipVersions(isInRepair ? arrivals : cases.all(), turn.versionSkip());
+            // A repair takes many records, and each alert skips in the first that has it.
+            cases.skipVersions(isInRepair ? arrivals : cases.all(), turn.versionSkip());
+            rules.cases.skipVersions(isInRepair ? arrivalsOfRules : rules.cases.all(), turn.versionSkip());
         }
         isInRepair = turn.versionSkip() > 0;
-        cases.save(new Origin(shard, turn.sequence(), nowMs));
+        var origin = new Origin(shard, turn.sequence(), nowMs);
+        cases.save(origin);
+        rules.cases.save(origin);
         mail.post();
         return findings.stream().map(Supplier::get).toList();
     }
 
     private boolean pledge(long edition) {
-        boolean isHere = beat.editions().get().version() >= edition;
+        boolean isHere = rules.patrol.edition() >= edition;
         if (isHere) {
             Pledge.raise(shard, tables, edition);
         }
@@ -158,12 +162,7 @@ public final class Watch {
 
     /** Loads the cases that have come, or have a new anchor. */
     private List<Case> takeArrivals(Fleet fleet, long nowMs) {
-        var keys = new LinkedHashSet<TableRow.Key>();
-        Stream.concat(tables.arrived().stream(), tables.moved().stream())
-                .map(TableRow::key)
-                .filter(key -> key.table() == Table.CASES)
-                .forEach(keys::add);
-        List<Case> arrivals = keys.stream().map(cases::load).toList();
+        List<Case> arrivals = cases.takeArrivals();
         for (Case one : arrivals) {
             casualties.noteAnchor(one);
             search.lookHere(one, fleet, nowMs);
@@ -223,33 +222,8 @@ public final class Watch {
         if (nowMs - trimmedMs >= TRIM_MS) {
             trimmedMs = nowMs;
             cancellations.trim();
-            trimClosed();
-        }
-    }
-
-    private void trimClosed() {
-        List<Case> crowdedOut = cases.all().stream()
-                .filter(one -> !one.isOpen())
-                .sorted(Comparator.comparingLong(Watch::closedMs).reversed())
-                .skip(MOST_CLOSED)
-                .toList();
-        for (Case closed : crowdedOut) {
-            onCrowdedOut.accept(closed.alert.toAlert());
-            cases.delete(closed);
-        }
-    }
-
-    private static long closedMs(Case closed) {
-        return Objects.requireNonNull(closed.alert.closed).timeMs();
-    }
-
-    /** A repair takes many records, and each alert skips in the first that has it. */
-    private void skipVersions(List<Case> some, long skip) {
-        for (Case one : some) {
-            if (one.published != null && !one.published.isClosed()) {
-                one.alert.version += skip;
-                cases.touch(one);
-            }
+            cases.trimClosed(MOST_CLOSED, onCrowdedOut);
+            rules.cases.trimClosed(MOST_CLOSED, onCrowdedOut);
         }
     }
 }

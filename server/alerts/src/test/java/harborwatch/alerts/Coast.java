@@ -3,6 +3,8 @@ package harborwatch.alerts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.alerts.patrol.Beat;
+import harborwatch.alerts.rules.Rulebook.Edition;
+import harborwatch.model.CellMap;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
@@ -14,6 +16,7 @@ import harborwatch.model.Succession;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
@@ -25,18 +28,23 @@ import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Query;
 import harborwatch.model.alert.Query.Mode;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Three shards' alerts over tracks that a test sets by hand. Every version that is published is checked against the one before. */
 final class Coast {
     private static final int SHARDS = 3;
     private static final long STEP_MS = 100;
+    private static final CellMap SMALL_CELLS = new CellMap(14, SHARDS);
 
     long nowMs = 1_800_000_000_000L;
     /** The newest version of every alert that was ever published. */
@@ -47,6 +55,9 @@ final class Coast {
     boolean forgets;
 
     long versionSkip;
+
+    /** Each shard's. */
+    final Edition[] rules = {Edition.BLANK, Edition.BLANK, Edition.BLANK};
 
     /** If not, records are too full for more than the alerts themselves. */
     boolean sendsCases = true;
@@ -62,7 +73,8 @@ final class Coast {
         long id = ++lastId;
         int shard;
         final String identity;
-        final Place place;
+        Place place;
+        float northMps;
         Emergency emergency = Emergency.NONE;
         private long timeMs = nowMs;
 
@@ -83,6 +95,11 @@ final class Coast {
             timeMs = nowMs;
             write(Status.LIVE);
             return applied.rows();
+        }
+
+        void sailsTo(double northM) {
+            place = north(northM);
+            reports("ais", Emergency.NONE);
         }
 
         void cancels(String sensor) {
@@ -118,8 +135,11 @@ final class Coast {
                 from.release(row.key());
                 shards.get(other).inbox.add(row);
             }
+            shards.get(shard).released.add(id);
             shard = other;
             write(Status.LIVE);
+            TrackRows changes = shards.get(other).changes;
+            shards.get(other).arriving.add(changes, changes.size() - 1);
         }
 
         private int write(Status status) {
@@ -127,6 +147,8 @@ final class Coast {
             int row = changes.add(id);
             changes.setHead(row, 1, status, Kind.VESSEL, 0);
             changes.setPosition(row, timeMs, place.latE7(), place.lonE7(), place.errM(), Float.NaN);
+            changes.setIdentity(row, Identity.keyOf(identity), identity);
+            changes.setVelocity(row, 0, northMps);
             changes.setCondition(row, Condition.with(Condition.NONE, emergency));
             return row;
         }
@@ -196,6 +218,10 @@ final class Coast {
         private final List<Query> queries = new ArrayList<>();
         private final List<TableRow> inbox = new ArrayList<>();
         private final Tables tables = new Tables(List.of());
+        private final TrackRows arriving = new TrackRows();
+        private final LongList released = new LongArrayList();
+        private final TrackTable committed = new TrackTable();
+        private final Map<Integer, byte[]> bulletins = new TreeMap<>();
         private long steppedMs;
         private @Nullable Watch watch;
         private List<Finding> findings = List.of();
@@ -206,13 +232,18 @@ final class Coast {
 
         void step() {
             if (watch == null || forgets) {
-                watch = new Watch(
-                        number, tables, steppedMs, () -> SHARDS, () -> ++lastId, crowdedOut::add, Beat.WITHOUT_RULES);
+                var beat = new Beat(() -> rules[number], () -> SMALL_CELLS, () -> committed);
+                watch = new Watch(number, tables, steppedMs, () -> SHARDS, () -> ++lastId, crowdedOut::add, beat);
                 watch.resume(new TrackRows());
             }
             steppedMs = nowMs;
             inbox.forEach(tables::adopt);
             inbox.clear();
+            released.forEach((long track) -> committed.remove(track));
+            watch.patrol().noteReleased(released.toLongArray());
+            watch.patrol().noteArriving(arriving);
+            bulletins.forEach(watch.patrol()::receive);
+            bulletins.clear();
             tables.follow(changes, successions);
             findings =
                     watch.step(new Turn(++sequence, nowMs, changes, applied, successions, queries, versionSkip), this);
@@ -225,6 +256,11 @@ final class Coast {
                 shards.get(row.shard()).inbox.add(row);
             }
             AlertRows.in(tables.takeChanges().puts()).forEach(this::check);
+            watch.patrol()
+                    .post((bulletin, receiver) -> shards.get(receiver).bulletins.put(number, bulletin));
+            committed.apply(changes);
+            released.clear();
+            arriving.clear();
             changes.clear();
             applied.clear();
             successions.clear();
@@ -246,6 +282,13 @@ final class Coast {
         public @Nullable Craft craft(long track) {
             Ship ship = ships.get(track);
             return ship == null || ship.shard != number ? null : ship.craft();
+        }
+
+        @Override
+        public OptionalInt neighbourWith(long track) {
+            return Stream.ofNullable(ships.get(track))
+                    .mapToInt(ship -> ship.shard)
+                    .findAny();
         }
 
         @Override

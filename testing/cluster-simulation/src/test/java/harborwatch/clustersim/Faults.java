@@ -53,6 +53,13 @@ final class Faults {
         return new Faults(cluster, Integer.MAX_VALUE);
     }
 
+    /** For a test whose reports must all be saved. */
+    static Faults withRightClocks(SimulatedCluster cluster) {
+        var faults = new Faults(cluster);
+        faults.clocksAreBusy = true;
+        return faults;
+    }
+
     void endAll() {
         active = false;
         cluster.wires.heal();

@@ -13,6 +13,7 @@ import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.ReplicatedLog;
@@ -86,6 +87,7 @@ final class NodeProcess implements Directory, LocalShards {
                 this::nowMs);
         contact = new Contact(gossip, copy, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
         context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new)
+                .judgedBy(() -> cluster.rules)
                 .keptBy(() -> new CountingKeeper(cluster.shards));
         Executor queue = task -> after(0, task);
         picture = new Picture(

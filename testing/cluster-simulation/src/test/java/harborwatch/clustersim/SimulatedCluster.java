@@ -2,6 +2,7 @@ package harborwatch.clustersim;
 
 import static harborwatch.clustersim.Promise.require;
 
+import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.checker.score.PictureScorer;
 import harborwatch.checker.score.Score;
 import harborwatch.clustersim.raft.Driver;
@@ -64,6 +65,8 @@ final class SimulatedCluster {
 
     /** Picks the messages that never arrive. */
     Predicate<Message> isLost = _ -> false;
+
+    Edition rules = Edition.BLANK;
 
     private final int nodes;
     private final int replicas;

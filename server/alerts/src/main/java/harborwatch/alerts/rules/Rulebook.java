@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
@@ -79,13 +80,13 @@ public final class Rulebook {
         return listings.getOrDefault(identity, List.of());
     }
 
-    /** The zones with rules that may come within a distance, each once. */
-    public List<Zone> near(S2Point position, double distanceM) {
+    /** The zones with rules that may come within a distance, by id. */
+    public SortedMap<String, Zone> near(S2Point position, double distanceM) {
         var found = new TreeMap<String, Zone>();
         for (Envelope box : Globe.boxesAround(position, distanceM)) {
             zones.query(box, zone -> found.put(((Zone) zone).id(), (Zone) zone));
         }
-        return List.copyOf(found.values());
+        return found;
     }
 
     public boolean hasPairsJudgedNear(S2Point position, double distanceM) {

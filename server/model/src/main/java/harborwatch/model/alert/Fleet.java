@@ -2,6 +2,7 @@ package harborwatch.model.alert;
 
 import harborwatch.model.Emergency;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** A tracker's own tracks as the alerts see them, between the end of one step and the start of the next. */
@@ -25,6 +26,11 @@ public interface Fleet {
     /** Null for one that has ended or left. */
     @Nullable
     Craft craft(long track);
+
+    /** The shard that has a track near this one's edge. */
+    default OptionalInt neighbourWith(long track) {
+        return OptionalInt.empty();
+    }
 
     /** Those that send this identity, or have been given it. */
     List<Craft> answeringTo(long identity);

@@ -129,6 +129,9 @@ public sealed interface Message {
     /** Ghosts as of the sender's commit {@code sequence}. */
     record Ghosts(int shard, int fromShard, long sequence, byte[] ghosts) implements ToShard {}
 
+    /** What the rules of two shards tell each other. Only a cluster with zones sends it. */
+    record Bulletin(int shard, int fromShard, byte[] content) implements ToShard {}
+
     /**
      * Asks what {@code shard} recalls of commits of {@code fromShard} after {@code sequence}.
      *

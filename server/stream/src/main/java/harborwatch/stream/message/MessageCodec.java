@@ -15,6 +15,7 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Ask;
+import harborwatch.stream.message.Message.Bulletin;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.Claims;
 import harborwatch.stream.message.Message.Delivery;
@@ -84,6 +85,8 @@ public final class MessageCodec {
                 out.putByte('G').putVarint(m.shard()).putVarint(m.fromShard());
                 out.putVarint(m.sequence()).putBlob(m.ghosts());
             }
+            case Bulletin m ->
+                out.putByte('Z').putVarint(m.shard()).putVarint(m.fromShard()).putBlob(m.content());
             case RecallQuery m -> {
                 out.putByte('q').putVarint(m.shard()).putVarint(m.fromShard()).putByte(m.isSecondRound() ? 1 : 0);
                 out.putVarint(m.sequence()).putVarint(m.sent()).putVarint(m.received());
@@ -124,6 +127,7 @@ public final class MessageCodec {
             case 'r' -> new Message.Reminder(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
             case 'm' -> new Message.Missing(in.getVarintAsInt(), in.getVarintAsInt());
             case 'G' -> new Ghosts(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getBlob());
+            case 'Z' -> new Bulletin(in.getVarintAsInt(), in.getVarintAsInt(), in.getBlob());
             case 'q' ->
                 new RecallQuery(
                         in.getVarintAsInt(),

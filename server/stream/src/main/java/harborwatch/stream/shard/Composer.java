@@ -25,6 +25,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
 import harborwatch.stream.message.Message.SharedIds;
@@ -168,12 +169,11 @@ final class Composer {
         }
         Repair.Part repair = record.repair.new Part(this::newTrackId);
         for (Delivery delivery : input.deliveries()) {
-            take(
-                    record,
-                    delivery,
-                    earlierIds,
-                    repair,
-                    parcel -> tracking.acceptParcel(delivery.fromShard(), repair.screen(delivery, parcel), logTime));
+            take(record, delivery, earlierIds, repair, parcel -> {
+                Parcel screened = repair.screen(delivery, parcel);
+                watch().patrol().noteArriving(screened.tracks());
+                tracking.acceptParcel(delivery.fromShard(), screened, logTime);
+            });
         }
         admit(record, input.slices(), earlierIds);
         tracking.observe(admitted, logTime);
@@ -263,6 +263,12 @@ final class Composer {
     void receive(SharedIds shared) {
         sharedCells.expire(context.time().nowMs());
         sharedCells.receive(shared.ids());
+    }
+
+    void receive(Message.Bulletin bulletin) {
+        if (watch != null) {
+            watch.patrol().receive(bulletin.fromShard(), bulletin.content());
+        }
     }
 
     void noteOverload(IntSet closedAreas) {
@@ -381,6 +387,8 @@ final class Composer {
                 tracker == null ? List.of() : record.queries(),
                 record.repair.versionSkip());
         record.findings.addAll(watch().step(turn, tracker == null ? Fleet.UNKNOWN : tracker.fleet()));
+        watch().patrol()
+                .post((content, receiver) -> record.notices.add(new Message.Bulletin(receiver, shard, content)));
         keeper.step(tables, step, logTime);
     }
 
@@ -390,6 +398,9 @@ final class Composer {
     }
 
     private ByteBuffer encode(Pending record, Step step, long[] released) {
+        if (watch != null) {
+            watch.patrol().noteReleased(released);
+        }
         TableChanges tableChanges = tables.takeChanges();
         published = step.changes().size() > 0 || !tableChanges.isEmpty();
         CellMap ownership = territory.ownership().equals(recordedOwnership) ? null : territory.ownership();

@@ -119,6 +119,7 @@ final class Worker {
             case Delivery delivery -> stepper.incoming().add(delivery);
             case Ghosts ghosts -> stepper.incoming().add(ghosts);
             case SharedIds shared -> stepper.composer().receive(shared);
+            case Message.Bulletin bulletin -> stepper.composer().receive(bulletin);
             case Receipt receipt -> outgoing.onReceipt(receipt);
             case Message.Reminder reminder ->
                 stepper.incoming().remind(reminder).ifPresent(context::send);

@@ -9,6 +9,7 @@ import harborwatch.model.alert.Place;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** Shows our own tracks to the alerts, and takes their word on which are casualties. */
@@ -26,6 +27,12 @@ public final class OwnFleet implements Fleet {
     public @Nullable Craft craft(long id) {
         Track track = id == 0 ? null : tracks.withId(id);
         return track != null && isOurs(track) ? craftOf(track) : null;
+    }
+
+    @Override
+    public OptionalInt neighbourWith(long id) {
+        Track track = id == 0 ? null : tracks.withId(id);
+        return track != null && track.isGhost() ? OptionalInt.of(track.ghostOf) : OptionalInt.empty();
     }
 
     @Override

@@ -1,0 +1,36 @@
+package harborwatch.alerts.patrol;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Sections;
+
+/** What one shard's rules tell another's, at most once a second. It is in no log, and the next one makes up for one that is lost. */
+final class Bulletin {
+    static final int TARGETS = 1;
+    static final int ENDED = 2;
+    static final int QUESTIONS = 3;
+    static final int RECEPTION = 4;
+
+    /** Tracks that may come near the receiver's, and the ids of such tracks that have ended. */
+    final ByteWriter targets = new ByteWriter();
+
+    final ByteWriter ended = new ByteWriter();
+
+    /** The sensors whose reception the sender asks after, and its answers to the receiver's questions. */
+    final ByteWriter questions = new ByteWriter();
+
+    final ByteWriter reception = new ByteWriter();
+
+    byte[] encode() {
+        return new ByteWriter()
+                .putSection(TARGETS, targets.view())
+                .putSection(ENDED, ended.view())
+                .putSection(QUESTIONS, questions.view())
+                .putSection(RECEPTION, reception.view())
+                .toBytes();
+    }
+
+    static Sections decode(byte[] bytes) {
+        return Sections.read("a bulletin between shards' rules", new ByteReader(bytes), RECEPTION);
+    }
+}

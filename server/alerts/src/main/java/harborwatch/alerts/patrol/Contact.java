@@ -1,0 +1,60 @@
+package harborwatch.alerts.patrol;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Sections;
+import harborwatch.model.alert.AlertCodec;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One of the shard's tracks that is or has been live. Only its holds and its receiver outlast a worker. */
+final class Contact {
+    private static final int HOLDS = 1;
+    private static final int RECEIVER = 2;
+
+    final Pose pose;
+    final Whereabouts whereabouts;
+    final List<Hold> holds = new ArrayList<>(0);
+
+    /** A sensor that hears its transponder, and when that last did. */
+    @Nullable
+    String receiver;
+
+    long receivedMs;
+
+    /** The last track that it has taken the place of, or 0. */
+    long former;
+
+    Contact(long track) {
+        pose = new Pose(track);
+        whereabouts = new Whereabouts(pose);
+    }
+
+    @Nullable
+    Hold hold(long rule, long other) {
+        for (int i = 0; i < holds.size(); i++) {
+            if (holds.get(i).rule == rule && holds.get(i).other == other) {
+                return holds.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Empty if there is nothing to keep. */
+    byte[] encode() {
+        var out = new ByteWriter();
+        out.putSection(HOLDS, body -> holds.forEach(hold -> hold.write(body)));
+        AlertCodec.putText(out, RECEIVER, receiver);
+        return out.toBytes();
+    }
+
+    void decode(byte[] bytes) {
+        Sections sections = Sections.read("what rules hold of a track", new ByteReader(bytes), RECEIVER);
+        holds.clear();
+        for (ByteReader in = sections.reader(HOLDS); in.remaining() > 0; ) {
+            holds.add(Hold.read(in));
+        }
+        receiver = AlertCodec.text(sections, RECEIVER);
+    }
+}

@@ -1,0 +1,139 @@
+package harborwatch.alerts.patrol;
+
+import com.google.common.geometry.S2Point;
+import harborwatch.alerts.patrol.Holds.Truth;
+import harborwatch.alerts.rules.Limit;
+import harborwatch.alerts.rules.Rule;
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.model.Kind;
+import harborwatch.model.alert.Cause;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Two tracks as of the later one's update, if both hold their course and speed.
+ *
+ * @param closingMps how fast the range falls
+ * @param cpaM the closest point of approach, which comes in {@code tcpaS}
+ */
+record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closingMps, double cpaM, double tcpaS) {
+    static final double DEFAULT_TCPA_S = 90;
+    /** Also the most that hulls can make the default for a collision. */
+    static final double DEFAULT_WITHIN_M = 250;
+
+    private static final double DEFAULT_CPA_M = 30;
+    private static final double CLOSING_FOR_S = 10;
+    private static final double SEA_ROOM_S = 10;
+    /** The ship types of tugs, pilots and port tenders. */
+    private static final Set<Integer> TENDERS = Set.of(31, 32, 50, 52, 53);
+
+    private static final double ALONGSIDE_MPS = 3;
+    private static final double MEETING_FOR_S = 1_800;
+    private static final double MEETING_MPS = 1;
+    private static final long SWING_MS = 3_000;
+
+    static Encounter of(Target one, Target other) {
+        long timeMs = Math.max(one.pose().timeMs, other.pose().timeMs);
+        S2Point apart = S2Point.sub(other.placeAt(timeMs), one.placeAt(timeMs));
+        S2Point relative = S2Point.sub(other.velocity(), one.velocity());
+        // Far apart, each moves in a plane of its own, and only what is level between them counts.
+        S2Point up = S2Point.add(one.place(), other.place());
+        double squareM = level(apart, apart, up);
+        double approach = -level(apart, relative, up);
+        double tcpaS = approach <= 0 ? 0 : approach / level(relative, relative, up);
+        double rangeM = Math.sqrt(Math.max(0, squareM));
+        return new Encounter(
+                one.pose(),
+                other.pose(),
+                timeMs,
+                rangeM,
+                approach / Math.max(1, rangeM),
+                Math.sqrt(Math.max(0, squareM - approach * tcpaS)),
+                tcpaS);
+    }
+
+    Truth judge(Rule rule, Rulebook book) {
+        if (rule.except().contains(one.identity) || rule.except().contains(other.identity)) {
+            return Truth.NO;
+        }
+        Truth truth = rule.on() == Cause.COLLISION ? collides(rule, book) : meets(rule);
+        return truth != Truth.NO && areLevel() ? truth : Truth.NO;
+    }
+
+    /** A distance that a supervisor has set is taken at its word. The defaults come from journal/zones.md. */
+    private static boolean isLeftToUs(Rule rule) {
+        return !rule.limits().containsKey(Limit.CPA_M);
+    }
+
+    long afterMs(Rule rule) {
+        boolean mayBeASwing = one.swingMps + other.swingMps > Conduct.RESTING_MPS
+                && (one.swingMps + other.swingMps) * tcpaS > rule.limit(Limit.CPA_M, DEFAULT_CPA_M) - cpaM;
+        return Math.max(
+                mayBeASwing ? SWING_MS : 0,
+                rule.afterMs(rule.on() == Cause.MEET ? MEETING_FOR_S : isLeftToUs(rule) ? CLOSING_FOR_S : 0));
+    }
+
+    private Truth collides(Rule rule, Rulebook book) {
+        double soonS = rule.limit(Limit.TCPA_S, DEFAULT_TCPA_S);
+        // A track's velocity is off by about its position's error in 10 s.
+        double noiseMps = Math.max((one.errM + other.errM) / 10, one.swingMps + other.swingMps);
+        if (closingMps <= Math.min(0, Conduct.RESTING_MPS - noiseMps / 2) || tcpaS > 1.5 * soonS + 10) {
+            return Truth.NO;
+        }
+        double nearM = isLeftToUs(rule) ? hullsM(book) : rule.limit(Limit.CPA_M, 0);
+        if (cpaM > nearM + Math.max(50, nearM / 4) + noiseMps * tcpaS / 2) {
+            return Truth.NO;
+        }
+        // Two that keep company within the limit would seem to close whenever noise says so.
+        double leastMps = Conduct.RESTING_MPS + noiseMps * (rangeM < 2 * nearM ? 1 : 0.5);
+        if (isLeftToUs(rule) && isUsualInAHarbour(book)) {
+            return Truth.DOUBTFUL;
+        }
+        return cpaM <= nearM && tcpaS <= soonS && closingMps > leastMps ? Truth.YES : Truth.DOUBTFUL;
+    }
+
+    /** Tugs and pilots come alongside. */
+    private boolean isUsualInAHarbour(Rulebook book) {
+        long tenders = Stream.of(one, other)
+                .filter(pose -> TENDERS.contains(book.hullOf(pose.identity).shipType()))
+                .count();
+        return closingMps < tenders * ALONGSIDE_MPS;
+    }
+
+    /** An antenna can be at either end of its hull, and two ships that are both under way need sea room. */
+    private double hullsM(Rulebook book) {
+        double lengthM = Math.max(
+                book.hullOf(one.identity).lengthM(), book.hullOf(other.identity).lengthM());
+        return Math.min(
+                DEFAULT_WITHIN_M,
+                DEFAULT_CPA_M + lengthM / 2 + Math.min(one.speedMps(), other.speedMps()) * SEA_ROOM_S);
+    }
+
+    private Truth meets(Rule rule) {
+        double beyondM = rangeM - rule.limit(Limit.WITHIN_M, DEFAULT_WITHIN_M);
+        double excessMps = Math.max(one.speedMps(), other.speedMps()) - rule.limit(Limit.UNDER_MPS, MEETING_MPS);
+        if (beyondM > one.marginM() + other.marginM() || excessMps > 1) {
+            return Truth.NO;
+        }
+        return excessMps >= 0 ? Truth.DOUBTFUL : beyondM > 0 ? Truth.AT_THE_EDGE : Truth.YES;
+    }
+
+    /** Aircraft are kept 300 m apart in height, and a drone clears a ship by far less. */
+    private boolean areLevel() {
+        double oneM = heightM(one);
+        double otherM = heightM(other);
+        if (Double.isNaN(oneM) || Double.isNaN(otherM)) {
+            return oneM != 0 && otherM != 0;
+        }
+        return Math.abs(oneM - otherM) <= Math.clamp(30 + Math.min(oneM, otherM) / 5, 30, 150);
+    }
+
+    /** NaN for what flies at an unknown height. */
+    private static double heightM(Pose pose) {
+        return Float.isNaN(pose.altM) && pose.couldBe(Kind.VESSEL) ? 0 : pose.altM;
+    }
+
+    private static double level(S2Point one, S2Point other, S2Point up) {
+        return one.dotProd(other) - one.dotProd(up) * other.dotProd(up) / up.norm2();
+    }
+}

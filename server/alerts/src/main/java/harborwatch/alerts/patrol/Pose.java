@@ -1,0 +1,156 @@
+package harborwatch.alerts.patrol;
+
+import com.google.common.geometry.S2Point;
+import harborwatch.alerts.rules.Globe;
+import harborwatch.alerts.rules.Rule;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Place;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A track's newest update, as the rules see it. It is changed in place, since there is one for each report. */
+public final class Pose {
+    private static final double FASTEST_VESSEL_MPS = 60;
+    private static final double HIGHEST_VESSEL_M = 100;
+    private static final double FASTEST_DRONE_MPS = 130;
+    private static final double FIRST_SWING_MPS = 4;
+    private static final double SWING_KEPT = 0.75;
+
+    long track;
+    long timeMs;
+    int latE7;
+    int lonE7;
+    float eastMps;
+    float northMps;
+    float errM;
+    /** How much its velocity has changed from one update to the next of late, as far as noise can explain that. */
+    float swingMps;
+    /** 0 for a vessel, and NaN if unknown. */
+    float altM;
+
+    Kind kind = Kind.UNKNOWN;
+    long identity;
+    boolean isLive;
+    private @Nullable String identityText;
+
+    Pose(long track) {
+        this.track = track;
+    }
+
+    public long track() {
+        return track;
+    }
+
+    public @Nullable String identity() {
+        return Identity.text(identity, identityText);
+    }
+
+    public Place place() {
+        return new Place(latE7, lonE7, errM);
+    }
+
+    void set(TrackRows rows, int row) {
+        takeVelocity(rows, row);
+        timeMs = rows.time(row);
+        latE7 = rows.latE7(row);
+        lonE7 = rows.lonE7(row);
+        errM = rows.errM(row);
+        isLive = rows.status(row) == Status.LIVE;
+        if (kind != rows.kind(row) || identity != rows.identity(row)) {
+            kind = rows.kind(row);
+            identity = rows.identity(row);
+            identityText = rows.identityText(row);
+        }
+        altM = kind == Kind.VESSEL ? 0 : rows.altM(row);
+    }
+
+    private void takeVelocity(TrackRows rows, int row) {
+        double east = rows.eastMps(row) - eastMps;
+        double north = rows.northMps(row) - northMps;
+        // The first update's whole velocity counts as a change, since a swing may have come just before it.
+        double changeMps =
+                Math.min(Math.sqrt(east * east + north * north), timeMs == 0 ? FIRST_SWING_MPS : Double.MAX_VALUE);
+        double passedS = timeMs == 0 ? 0 : Math.abs(rows.time(row) - timeMs) / 1e3;
+        double byNoiseMps = 2 * rows.errM(row) / Math.max(2, passedS);
+        swingMps = (float) Math.min(byNoiseMps, Math.max(changeMps, swingMps * (passedS == 0 ? 1 : SWING_KEPT)));
+        eastMps = rows.eastMps(row);
+        northMps = rows.northMps(row);
+    }
+
+    S2Point position() {
+        return Globe.atE7(latE7, lonE7);
+    }
+
+    double speedMps() {
+        return Math.sqrt(eastMps * eastMps + northMps * northMps);
+    }
+
+    /** How far beyond an edge is clearly beyond it. */
+    double marginM() {
+        return Math.min(200, 30 + 4 * errM);
+    }
+
+    /** Never less than the distance, and far cheaper. */
+    double mostMetresFrom(int otherLatE7, int otherLonE7) {
+        return 0.0112 * (Math.abs((long) latE7 - otherLatE7) + Math.abs((long) lonE7 - otherLonE7));
+    }
+
+    boolean isSubjectTo(Rule rule, long nowMs) {
+        boolean isOfKind = rule.kinds().size() == Rule.ALL_KINDS.size()
+                || (kind == Kind.UNKNOWN
+                        ? rule.kinds().stream().anyMatch(this::couldBe)
+                        : rule.kinds().contains(kind));
+        return isOfKind && !rule.except().contains(identity) && rule.schedule().holdsAt(nowMs);
+    }
+
+    boolean couldBe(Kind some) {
+        if (kind != Kind.UNKNOWN) {
+            return kind == some;
+        }
+        String name = Objects.requireNonNullElse(identity(), "");
+        boolean couldFloat = speedMps() <= FASTEST_VESSEL_MPS && !(altM > HIGHEST_VESSEL_M);
+        if (name.startsWith("icao:") || name.startsWith("uas:")) {
+            return some == (name.startsWith("uas:") ? Kind.DRONE : Kind.AIRCRAFT);
+        }
+        // Rescue aircraft have an MMSI too.
+        return some == Kind.VESSEL
+                ? couldFloat
+                : !(couldFloat && Identity.isMmsi(identity))
+                        && (some == Kind.AIRCRAFT || speedMps() <= FASTEST_DRONE_MPS);
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(track).putLong(timeMs).putInt(latE7).putInt(lonE7);
+        out.putFloat(eastMps)
+                .putFloat(northMps)
+                .putFloat(errM)
+                .putFloat(swingMps)
+                .putFloat(altM);
+        out.putByte(kind.code()).putByte(isLive ? 1 : 0).putSignedVarint(identity);
+        if (Identity.needsText(identity)) {
+            out.putString(Objects.requireNonNullElse(identityText, ""));
+        }
+    }
+
+    static Pose read(ByteReader in) {
+        var pose = new Pose(in.getVarint());
+        pose.timeMs = in.getLong();
+        pose.latE7 = in.getInt();
+        pose.lonE7 = in.getInt();
+        pose.eastMps = in.getFloat();
+        pose.northMps = in.getFloat();
+        pose.errM = in.getFloat();
+        pose.swingMps = in.getFloat();
+        pose.altM = in.getFloat();
+        pose.kind = Kind.of(in.getByte());
+        pose.isLive = in.getByte() == 1;
+        pose.identity = in.getSignedVarint();
+        pose.identityText = Identity.needsText(pose.identity) ? in.getString() : null;
+        return pose;
+    }
+}

@@ -1,0 +1,93 @@
+package harborwatch.alerts.patrol;
+
+import harborwatch.alerts.patrol.Holds.Truth;
+import harborwatch.alerts.patrol.Whereabouts.Bearing;
+import harborwatch.alerts.rules.Rule;
+import harborwatch.model.Identity;
+import harborwatch.model.Observations;
+import harborwatch.model.Sources;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
+
+/** The rules about transponders that fall silent, or lie. */
+final class Transponders {
+    private static final double SILENCE_S = 180;
+    /** A ship at anchor reports only every three minutes. */
+    private static final double SILENCE_AT_REST_S = 600;
+
+    private static final long HELD_BY_RADAR_MS = 15_000;
+    /** A track keeps its receiver for so long, since each change is a row to write. */
+    private static final long RECEIVER_KEPT_MS = 15_000;
+    /** Other shards are asked so much sooner, for their answers to be in time. */
+    private static final long ASK_AHEAD_MS = 10_000;
+
+    private final Holds holds;
+    private final Contacts contacts;
+    private final Receivers receivers;
+
+    Transponders(Holds holds, Contacts contacts, Receivers receivers) {
+        this.holds = holds;
+        this.contacts = contacts;
+        this.receivers = receivers;
+    }
+
+    void listen(TrackedObservations observations) {
+        Observations rows = observations.rows();
+        for (int row = 0; row < rows.size(); row++) {
+            if (rows.identity[row] != Identity.NONE) {
+                receivers.hear(rows.sensor[row], rows.time[row]);
+                Contact sender = contacts.find(observations.track(row));
+                if (sender != null) {
+                    noteReceiver(sender, rows.sensor[row], rows.time[row]);
+                }
+            }
+        }
+    }
+
+    void dark(Contact contact, Rule rule, Bearing bearing, TrackRows rows, int row) {
+        Pose pose = contact.pose;
+        long heardMs = Sources.heardMs(rows, row);
+        Hold hold = contact.hold(rule.key(), 0);
+        if (hold != null) {
+            if (heardMs > hold.sinceMs) {
+                holds.drop(contact, hold, false);
+            }
+            return;
+        }
+        String receiver = contact.receiver;
+        // The row's time of hearing is cut to the second.
+        long afterMs = Math.max(
+                2_000, rule.afterMs(pose.speedMps() < 3 * Conduct.RESTING_MPS ? SILENCE_AT_REST_S : SILENCE_S));
+        long dueInMs = heardMs + afterMs - pose.timeMs;
+        if (receiver == null
+                || heardMs == Sources.NEVER
+                || dueInMs > Math.min(ASK_AHEAD_MS, afterMs / 2)
+                || !bearing.isInside()
+                || pose.timeMs - Sources.seenMs(rows, row) > HELD_BY_RADAR_MS) {
+            return;
+        }
+        if (dueInMs <= -1_000 && receivers.hasHeardOthers(receiver, heardMs, afterMs, pose.timeMs)) {
+            Hold begun = holds.begin(contact, rule.key(), 0);
+            begun.sinceMs = heardMs + afterMs;
+            holds.raise(contact, rule, begun, null);
+        } else {
+            receivers.askAfter(receiver);
+        }
+    }
+
+    void spoof(Contact contact, Rule rule, Bearing bearing, TrackRows rows, int row) {
+        Truth truth = !Sources.haveParted(rows, row) ? Truth.NO : bearing.isInside() ? Truth.YES : Truth.AT_THE_EDGE;
+        holds.follow(contact, rule, null, truth, contact.pose.timeMs, rule.afterMs(0));
+    }
+
+    private void noteReceiver(Contact sender, String sensor, long timeMs) {
+        if (!sensor.equals(sender.receiver)) {
+            if (Math.abs(timeMs - sender.receivedMs) < RECEIVER_KEPT_MS) {
+                return;
+            }
+            sender.receiver = sensor;
+            contacts.touch(sender);
+        }
+        sender.receivedMs = timeMs;
+    }
+}

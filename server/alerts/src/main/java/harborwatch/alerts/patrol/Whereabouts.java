@@ -1,0 +1,197 @@
+package harborwatch.alerts.patrol;
+
+import com.google.common.geometry.S2Point;
+import harborwatch.alerts.rules.Globe;
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.alerts.rules.Shape;
+import harborwatch.model.alert.Cause;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one track is among the zones near it. A distance is measured again only once the track may have covered it, so most
+ * reports cost no geometry.
+ */
+final class Whereabouts {
+    private static final double NEAR_M = 600;
+    private static final double CLEAR_HEIGHT_M = 30;
+    /** Two aircraft close so far in a few minutes. */
+    private static final double PAIRS_REACH_M = 150_000;
+
+    /** On the map of the widest figure, the edge that seems nearest may be a quarter further than the nearest. */
+    private static final double SURE_PART = 0.75;
+
+    private static final Bearing[] NONE = {};
+
+    /** The track and one zone. */
+    final class Bearing {
+        final Zone zone;
+        private int latE7;
+        private int lonE7;
+        private double depthM = Double.NaN;
+        /** How far it can go, at most, and come near no edge. */
+        private double roomM;
+
+        /** Whether the way from the last update may have met an edge. */
+        private boolean mayHaveCrossed;
+
+        private Bearing(Zone zone) {
+            this.zone = zone;
+        }
+
+        boolean isInside() {
+            return depthM >= 0 && zone.shape().beyondM(pose.altM) == 0;
+        }
+
+        boolean isClearlyOutside() {
+            return depthM < -pose.marginM() || Math.abs(zone.shape().beyondM(pose.altM)) > CLEAR_HEIGHT_M;
+        }
+
+        /** No rule can begin to hold. */
+        boolean isAway() {
+            return !mayHaveCrossed && depthM < -pose.marginM();
+        }
+
+        /** It is inside, or has been since its last update. */
+        boolean hasTouched() {
+            Shape shape = zone.shape();
+            if (!hasLast
+                    || shape.beyondM(lastAltM) * shape.beyondM(pose.altM) > 0
+                    || (Float.isNaN(lastAltM) && shape.beyondM(pose.altM) != 0)) {
+                return isInside();
+            }
+            return depthM >= 0 || (mayHaveCrossed && shape.liesBetween(last(), pose.position()));
+        }
+
+        int crossings() {
+            return mayHaveCrossed ? zone.shape().crossings(last(), pose.position()) : 0;
+        }
+
+        double metresFromLine() {
+            return zone.shape().radiusM() - depthM;
+        }
+
+        /** At its last update, or 0 if this is its first. */
+        double formerMetresFromLine() {
+            return hasLast ? zone.shape().radiusM() - zone.shape().depthM(last()) : 0;
+        }
+
+        private void update(double stepM) {
+            mayHaveCrossed = false;
+            double movedM = pose.mostMetresFrom(latE7, lonE7);
+            if (movedM < roomM && movedM < SURE_PART * Math.abs(depthM + pose.marginM())) {
+                return;
+            }
+            latE7 = pose.latE7;
+            lonE7 = pose.lonE7;
+            depthM = zone.shape().depthM(pose.position());
+            roomM = SURE_PART * Math.abs(depthM);
+            if (zone.rules().stream().anyMatch(rule -> rule.on() == Cause.CROSS)) {
+                roomM = Math.min(roomM, SURE_PART * metresFromLine() - pose.marginM());
+            }
+            mayHaveCrossed = stepM > 0 && stepM >= roomM;
+        }
+    }
+
+    private final Pose pose;
+    private Bearing[] bearings = NONE;
+    private boolean isNearPairs;
+
+    // What the bearings were chosen by.
+    private @Nullable Rulebook book;
+    private int listedLatE7;
+    private int listedLonE7;
+
+    // The last update that was judged.
+    private boolean hasLast;
+    private boolean hasStrayed;
+    private int lastLatE7;
+    private int lastLonE7;
+    private float lastAltM;
+
+    Whereabouts(Pose pose) {
+        this.pose = pose;
+    }
+
+    /** To each zone that the way from the last update may touch, and each that has a hold on the track. */
+    @SuppressWarnings("ReferenceEquality") // A book that has not changed is the same object.
+    Bearing[] takeBearings(Rulebook current, List<Hold> holds) {
+        double stepM = hasLast ? pose.mostMetresFrom(lastLatE7, lastLonE7) : 0;
+        if (hasStrayed && pose.isLive) {
+            // Its way since it was last live has not been judged, and may be long.
+            bearings = NONE;
+            book = null;
+        }
+        hasStrayed = !pose.isLive;
+        if (book != current || pose.mostMetresFrom(listedLatE7, listedLonE7) > NEAR_M - pose.marginM()) {
+            list(current, holds);
+        }
+        for (Bearing bearing : bearings) {
+            bearing.update(stepM);
+        }
+        return bearings;
+    }
+
+    /** As of the last bearings. */
+    boolean isNearPairs() {
+        return isNearPairs;
+    }
+
+    /** The next way begins here. */
+    void noteJudged() {
+        hasLast = true;
+        lastLatE7 = pose.latE7;
+        lastLonE7 = pose.lonE7;
+        lastAltM = pose.altM;
+    }
+
+    /** For a track that takes another's place. */
+    void carryOn(Whereabouts former) {
+        if (!hasLast) {
+            hasLast = former.hasLast;
+            lastLatE7 = former.lastLatE7;
+            lastLonE7 = former.lastLonE7;
+            lastAltM = former.lastAltM;
+        }
+    }
+
+    /** Call it when the track is given holds of another's. */
+    void listAgain() {
+        book = null;
+    }
+
+    private S2Point last() {
+        return Globe.atE7(lastLatE7, lastLonE7);
+    }
+
+    private void list(Rulebook current, List<Hold> holds) {
+        book = current;
+        listedLatE7 = pose.latE7;
+        listedLonE7 = pose.lonE7;
+        S2Point position = pose.position();
+        isNearPairs = current.hasPairsJudgedNear(position, PAIRS_REACH_M);
+        SortedMap<String, Zone> zones =
+                current.near(position, Math.max(NEAR_M, hasLast ? Globe.metres(last(), position) : 0));
+        for (Hold hold : holds) {
+            Optional.ofNullable(current.rule(hold.rule))
+                    .map(current::zoneOf)
+                    .ifPresent(zone -> zones.put(zone.id(), zone));
+        }
+        bearings = zones.isEmpty()
+                ? NONE
+                : zones.values().stream().map(this::bearingTo).toArray(Bearing[]::new);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // So is a zone.
+    private Bearing bearingTo(Zone zone) {
+        for (Bearing known : bearings) {
+            if (known.zone == zone) {
+                return known;
+            }
+        }
+        return new Bearing(zone);
+    }
+}

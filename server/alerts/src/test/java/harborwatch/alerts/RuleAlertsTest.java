@@ -1,0 +1,272 @@
+package harborwatch.alerts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.alerts.Coast.Ship;
+import harborwatch.alerts.rules.Figure;
+import harborwatch.alerts.rules.Globe;
+import harborwatch.alerts.rules.Limit;
+import harborwatch.alerts.rules.Order;
+import harborwatch.alerts.rules.Order.WatchList;
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rule;
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.alerts.rules.Rulebook.Edition;
+import harborwatch.alerts.rules.Schedule;
+import harborwatch.alerts.rules.Shape;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Names;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Priority;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of a rule's alert as tracks and rules change. The zone is a circle of a kilometre. */
+final class RuleAlertsTest {
+    private static final String SHIP = "mmsi:240000123";
+    private static final String OTHER = "mmsi:240000456";
+
+    private final Coast coast = new Coast();
+    private long edition;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneVisitHasOneAlertThroughHandoffsAndNewIdsAndTheNextHasAnother(boolean forgets) {
+        coast.forgets = forgets;
+        order(zone(0, Cause.ENTER));
+        Ship ship = sailing(0, SHIP, 500);
+        ship.crossesTo(1);
+        coast.step();
+        ship.takesANewId();
+        coast.step();
+        sail(ship, 1_030, 990);
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.track() == ship.id);
+        assertThat(act(1, Action.CLOSE, coast.only())).isEqualTo(Result.STILL_ACTIVE);
+        assertThat(act(1, Action.ACKNOWLEDGE, coast.only())).isEqualTo(Result.DONE);
+
+        sail(ship, 1_250);
+        assertThat(coast.only()).matches(alert -> alert.isClosed() && !alert.isLost());
+        sail(ship, 900);
+        ship.ends();
+        coast.step();
+        assertThat(coast.alerts.values()).extracting(Alert::isLost).containsExactly(false, true);
+        assertThat(coast.active()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPassageBetweenTwoShardsReportsIsSeen(boolean forgets) {
+        coast.forgets = forgets;
+        order(zone(0, Cause.ENTER, Cause.EXIT));
+        Ship ship = sailing(0, SHIP, -5_000);
+        ship.crossesTo(1);
+        coast.step();
+        sail(ship, 5_000, 5_100);
+
+        assertThat(coast.alerts.values())
+                .noneMatch(Alert::isActive)
+                .extracting(Alert::on)
+                .containsExactly(Cause.ENTER, Cause.EXIT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aMergeLeavesTheOlderAlertWithTheAcknowledgement(int survivorsShard) {
+        order(zone(0, Cause.ENTER));
+        Ship first = sailing(0, SHIP, 0);
+        long older = coast.only().id();
+        Ship survivor = sailing(survivorsShard, SHIP, 20);
+        act(survivorsShard, Action.ACKNOWLEDGE, coast.active().getLast());
+
+        first.mergesInto(survivor);
+        coast.pass(500);
+
+        assertThat(coast.active())
+                .singleElement()
+                .matches(alert -> alert.id() == older && alert.track() == survivor.id && alert.acknowledged() != null);
+        assertThat(coast.alerts.values()).extracting(Alert::into).containsExactly(0L, older);
+    }
+
+    @Test
+    void doublesThatHaveBothLeftAreOneExit() {
+        order(zone(0, Cause.EXIT));
+        Ship first = sailing(0, SHIP, 0);
+        Ship second = sailing(0, SHIP, 20);
+        sail(first, 1_300);
+        sail(second, 1_320);
+        second.mergesInto(first);
+        coast.step();
+
+        assertThat(coast.alerts.values()).extracting(Alert::isClosed).containsExactly(false, true);
+    }
+
+    @Test
+    void aZoneThatIsMovedOrDeletedEndsItsAlertsAndNobodyHasLeft() {
+        order(zone(0, Cause.ENTER, Cause.EXIT));
+        Ship left = sailing(0, SHIP, -900);
+        Ship silent = sailing(0, OTHER, 900);
+        order(zone(1_000, Cause.ENTER, Cause.EXIT));
+        sail(left, -900);
+        assertThat(coast.active()).extracting(Alert::track).containsExactly(silent.id);
+
+        order();
+        assertThat(coast.alerts.values()).hasSize(2).noneMatch(alert -> alert.isActive() || alert.isLost());
+    }
+
+    @Test
+    void aShardThatHasYetToGetARuleLeavesItsAlertAlone() {
+        order(zone(0, Cause.ENTER));
+        coast.rules[1] = Edition.BLANK;
+        Ship ship = sailing(0, SHIP, 0);
+        ship.crossesTo(1);
+        coast.pass(3_000);
+        coast.rules[1] = coast.rules[0];
+        sail(ship, 10);
+
+        assertThat(coast.only().isActive()).isTrue();
+    }
+
+    @Test
+    void aListedShipHasOneAlertUntilItsEntryExpires() {
+        var entry = new Rule(
+                9,
+                "wanted",
+                Cause.LISTED,
+                Priority.WARNING,
+                Schedule.until(coast.nowMs + 5_000),
+                Rule.ALL_KINDS,
+                LongSet.of(),
+                Map.of(),
+                "why");
+        order(new WatchList(Map.of(Identity.keyOf(SHIP), entry)));
+        sail(sailing(0, SHIP, 0), 10, 20);
+        sailing(0, OTHER, 500);
+        assertThat(coast.only()).matches(alert -> alert.isActive() && "why".equals(alert.text()));
+
+        coast.pass(7_000);
+        assertThat(coast.only().isActive()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aPairHasOneAlertWhicheverOfItsIdsIsLowerUntilOneEnds(int othersShard) {
+        order(zone(0, Cause.COLLISION));
+        Ship resting = sailing(0, SHIP, 0);
+        Ship ramming = ramming(othersShard);
+        for (Ship renewed : List.of(resting, ramming, ramming, resting)) {
+            renewed.takesANewId();
+            coast.pass(3_000);
+        }
+        resting.crossesTo(2);
+        coast.pass(3_000);
+        assertThat(coast.only())
+                .matches(alert -> alert.isActive() && alert.track() == resting.id && alert.otherTrack() == ramming.id);
+
+        ramming.ends();
+        coast.pass(3_000);
+        assertThat(coast.only()).matches(alert -> !alert.isActive() && alert.isLost());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theAlertsThatADoubleLeavesOnBothTracksOfAPairBecomeOne(int othersShard) {
+        order(zone(0, Cause.COLLISION));
+        Ship resting = sailing(0, SHIP, 0);
+        ramming(othersShard);
+        long older = coast.only().id();
+        Ship twin = sailing(0, SHIP, 10);
+        coast.pass(3_000);
+        twin.mergesInto(resting);
+        coast.pass(3_000);
+
+        assertThat(coast.alerts.values()).extracting(Alert::into).containsExactly(0L, older);
+        assertThat(coast.active()).hasSize(1);
+    }
+
+    @Test
+    void aStormIsCountedAndTakesNoRoomFromDistressOrFromAnotherRule() {
+        order(zone(0, Cause.ENTER, Cause.EXIT));
+        IntStream.range(0, RuleAlerts.MOST_OF_A_RULE + 99)
+                .forEach(boat -> coast.ship(0, "uas:" + boat, 0).sailsTo(0));
+        Ship last = sailing(0, SHIP, 0);
+        sail(last, 10, 2_000);
+        last.reports("ais", Emergency.SART);
+        coast.step();
+
+        assertThat(coast.alerts.values())
+                .filteredOn(alert -> alert.count() > 0)
+                .extracting(Alert::count)
+                .containsExactly(100L);
+        assertThat(coast.alerts.values())
+                .filteredOn(alert -> alert.track() == last.id)
+                .extracting(Alert::on)
+                .containsExactly(Cause.EXIT, Cause.DISTRESS);
+    }
+
+    private Ship ramming(int shard) {
+        Ship ship = coast.ship(shard, OTHER, -600);
+        ship.northMps = 10;
+        for (int second = 0; second < 8; second++) {
+            ship.sailsTo(-600 + 10 * second);
+            coast.pass(1_000);
+        }
+        return ship;
+    }
+
+    private Ship sailing(int shard, String identity, double northM) {
+        Ship ship = coast.ship(shard, identity, northM);
+        sail(ship, northM);
+        return ship;
+    }
+
+    private void sail(Ship ship, double... northM) {
+        for (double place : northM) {
+            ship.sailsTo(place);
+            coast.step();
+        }
+    }
+
+    private Result act(int shard, Action action, Alert seen) {
+        return coast.tell(shard, new Act(action, seen.id(), seen.version(), "north", null))
+                .result();
+    }
+
+    private void order(Order... all) {
+        Arrays.fill(coast.rules, new Edition(new Rulebook(List.of(all), Names.NONE), ++edition));
+        coast.step();
+    }
+
+    private static Zone zone(int northM, Cause... causes) {
+        Place centre = Coast.north(northM);
+        var shape = new Shape(
+                List.of(Figure.point(Globe.atE7(centre.latE7(), centre.lonE7()))), 1_000, -1e6, 1e6, northM + 1);
+        return new Zone(
+                "z",
+                shape,
+                Stream.of(causes)
+                        .map(on -> new Rule(
+                                on.ordinal(),
+                                "z",
+                                on,
+                                Priority.ALARM,
+                                Schedule.ALWAYS,
+                                Rule.ALL_KINDS,
+                                LongSet.of(),
+                                Map.of(Limit.CPA_M, 100.0),
+                                null))
+                        .toList());
+    }
+}
