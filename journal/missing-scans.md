@@ -28,6 +28,9 @@ Each row adds to the last. Figures are for three seeds of noise, on the first au
 
 The second row was then taken out again. It applied at all times, and cost `convoys` 0.05 points of ships on the screen. Without it, the last rule holds for 45 s, and the figures are the same.
 
+Doubles by the audit's rule were then left for 17 ships in 18 runs with bodies dropped at random. I took them for gates that reach too far, but a narrower gate for named ships changed nothing.
+They were merges: one of two neighbours fell silent, and the other seemed to have taken over. `Pasts` now knows two such tracks apart by 20 m and their errors, and not 120. That left 5, and 8 to 36% fewer ship-seconds not live.
+
 Over both audits and five kinds of loss, 97% of the ships are live within 5 to 20 s of the reports flowing again, where that took 25 to over 50 s. A new harbor takes 10 to 15 s. No ship was drawn twice for over 9 s.
 [Some ids still pass](bugs/id-passes-to-neighbour-while-scans-are-lost.md) to a neighbour.
 

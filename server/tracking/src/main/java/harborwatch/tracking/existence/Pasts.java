@@ -37,7 +37,14 @@ public final class Pasts {
     public boolean areTwo(Track one, Track other) {
         Track lost = one.timeMs < other.timeMs ? one : other;
         Track later = lost == one ? other : one;
-        if (later.timeMs - lost.timeMs < SHORTEST_GAP_MS
+        // Scans that come in part leave one of two neighbours silent, and do not show that both are there.
+        boolean mayBeNeighbours = tracks.clock.areScansMissing()
+                && later.wasEverLive
+                && lost.wasEverLive
+                && lost.timeMs - Math.max(later.birthMs, lost.birthMs) > SHORTEST_GAP_MS
+                && !Hull.isKnownLong(lost)
+                && !Hull.isKnownLong(later);
+        if ((later.timeMs - lost.timeMs < SHORTEST_GAP_MS && !mayBeNeighbours)
                 || lost.hits < Tuning.CONVERGED_HITS
                 || lost.isFlight()
                 || later.isFlight()
@@ -45,7 +52,10 @@ public final class Pasts {
             return false;
         }
         Course last = Leap.lastSureCourse(lost);
-        double marginM = MARGIN_M + lost.echoM() + later.echoM() + ERRORS * (last.errM() + later.errM);
+        double marginM = (mayBeNeighbours ? BESIDE_M : MARGIN_M)
+                + lost.echoM()
+                + later.echoM()
+                + ERRORS * (last.errM() + later.errM);
         double fastestMps =
                 PACE_MARGIN * Math.max(last.speedMps(), Math.min(later.speedMps(), 2 * last.speedMps())) + GAINED_MPS;
         gap.between(later.latE7, later.lonE7, last.latE7(), last.lonE7());
