@@ -94,6 +94,7 @@ final class Intake {
 
     private final Transit transit = new Transit();
     private final Demand demand;
+    private final boolean beganEmpty;
     private final Supplier<TrackRows> committedTracks;
     private Familiar familiar = Familiar.NOTHING;
     private Plan plan = Plan.OPEN;
@@ -147,6 +148,7 @@ final class Intake {
     Intake(long nowMs, Supplier<TrackRows> committedTracks, boolean wasStrained) {
         this.committedTracks = committedTracks;
         demand = new Demand(nowMs);
+        beganEmpty = committedTracks.get().size() == 0;
         plannedAtMs = nowMs;
         steppedAtMs = nowMs;
         if (wasStrained) {
@@ -345,7 +347,8 @@ final class Intake {
                 familiarUntilMs = nowMs + Math.max(FAMILIAR_FOR_MS, tracks.size() / FAMILIAR_TRACKS_A_MS);
             }
             if (isStrained && strainedAtMs >= plannedAtMs) {
-                hasKnownWater = familiar.hasKnownWater();
+                // One drone makes its area known within seconds, while the rest of a new coast is still to be found.
+                hasKnownWater = familiar.hasKnownWater() && !(beganEmpty && nowMs < warmAtMs);
             }
             var load = new Triage.Load(
                     demand.flows(nowMs),

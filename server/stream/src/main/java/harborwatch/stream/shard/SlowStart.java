@@ -6,7 +6,7 @@ package harborwatch.stream.shard;
  */
 final class SlowStart {
     private static final int FIRST_ROWS = 8;
-    /** Upkeep alone can make a step look too long. So the bound goes below this only for steps that are slow. */
+    /** Upkeep alone can make a step look too long. So the bound goes below this only for slow steps with births. */
     private static final int USEFUL_ROWS = 64;
 
     private static final double SLOW_STEP_MS = 150;
@@ -39,10 +39,11 @@ final class SlowStart {
             return false;
         }
         reachedAtMs = nowMs;
-        double growth = 4 * births < rows ? GROWTH_WITH_FEW_BIRTHS : 2;
+        boolean hasFewBirths = 4 * births < rows;
         double scale = mostRows / Math.max(tookMs, 1);
+        double useful = hasFewBirths ? USEFUL_ROWS : Math.min(scale * SLOW_STEP_MS, USEFUL_ROWS);
         double wanted =
-                Math.min(growth * mostRows, Math.max(scale * STEP_MS, Math.min(scale * SLOW_STEP_MS, USEFUL_ROWS)));
+                Math.min((hasFewBirths ? GROWTH_WITH_FEW_BIRTHS : 2) * mostRows, Math.max(scale * STEP_MS, useful));
         mostRows = Math.clamp(Math.round(wanted), 1, MOST_ROWS);
         return true;
     }

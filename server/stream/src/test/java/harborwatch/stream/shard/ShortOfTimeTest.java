@@ -64,6 +64,31 @@ class ShortOfTimeTest {
         assertThat(coast.savedLate).isLessThan(coast.saved / 100);
     }
 
+    @Test
+    void soItDoesThoughAFewFastCraftAreSoonKnown() {
+        Feed coast = rig.feed(1_500, 0, 10).at(3_000);
+        rig.feed(3, 20, 1).at(60).sentBy(coast).mmsi = 240_000_001;
+        for (int tenth = 0; tenth < 150; tenth++) {
+            rig.slowness = Math.max(1, 3 - tenth / 50.0);
+            rig.run(100);
+        }
+
+        assertThat(coast.shown()).isGreaterThan(0.99);
+    }
+
+    /** Upkeep makes each step slow, and the second radar's reports start no tracks. */
+    @Test
+    void aNewRadarOverKnownShipsDoesNotHoldUpAStarvedWorker() {
+        Feed first = rig.feed(300, 0, 3).at(300);
+        rig.run(20_000);
+        rig.upkeepMsPerStep = 200;
+        rig.resetCounts();
+        rig.feed(300, 0, 3).sentBy(first);
+        rig.run(10_000);
+
+        assertThat(rig.refused()).isZero();
+    }
+
     /** Their gateway sheds most of the newcomers' reports at random, so each that it passes on starts a track. */
     @ParameterizedTest
     @ValueSource(doubles = {2, 3, 5})
