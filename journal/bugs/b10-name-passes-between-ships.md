@@ -1,6 +1,6 @@
-# After an outage, a named ship's track now and then takes a close neighbour's plots
+# After an outage, a named ship's track now and then took a close neighbour's plots
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: the `outage` and `factory-identity` scenarios
 - Test: `ShortfallsTest.noNameIsShownOnAnotherShipAfterAnOutage`
@@ -27,6 +27,22 @@ The cost is in the third row: in waters this busy, every nameless ship has a new
 
 Of the 25, seven are a new ship on the very berth of one that left, which no rule can find before the next fix. In the runs that were read, most others lie about 50 m from a neighbour and share its plots.
 Ships that share an MMSI can still swap tracks. A takeover or a handoff before the first report forgets that a track is in doubt, and rivals on another shard are not seen.
+
+More causes were mended for 0.11.0:
+
+- Named ships stayed live for up to a second after the outage, where two minutes of dead reckoning had put them. They are now unconfirmed in the first step.
+- A ship that vanished gave its name to a neighbour, and a new census did not know the ships' last fixes. See [wrong names](../one-echo-one-track.md#wrong-names).
+
+The test had a fault too. It took one sample before the restored trackers' first step, and so scored the picture from before the outage. `OfflineRun` now steps first.
+In eight runs with 3,000 objects, from seed 700, wrong names were 0.180%. That step alone makes them 0.087%, and the cures 0.075%.
+
+The long spells that are left were traced to three cases. In each, a world in which the name is right gives the same reports until the ship's next fix:
+
+| case | the other world |
+| --- | --- |
+| A ship left in the outage, and another lies on its very berth. This is most of the seconds. | It never left. |
+| A second ship with its MMSI is heard first, 600 m from the true one. | It went there. |
+| Two ships lie 4 to 17 m apart, and give one track. | The track's plots are its own. |
 
 Tried, and not kept:
 

@@ -1,22 +1,18 @@
-# A relay that repeats old messages under new times can show a ship twice, if some of them were not heard directly
+# A relay that repeats old messages under new times could show a ship twice, if some of them were not heard directly
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: `harbor-watch worlds`
 - Test: `BrokenWorldsTest.norDoesOneWhoseMessagesCannotBeKnownAgain`
 
-`Relays` knows a repeat by the fix that was heard directly. Three ways past that are closed, and `aLateRelayDoesNotMoveAShipBack` has them:
+`Relays` knew a repeat only by the very fix that was heard directly, or by the transponder's route. So a relay drew a second ship when those fixes were lost or rounded, stated no velocity, or had no identity and came from a berth.
 
-- A fix from a berth that the ship has left passed for news if its first reception was lost. Berths are now remembered too.
-- When one direct fix was lost, two known repeats in a row overruled the track. A known repeat no longer has that say.
-- A repeat was excused if the ship could have turned back to that place, or if it lay at rest there. A sensor that has never fed the track now gets no such excuse.
+Such messages are now remembered too, by the position that they were sent with. And a sensor that has lately repeated others is [known as a late relay](../one-echo-one-track.md#relays), so the rest of its
+messages need not be known again. Of 500 worlds with a relay, it doubled a ship in 34 before and in 1 now. This was not run on real processes.
 
-Two more are closed, each with a test of its own in `BrokenWorldsTest`:
+In that one, seed 600102 with a relay forced on, no message had yet been heard directly. That cannot be mended. These two worlds give the same reports:
 
-- A ship with no identity was not remembered at all. `NamelessRelays` knows its messages under way by position and velocity, even if they are rounded.
-- A fix whose stated velocity was false was remembered without it, and looked up with it.
+- One ship, whose echo a radar sees, and whose fixes come only by a relay that is 50 s late.
+- A nameless ship, and 50 s astern of it a boat with a transponder and no echo, whose receiver is on time.
 
-Of 5,000 small worlds, five then still had a relay's double. Knowing rounded nameless repeats cured at least one. The others lose direct fixes or round them, and most also have a false velocity or no identity.
-A repeat of a message that was never heard is now also known by lying on [the transponder's route](../transponder-record.md), which cured one of the three worlds in the test. That needs a name, and fixes that lead to each other.
-The two that are left are a boat that circles with no velocity behind a feed that rounds, and a ship with no identity. This was not run on real processes.
-A ship that only the relay hears is shown where the relay says, since nothing tells how old that is. One on a long and uneven delay takes a minute to become live.
+A takeover forgets the messages, so a relay is unknown again for as long as it is late. The route in the row still guards a named ship then, but nothing guards one with no identity.

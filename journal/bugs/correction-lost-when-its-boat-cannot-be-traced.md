@@ -1,15 +1,16 @@
-# After an outage of over 30 s, an ended nameless boat can be shown again if it is off its old course and another ship was near
+# After an outage of over 30 s, an ended nameless boat was shown again if it was off its old course and another ship was near
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: a review of the fix for outages
 - Test: `LastingCorrectionsTest.anEndOutlastsAnOutageInWhichItsBoatTurnsBesideAnother`
 
-This is what remains of [outage-undoes-end](outage-undoes-end.md). A nameless survivor ends if a third boat may have come to its place, and a merge holds only while its survivor does.
-And a dormant track knows its boat again only on its old course. The test shows the first case. The second showed in a trial with plots 8 m off and an outage of 48 s:
-5 of 200 runs went wrong, and in the three that were traced the boat lay over 100 m from that course.
+This is what remained of [outage-undoes-end](outage-undoes-end.md). A boat that had turned was known again only if no other ship could have met it.
 
-No fix was tried. Either would have to guess which new track is the old boat, and a wrong guess hides a real one. The supervisor can give the order again.
+`Muster` now knows it by elimination. Once each ship that could have come to its place has been found on its own course, the one new track that is left, at the boat's speed, is the boat.
+It can be on the screen for a few scans until then. This was not run on real processes.
 
-Since then, a merge finds its survivor's new track by their gap. And in 0.10.0 an ended boat that no other ship could have met is known again wherever it can have turned to,
-if a track at its speed is there as the outage ends. With another ship in reach, or a last velocity that was wrong, the guess could hide a real boat, so it is not made.
+If a neighbour has turned too, no rule can be right. `neitherOfTwoBoatsIsHiddenIfBothHaveTurned` has two boats, each of which can have gone to either of two places, so two worlds give those reports.
+A guess would hide a real boat in one of them. Both are shown, and the supervisor can give the order again. The same goes for a boat that has changed its speed, which gives the reports of one that has gone and a newcomer.
+
+The boat is also shown again, where more could be done: if over 12 ships could have met it, if it has turned into another shard while a ship was near, or if a second takeover comes before it is found.
