@@ -1,13 +1,24 @@
-# A craft whose fixes are led slowly away, or freeze at its berth, can still be live twice
+# A craft with false fixes can still be live twice if it shares its identity, or if its false track goes on getting plots
 
 - State: open
 - Kind: picture
 - Found by: `harbor-watch worlds --with drifting-fixes`, and the scenario `faulty-transponders`
-- Test: `BrokenWorldsTest.aCraftWhoseFixesLeaveItByDegreesIsLiveOnce`
+- Test: `BrokenWorldsTest.soIsOneWithASecondFault`
 
-No one fix is then out of place, so the named track follows the fixes, and its echo begins a nameless one. `Partings` joins the two again, but only in clear water, once the echo is off
-any hull that the ship may have, and if the echo has kept a course that the fixes have left. Until then both are live, often for 10 to 30 s.
+[One echo now bears out one live track](../one-echo-one-track.md). That cures fixes that creep away or freeze at the berth, a flight with two identities, and a ship that a relay repeats too.
 
-A position that freezes at the berth keeps its course too. It gives the very reports of a boat with no echo that a nameless ship leaves behind, but for repeating exactly, which many receivers do at rest.
+| of 200 worlds from seed 880001, with a craft live twice | 0.10.0 | before these seeds were read | now |
+| --- | --- | --- | --- |
+| `drifting-fixes` | 56 | 13 | 11 |
+| `frozen-fixes` | 29 | 11 | 11 |
+| `spoofed-fixes` | 35 | 20 | 21 |
+| no false fixes | 5 | 5 | 5 |
 
-A false position also doubles a flight that has a second identity, or a ship that a relay repeats too. [The record](../transponder-record.md) has the counts.
+Some of the rest are [unavoidable](fixes-false-before-any-scan.md). These are not known to be:
+
+| cause | world |
+| --- | --- |
+| Two craft share the identity, or wild fixes make it seem so. | 770117, 770254 |
+| The false track goes on getting plots, from the other end of a hull or from a rough radar. `Partings` asks whether scans see it, and should ask whether one scan sees both. | 770152, 770198 |
+| The ship's echo had a track of its own before its first fix, and was never tied to it. | 880055 |
+| After the two are joined, false fixes that are still near win the track back. | 880150 |

@@ -7,6 +7,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
@@ -382,5 +383,27 @@ class IdentityTest {
 
     private double noise(double sigmaM) {
         return sigmaM * random.nextGaussian();
+    }
+
+    @Test
+    @KnownBug("takeover-forgets-relays-and-rivals")
+    void aRelayDoesNotDoubleANamelessShipAfterATakeover() {
+        var coast = new Desk();
+        int[] doubledS = {0};
+        coast.play(0, 400, second -> {
+            if (second == 200) {
+                coast.failOver(0);
+            }
+            for (int lagS = 0; lagS <= Math.min(120, second) && second % 6 == 0; lagS += 120) {
+                Observations batch = coast.report(lagS == 0 ? "receiver" : "relay", 8 * (second - lagS), 0);
+                batch.speedMps[batch.size() - 1] = 8;
+                batch.courseDeg[batch.size() - 1] = 90;
+                batch.kind[batch.size() - 1] = Kind.VESSEL.code();
+                coast.stateError(5);
+            }
+            doubledS[0] += coast.liveRows().size() > 1 ? 1 : 0;
+        });
+
+        assertThat(doubledS[0]).isLessThanOrEqualTo(10);
     }
 }

@@ -6,6 +6,7 @@ import harborwatch.model.Correction.Action;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -315,6 +316,27 @@ class LastingCorrectionsTest {
         assertThat(desk.liveRows())
                 .hasSize(5)
                 .noneMatch(row -> desk.missM(row, 300 + eastMps * (downS + 38), northMps * (downS + 38)) < 40);
+    }
+
+    @Test
+    @KnownBug("takeover-forgets-relays-and-rivals")
+    void soDoesItASecondTakeoverBeforeTheBoatIsFound() {
+        endAnEcho(5);
+        desk.play(40, 60, second -> {
+            plot(second, 5 * second, 0);
+            plot(second, 5 * second, 400);
+        });
+        IntConsumer traffic = second -> {
+            plot(second, 300, -5 * (second - 60));
+            plot(second, 5 * second, 400);
+        };
+
+        desk.failOver(70_000);
+        desk.play(130, 132, traffic);
+        desk.failOver(0);
+        desk.play(132, 170, traffic);
+
+        assertThat(desk.liveRows()).noneMatch(row -> desk.missM(row, 300, -540) < 40);
     }
 
     /** The ended boat and its neighbour could each have gone to either place. */

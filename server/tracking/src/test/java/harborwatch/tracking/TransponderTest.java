@@ -362,6 +362,19 @@ class TransponderTest {
         assertThat(desk.missM(onlyLive(), 50 * 179, 0)).isLessThan(150);
     }
 
+    /** One ship gives these reports too, if its fixes are false from the first, or come only by a late relay. */
+    @Test
+    void aBoatWithNoEchoIsLiveAsternOfANamelessShip() {
+        play(0, 200, 2, second -> {
+            scan(second, 8 * second + 900, 0);
+            if (second % 10 == 0) {
+                ship(NAME, 8 * second, 0, 8, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
     /** Holds the picture to the promise of ten seconds. */
     private void play(int fromS, int toS, int craft, IntConsumer sensors) {
         desk.play(fromS, toS, second -> {

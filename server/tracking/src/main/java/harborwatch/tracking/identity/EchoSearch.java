@@ -92,19 +92,19 @@ final class EchoSearch {
     }
 
     @Nullable
-    Track find(Track ship) {
+    Track find(Track ship, @Nullable Track except) {
         if (tracks.clock.nowMs() - ship.sight.timeMs < 2 * Identities.ECHO_MS
                 || !ship.isOnScreen()
                 || ship.mooring != null) {
             return null;
         }
         LostEcho lost = ship.transponder.lostEcho;
-        Track echo = lost != null && mayFind(lost.course.timeMs()) ? heirOf(lost.course, ship) : null;
+        Track echo = lost != null && mayFind(lost.course.timeMs()) ? heirOf(lost.course, ship, except) : null;
         if (echo == null
                 && ship.sight.count >= SIGHTINGS_TO_LOSE
                 && mayFind(ship.sight.timeMs)
                 && !hadABoatsEcho(ship)) {
-            echo = heirOf(lastSeen(ship), ship);
+            echo = heirOf(lastSeen(ship), ship, except);
         }
         return echo == null && ship.isFlying() ? wingmanOf(ship) : echo;
     }
@@ -127,13 +127,16 @@ final class EchoSearch {
         return new Course(sight.timeMs, sight.latE7, sight.lonE7, then.eastMps(), then.northMps(), sight.errorM);
     }
 
-    private @Nullable Track heirOf(Course last, Track ship) {
+    private @Nullable Track heirOf(Course last, Track ship, @Nullable Track except) {
         IntArrayList slots = around(last);
         Track echo = null;
         double nearest = 1;
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            double share = other != null && mayBeItsEcho(other, ship) && other.birthMs < last.timeMs() + LONGEST_GAP_MS
+            double share = other != null
+                            && other != except
+                            && mayBeItsEcho(other, ship)
+                            && other.birthMs < last.timeMs() + LONGEST_GAP_MS
                     ? shareOfReach(other, last, ship)
                     : 1;
             if (share < nearest) {

@@ -129,7 +129,7 @@ public final class FixAssociator {
 
     /** Applies the fix of a craft that rests among others with its identity, and then returns true. */
     private boolean isAtAStation(Report fix) {
-        if (!Stations.mayBeAtRest(fix) || fix.sensor.isLateRelay()) {
+        if (!Stations.mayBeAtRest(fix) || fix.sensor.isLateRelay() || isAStrangersRepeat(fix)) {
             return false;
         }
         long intervalMs = stations.visit(fix);
@@ -150,6 +150,15 @@ public final class FixAssociator {
             Steadiness.noteFix(track, fix);
         }
         return true;
+    }
+
+    private boolean isAStrangersRepeat(Report fix) {
+        for (Track holder = tracks.holders.first(fix.identity); holder != null; holder = holder.nextWithIdentity) {
+            if (!fix.sensor.isPrompt && Relays.isFromAStranger(holder, fix) && tracks.relays.isRepeat(holder, fix)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The track of a call or a cancellation whose position fits none. That may be old, so it moves no track. */

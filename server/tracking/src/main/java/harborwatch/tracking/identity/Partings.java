@@ -5,7 +5,6 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.model.Correction.Target;
 import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Part;
-import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
@@ -57,8 +56,7 @@ public final class Partings {
     private static void notePart(Track part, Track whole) {
         if (part.hasIdentity()) {
             Partners.notePart(part, whole);
-        } else if (whole.speedMps() < Motion.ANCHORED_MPS
-                && EchoSearch.eitherMoves(part, whole)
+        } else if (!whole.transponder.route.isStraight()
                 && part.isSeenAt(whole.timeMs)
                 && EchoSearch.hasSeenOnly(part, whole)) {
             link(whole, part);
@@ -72,7 +70,10 @@ public final class Partings {
             return;
         }
         Track echo = own.lostEcho == null ? null : follow(own.lostEcho, ship);
-        echo = echo == null ? search.find(ship) : echo;
+        if (echo == null || (echo.isUnconfirmed && echo.wasEverLive)) {
+            Track found = search.find(ship, echo);
+            echo = found != null && (echo == null || found.isPublishedLive()) ? found : echo;
+        }
         LostEcho lost = echo == null ? own.lostEcho : link(ship, echo);
         if (lost == null) {
             return;
@@ -102,12 +103,17 @@ public final class Partings {
             return false;
         }
         Track echo = tracks.withId(lost.trackId);
-        return echo == null ? lost.wasLive : echo.isPublishedLive();
+        return echo == null ? lost.wasLive : isLiveApart(echo, ship);
     }
 
     /** True while a named track must be reviewed every second. */
     public static boolean watches(Track track) {
         return track.hasIdentity() && (track.transponder.lostEcho != null || EchoSearch.isOwed(track));
+    }
+
+    /** A part that is shown while both lie still has been found to be a neighbour. */
+    private static boolean isLiveApart(Track echo, Track ship) {
+        return echo.isPublishedLive() && (ship.sight.count > 0 || EchoSearch.eitherMoves(echo, ship));
     }
 
     private static LostEcho link(Track ship, Track echo) {
@@ -117,7 +123,7 @@ public final class Partings {
         lost.hasKeptCourse &= lost.trackId == echo.id;
         lost.trackId = echo.id;
         lost.course = Course.of(echo);
-        lost.wasLive = echo.isPublishedLive();
+        lost.wasLive = isLiveApart(echo, ship);
         lost.missedMs = EchoSearch.hasSeenOnly(echo, ship) ? echo.timeMs : lost.missedMs;
         return lost;
     }

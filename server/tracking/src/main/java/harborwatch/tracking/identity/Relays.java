@@ -68,7 +68,7 @@ public final class Relays {
     /** True if a track that is being heard has taken this very fix before. */
     boolean isRepeat(Track holder, Report fix) {
         // A transponder whose position has frozen repeats its own last fix.
-        return Identities.isBeingHeard(holder, fix.timeMs)
+        return (Identities.isBeingHeard(holder, fix.timeMs) || holder.mayHaveNamesake)
                 && (isFromAStranger(holder, fix)
                         || (fix.fingerprint != holder.transponder.lastPrint && !isSharperAtRest(holder, fix)))
                 && Identities.isUpToDate(holder, fix)

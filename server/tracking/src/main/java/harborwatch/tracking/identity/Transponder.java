@@ -115,7 +115,11 @@ public final class Transponder {
 
     /** False while it is in question, so that each change of it must be in the row at once. */
     public boolean isRoutine() {
-        return credit == Credit.SOUND && !isParted && stuckMs == 0 && alias == Identity.NONE && lostEcho == null;
+        return credit == Credit.SOUND
+                && !isParted
+                && stuckMs == 0
+                && alias == Identity.NONE
+                && (lostEcho == null || !lostEcho.wasLive);
     }
 
     /** True if it should have been heard again by a time. */

@@ -231,8 +231,9 @@ public final class Changes {
                 if (followsNothing) {
                     tracks.trails.absorb(track, holder, track.timeMs);
                 }
+                boolean hadOnlyFixes = Identities.hadAFixLast(holder) && !holder.isSeenAt(fix.timeMs);
                 disown(holder, track);
-                if (followsNothing) {
+                if (followsNothing || hadOnlyFixes) {
                     finish(holder, Status.ENDED, 0);
                 }
             }

@@ -148,6 +148,11 @@ class BrokenWorldsTest {
         "541101,craft-4 drifting-fixes radar-1 receiver-0 slow-link",
         "541141,craft-2 frozen-fixes lost-fixes radar-0 receiver-2",
         "541082,craft-2 frozen-fixes receiver-0",
+        "541105,craft-0 late-relay receiver-0 relay spoofed-fixes",
+        "880151,craft-0 late-relay lost-fixes receiver-0 relay spoofed-fixes",
+        "880048,craft-3 drifting-fixes no-dimensions no-heading radar-0 receiver-0 stragglers",
+        "880067,antenna-offset craft-3 drifting-fixes radar-0 receiver-0",
+        "770117,clutter craft-2 drifting-fixes radar-0 receiver-0 split-plots",
         "541125,craft-0 radar-0 receiver-0 spoofed-fixes",
         "770070,craft-0 radar-0 receiver-0 spoofed-fixes",
         "541198,craft-3 radar-0 receiver-0 receiver-1 rounding spoofed-fixes whole-seconds",
@@ -160,10 +165,10 @@ class BrokenWorldsTest {
     @KnownBug("false-fixes-still-double-some-craft")
     @ParameterizedTest
     @CsvSource({
-        "770139,craft-0 drifting-fixes radar-0 receiver-0 short-range",
         "770117,craft-0 craft-1 frozen-fixes receiver-1 shared-identity",
         "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
-        "541105,craft-0 late-relay receiver-0 relay spoofed-fixes"
+        "880150,craft-15 drifting-fixes frames radar-0 receiver-0 stragglers",
+        "880055,antenna-offset craft-4 drifting-fixes radar-0 receiver-0"
     })
     void soIsOneWithASecondFault(long seed, String names) {
         assertFreeOf(Symptom.TWICE, seed, names);

@@ -1,0 +1,11 @@
+# A ship is shown twice if its fixes were already false, or came only by a late relay, when a radar first saw it
+
+- State: unavoidable
+- Kind: picture
+- Found by: `harbor-watch worlds --with drifting-fixes`
+- Test: `TransponderTest.aBoatWithNoEchoIsLiveAsternOfANamelessShip`
+
+The fixes and the echo were then never in one place. A boat with a transponder and no echo, and a nameless ship elsewhere, give the very same reports, and are far commoner. So both tracks are live, and the test holds that side.
+A position that stands still with a speed beside it does not tell the two apart, since a boat that has stopped can send an old speed.
+
+Flights differ: one with no echo does not fly in formation with one that has no transponder, so its track is unconfirmed.
