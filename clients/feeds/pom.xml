@@ -45,7 +45,6 @@
       <groupId>net.sf.geographiclib</groupId>
       <artifactId>GeographicLib-Java</artifactId>
       <version>2.0</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.harborwatch</groupId>

@@ -13,6 +13,7 @@ public final class FeedCommands {
                 TrackCommand.class,
                 ExportCommand.class,
                 TransmitCommand.class,
-                CotCommand.class);
+                CotCommand.class,
+                NmeaCommand.class);
     }
 }

@@ -7,6 +7,8 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,24 +16,40 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends as a sensor does: a datagram for each message, or to whoever is connected. What nobody hears is lost. */
 public final class Outlet implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(Outlet.class);
     private static final int MAX_UNSENT_MESSAGES = 200_000;
+
+    /** Linux would hide megabytes, which are many minutes of a small area, from the check for slow peers. */
+    private static final int UNSENT_IN_KERNEL_BYTES = 128 << 10;
 
     private final InetSocketAddress address;
     private final @Nullable DatagramSocket datagrams;
     private final Map<Socket, BlockingQueue<byte[]>> peers = new ConcurrentHashMap<>();
     private final FutureTask<Void> connecting;
 
+    private int lastRoundSize;
+
     public Outlet(Endpoint endpoint) throws IOException {
+        this(endpoint, null);
+    }
+
+    public Outlet(Endpoint endpoint, @Nullable MutualTls tls) throws IOException {
+        if (tls != null && endpoint.isUdp()) {
+            throw new IOException("TLS needs tcp:// or tcp-listen://, not " + endpoint);
+        }
         address = endpoint.resolve();
         if (address.isUnresolved()) {
             throw new IOException("cannot find the host of " + endpoint);
         }
         datagrams = endpoint.isUdp() ? new DatagramSocket() : null;
         connecting = new FutureTask<>(() -> {
-            endpoint.forEachConnection(this::hold);
+            endpoint.forEachConnection(
+                    (socket, _) -> hold(socket, tls == null ? socket : tls.secure(socket, endpoint)));
             return null;
         });
         if (datagrams == null) {
@@ -55,6 +73,23 @@ public final class Outlet implements AutoCloseable {
         }
     }
 
+    /** For messages that replace the round before. A peer that has yet to begin on that one would show an old picture, and is cut off. */
+    public void sendRound(List<String> messages) {
+        try {
+            for (Map.Entry<Socket, BlockingQueue<byte[]>> peer : peers.entrySet()) {
+                if (peer.getValue().size() > lastRoundSize) {
+                    peer.getKey().close();
+                }
+            }
+            lastRoundSize = messages.size();
+            for (String message : messages) {
+                send(message.getBytes(StandardCharsets.US_ASCII));
+            }
+        } catch (IOException e) {
+            log.warn("round-unsent detail=\"{}\"", e.getMessage());
+        }
+    }
+
     @Override
     public void close() {
         connecting.cancel(true);
@@ -63,9 +98,11 @@ public final class Outlet implements AutoCloseable {
         }
     }
 
-    private void hold(Socket socket, String peer) throws IOException {
+    /** A peer is cut off by its plain socket, since closing TLS waits for a write that is stuck. */
+    private void hold(Socket plain, Socket socket) throws IOException {
+        plain.setSendBufferSize(UNSENT_IN_KERNEL_BYTES);
         BlockingQueue<byte[]> unsent = new LinkedBlockingQueue<>(MAX_UNSENT_MESSAGES);
-        peers.put(socket, unsent);
+        peers.put(plain, unsent);
         // A peer that talks, as TAK does, would stall if nobody read it.
         Thread.startVirtualThread(
                 new FutureTask<>(() -> socket.getInputStream().transferTo(OutputStream.nullOutputStream())));
@@ -76,7 +113,7 @@ public final class Outlet implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
-            peers.remove(socket);
+            peers.remove(plain);
         }
     }
 }

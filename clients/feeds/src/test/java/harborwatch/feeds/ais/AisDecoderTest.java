@@ -13,6 +13,7 @@ import harborwatch.feeds.decode.Bits;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.model.Kind;
 import harborwatch.model.Name;
+import harborwatch.model.ViewReader;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -213,6 +214,34 @@ final class AisDecoderTest {
                         "the message is too short for its type",
                         "the line is longer than 16 KiB",
                         "the checksum is wrong or missing");
+    }
+
+    @Test
+    void ourOwnOutputIsNotTakenBackInButARepeatersIs() {
+        var track = new ViewReader.Track();
+        track.time = NOON;
+        track.latE7 = 391_000_000;
+        track.inDistress = true;
+        Bits repeated = AisSentences.appendMotion(
+                        new Bits()
+                                .append(1, 6)
+                                .append(3, 2)
+                                .append(MMSI + 1, 30)
+                                .append(0, 4),
+                        39.1,
+                        23.2,
+                        6,
+                        200)
+                .append(0, 31);
+
+        Heard heard = Heard.in(AT_NOON
+                + line(RelayedAis.position(MMSI, track, 6, 200, NOON))
+                + line(RelayedAis.staticData(MMSI, "ARGO", ""))
+                + AT_NOON
+                + line(repeated));
+
+        assertThat(heard.identities()).containsExactly("mmsi:240000124");
+        assertThat(heard.skipped(Skip.Cause.NO_POSITION)).hasSize(2).allMatch(reason -> reason.contains("our own"));
     }
 
     private static String position(long timeMs) {

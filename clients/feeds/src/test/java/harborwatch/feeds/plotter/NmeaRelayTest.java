@@ -1,0 +1,125 @@
+package harborwatch.feeds.plotter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.model.Kind;
+import harborwatch.model.TrackRows;
+import harborwatch.model.ViewReader.Track;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+final class NmeaRelayTest {
+    private static final long NOW = Instant.parse("2027-01-04T22:00:07.250Z").toEpochMilli();
+    private static final String ARGO = "mmsi:240000123";
+
+    private NmeaRelay relay = relayAt(null);
+
+    @Test
+    void aNamelessCraftIsARadarTargetAndWhatFliesIsLeftOut() {
+        Track aircraft = track(2, "icao:4b1234");
+        aircraft.kind = Kind.AIRCRAFT;
+
+        assertThat(round(0, track(0x123456789L, ""), aircraft))
+                .containsExactly("$RATLL,00,3906.0000,N,02312.0000,E,#3456789,220007.25,T,");
+    }
+
+    @Test
+    void minutesThatRoundUpCarryIntoTheDegreesInEveryHemisphere() {
+        Track track = track(1, "");
+        track.latE7 = -89_999_999;
+        track.lonE7 = -1_789_999_999;
+
+        assertThat(round(0, track).getFirst()).contains(",0900.0000,S,17900.0000,W,");
+    }
+
+    @Test
+    void anOriginAddsRangeBearingSpeedAndCourse() {
+        relay = relayAt(NmeaRelay.Origin.parse("39.0, 23.2"));
+
+        assertThat(round(0, track(1, "")).getFirst())
+                .isEqualTo("$RATTM,00,5.994,0.0,T,9.7,270.0,T,,,N,#1,T,,220007.25,A");
+        assertThatThrownBy(() -> NmeaRelay.Origin.parse("91,0")).hasMessageContaining("latitude");
+    }
+
+    @Test
+    void anMmsiIsSentOnlyForItsOneSureBearer() {
+        Track twin = track(2, ARGO);
+        assertThat(round(0, track(1, ARGO), twin, track(3, "mmsi:12")))
+                .hasSize(3)
+                .allMatch(line -> line.startsWith("$RATLL"));
+
+        relay = relayAt(null);
+        twin.flags = TrackRows.FLAG_UNCONFIRMED;
+        assertThat(round(0, track(1, ARGO), twin))
+                .satisfiesExactly(
+                        line -> assertThat(line).startsWith("!AIVDM,1,1,"),
+                        line -> assertThat(line).endsWith(",Q,"));
+    }
+
+    @Test
+    void aTargetIsLostOnceAndItsNumberRestsBeforeAnotherGetsIt() {
+        round(0, track(1, ""));
+
+        assertThat(round(3)).singleElement().asString().startsWith("$RATLL,00,").endsWith(",L,");
+        assertThat(round(6, track(2, ""))).singleElement().asString().startsWith("$RATLL,01,");
+        assertThat(round(70, track(2, ""), track(3, "")))
+                .map(line -> line.substring(7, 9))
+                .containsExactly("01", "00");
+    }
+
+    @Test
+    void aStaleShardsTargetsAreNeitherRepeatedNorLostAndKeepTheirNumbers() {
+        List<String> before = round(0, track(1, ""), track(2, ""));
+
+        assertThat(relay.round(List.of(track(1, "")), List.of(0), NOW + 3_000)).isEmpty();
+        assertThat(round(6, track(1, ""), track(2, ""))).isEqualTo(before);
+    }
+
+    @Test
+    void namesComeWithAShipsFirstRoundAndThenTwiceAMinute() {
+        Track ship = track(1, ARGO);
+        ship.name = "Argo";
+
+        assertThat(Stream.of(0, 3, 30).map(second -> round(second, ship).size()))
+                .containsExactly(3, 1, 3);
+    }
+
+    @Test
+    void aNameCannotBreakItsSentenceAndDistressTakesItsPlace() {
+        Track track = track(1, "");
+        track.name = "Zoë,*\r\n$GPGGA and so on";
+        assertThat(round(0, track)).singleElement().asString().contains(",E,ZOE     GPGG,220007.25,");
+
+        track.inDistress = true;
+        assertThat(round(3, track).getFirst()).contains(",DISTRESS,");
+    }
+
+    private static NmeaRelay relayAt(NmeaRelay.@Nullable Origin origin) {
+        return new NmeaRelay(Duration.ofSeconds(3), origin, InstantSource.system(), _ -> {});
+    }
+
+    /** Without their checksums. */
+    private List<String> round(int second, Track... tracks) {
+        return relay.round(List.of(tracks), List.of(), NOW + 1_000L * second).stream()
+                .flatMap(String::lines)
+                .map(line -> line.substring(0, line.length() - 3))
+                .toList();
+    }
+
+    private static Track track(long id, String identity) {
+        var track = new Track();
+        track.id = id;
+        track.identity = identity;
+        track.time = NOW;
+        track.latE7 = 391_000_000;
+        track.lonE7 = 232_000_000;
+        track.eastMps = -5;
+        return track;
+    }
+}
