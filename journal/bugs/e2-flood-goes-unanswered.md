@@ -26,3 +26,6 @@ To see it alone, run `PYTHONPATH=testing python3 -m audit local DIR --storm 3000
 seconds. The first second's 25,000 to 45,000 rows are accepted before anything has queued. Pacing from the first body was not tried, since it would also refuse storms on busy machines. [The runs](../overload.md#the-gateway-takes-turns) have more.
 
 **Since [births are rationed](../one-queue-one-deadline.md#births),** the model passes (`OverloadTest.soDoesOneWithEvenLessTime`). In real floods that the nodes can receive, a quarter to three quarters as many reports wait over 2 s as before. Many still do, so this stays open.
+
+**Since [steps are kept short and refusing is cheaper](../refusing-on-a-full-core.md),** 3 to 4% of the largest flood's reports wait over 2 s on a quiet core, against nearly all on 0.9.0.
+What remains is a flood's first two seconds, and a core that [has no time for the ordinary load and the flood's bytes together](../refusing-on-a-full-core.md#the-floor). There most requests get 503 or time out.

@@ -25,3 +25,6 @@ We guess that its step was that long, and that every shed body waited for it to 
 
 **With [one window for each sender](../one-queue-one-deadline.md#real-floods),** `--times 45` and the floods of objects left none unconfirmed, in five runs, and so did the old gateway beside them. `--times 95` left 0 and 0 while the machine was quick, and 18 and 70 of about 330 while it was slow; the old gateway left 1, 0, 63 and 68.
 The loops then receive about 200 of the 270 bodies that come each second. No queue can mend that. It would take cheaper receiving, or a reply that may leave some lines in doubt.
+
+**That guess was wrong:** the harbor's steps [grew past the router's patience](../refusing-on-a-full-core.md). With that mended, none is unconfirmed on a quiet core. What remains is [a core that is full without the flood](../refusing-on-a-full-core.md#the-floor),
+where up to a third are. In the four such runs in which we counted the stored reports, every one had been saved all the same: 1,063 of 1,063, of which 138 were unconfirmed.

@@ -20,3 +20,6 @@ body then needs a reply that lists its lines. [The runs](../overload.md#the-gate
 
 The seeded rig shows it once a gateway sheds the newcomers at random (`ShortOfTimeTest.knownShipsAreStillHeardBesideAFloodOfShipsThatAreNeverFound`). [Rationing births](../one-queue-one-deadline.md#births) took the known ships' refusals there from 50 to 75% down to 2 to 17%.
 In real floods of objects 97.6 and 97.9% stayed on the screen, against 96.8 and 89.6% before. Floods of reports on one core still have a dip, to 91 and 97%, against 95 and 97% before. That was not traced.
+
+[Four later floods of objects](../refusing-on-a-full-core.md#against-090) on two cores kept 99.6 to 99.7%, where three of 0.9.0 kept 96.1 to 98.5%. Floods of reports on one quiet core kept 99.7%.
+What remains is a core that is full without the flood, where fewer reports are saved than on an ordinary day.

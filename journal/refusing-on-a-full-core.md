@@ -1,0 +1,63 @@
+# Refusing a flood on a core that is already full
+
+This follows [One queue, one window and one deadline](one-queue-one-deadline.md), and is about [E2](bugs/e2-flood-goes-unanswered.md), [E3](bugs/e3-accepted-reports-late-in-flood.md) and [E4](bugs/e4-distress-unsaved-in-flood.md).
+
+**The problem.** In `SmallNodesFloodTest`, three new nodes share one core, and are offered 560,000 lines a second, or 95 MB in 280 requests. Nearly all answers took over 2 s, the p99 was 17 s, and distress went unconfirmed.
+Those are one fault. A request with no answer is sent again after 5 s, and what is then saved counts from its first sending. The distress in it is saved, but nobody is told.
+
+Unless stated, each figure is one run on a shared Xeon virtual machine, whose speed changed threefold within minutes. So single runs show causes, and not gains.
+
+## The causes
+
+| cause | how it showed | change |
+| --- | --- | --- |
+| A body was copied three times | 4.5% of the core | It is copied once, from Netty's buffer: 2.4 to 3.3%. |
+| The skim read words through a `VarHandle`, parsed each `seq`, and placed each line | 14.5%, of which areas 6.2 | It reads an array of words, compares a line with the last, and keeps runs. A small cluster is asked whole, in one question: 5.9 to 8.5%. |
+| **The rehearsal did not get the port compiled** | At `ready`, `jcmd Compiler.codelist` lacked the endpoint and the set-up of connections, and 11% of the flood was interpreted | The compiler keeps its tasks, and takes a method after 30 calls: 16,100 methods for 10,300, and 3% interpreted. |
+| **The harbor's steps grew past the router's 4 s** | A probe's distress took 0.5 s on five shards and over 4 s on one. That thread had 3.5% of the core, and the longer a step, the more reviews were due in the next. | Reviews stop after 100 ms, and no step begins beside a very long one's commit. 503s went from 1,804 to 59 by the first alone. |
+| The first window held 1.5 s of work | Most late answers came in the first two seconds | It is a third as large for a node with a third of a core. This was not timed alone. |
+
+The shares are of a saturated core that did not receive the same bytes in each run, so they are rough. The first two changes alone left the flood as it was. With the third, one run had a p99 of 2.3 s, and the next two collapsed.
+
+**Wrong guesses.** We had written that receiving the bytes was the limit. The system call takes 3 to 4%. And we took the event loops for the place where requests waited, but in a collapse they answered `/healthz` in 0.3 s.
+
+**What failed.** A flat 100 ms for reviews let a round take 20 s, and two runs had doubles of 11 to 13 s. Reviews that are left over now get half as long again as they have waited. Making steps smaller than 1,000 rows whenever they are slow cost known ships
+over a fifth of their reports in the seeded rig, and was dropped.
+
+## Against 0.9.0
+
+Five floods of 8 s ran side by side on a 32-core EPYC machine, three times for each build in turn, on new nodes. Its host was busy too, and *stolen* is how many CPU seconds it withheld in that round of about 90 s. Cells give the stream's p99 in seconds,
+the distress that went unconfirmed, and the least share on the screen. The first flood begins in the third second, before the ships are found.
+
+| build | stolen | ×95, cold, one core | ×95, one core | ×24 objects, two cores | ×60, Java, one core | ×2.7, one core |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.9.0 | 0 | 14.8; 6 | 13.4; 0; 98.3% | 2.7; 0; 98.5% | 2.6; 0; 99.8% | 0.3; 0; 99.7% |
+| | 84 | 17.5; 26 | 2.3; 1; 98.6% | 2.4; 0; 96.1% | 2.3; 0; 99.7% | 0.3; 0; 99.7% |
+| | 99 | 17.7; 29 | 18.8; 18; 94.2% | 2.5; 0; 96.5% | 2.6; 0; 99.7% | 0.7; 0; 99.7% |
+| With these changes | 2 | **2.8; 0** | **2.3; 0; 99.7%** | 2.0; 0; 99.7% | 3.1; 0; 99.7% | 0.5; 0; 99.7% |
+| | 149 | 17.2; 2 | 15.7; 42; 89.5% | 2.0; 0; 99.6% | 1.8; 0; 68% | 1.4; 0; 60% |
+| | 226 | 12.3; 90 | 17.9; 0; 65% | 2.5; 0; 99.6% | 2.2; 0; 56% | 2.0; 0; 47% |
+
+Only the two quiet rounds compare. There, answers over 2 s fell from 3.8 million to 120,000 and 164,000 in the first two floods, and from 570,000 to 114,000 in the third. But the Java client's flood was worse: 21,000 saved a second against 36,000,
+and 521,000 slow answers against 163,000. The flood of objects saved 24,000 against 31,000. That was not traced.
+
+In the last two rounds the ships were missing before the flood began. Side by side on cores that were a little too slow for a new coast, 0.9.0 had 87% on the screen after 6 s, and this build 62%. A trace of the steps showed two faults that came with 0.10.0:
+
+- One drone made its area known within seconds, and the births of the whole new coast were then rationed.
+- Slow start could shrink to one row a step when upkeep made steps slow, though those rows started no tracks.
+
+Both are mended, after that table.
+
+## The floor
+
+With no flood, the same test's 6,000 reports a second take 64 to 100% of that Xeon core, and all of it in the seconds in which the flood would begin. Most of that is the fixed cost of records, links and views, and the finding of 3,000 ships.
+A true refusal must receive each byte and look at it once, for distress and ids. In the profile those parts alone take 4%, 3% and 3%, and HTTP about 5%. The gateway as built takes 35 to 45%, with new connections.
+
+So on such a core in a slow spell, no gateway can answer everything. Between that floor and today's cost there is a band of machines on which a better one would.
+
+## Not built
+
+- Answering the question for repeats off the worker's thread. A refusal would then wait for no step, and open no new connection. It needs a proof of leadership without a commit, and Raft's acknowledgements carry no round number.
+- A step with only distress and questions after each slow one. It would halve their wait, for about a third of the rows.
+- Passing Vert.x's router by. The profile gives it 3.5% of the core, for a second path through tokens and errors.
+- Refusing reports that are late by their sensor's standard whenever the gateway sheds. It would refuse retries that come too late, but a storm's flush would then close its own window.
