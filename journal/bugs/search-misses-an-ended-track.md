@@ -1,10 +1,9 @@
 # A search by part of an identity can miss an ended track, and not say that it is incomplete
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: the audit
-- Test: none in the suite; `audit local --storm 1000 --seed 418300 --upgrade-from OLD --faults backup upgrade kill backup` on three cores showed it in one run
+- Test: `CorrectionsTest.aMergeIntoATrackThatFallsSilentCanBeUndone`
 
-Five searches for `4002500` lacked an ended track that had been live as `mmsi:240025004` about eight minutes before. The one reply that was examined had 8 tracks, a limit of 1,000, and no `searched_from` or missing shard.
-
-It is not traced. The track began just after an upgrade. A supervisor merged another track into it, got no answer, and undid that. Its last update, `ended`, has no `identity`, though the one before has.
+A search goes by a track's last row. Undoing a merge can end the survivor and give its identity to another track, and `Relics.undo` took the identity away before that last row was written.
+The row now has it. A track that ended so under an earlier release is still not found by part of its identity.

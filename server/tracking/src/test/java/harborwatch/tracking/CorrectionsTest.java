@@ -362,9 +362,19 @@ class CorrectionsTest {
         assertThat(desk.liveRows()).containsExactly(desk.picture.rowOf(survivor));
         assertThat(idNear(598, apartM)).isEqualTo(survivor);
 
+        long shownAs = identityOf(survivor);
+        var endedAs = new HashMap<Long, Long>();
+        desk.onlooker = step -> {
+            for (int row = 0; row < step.changes().size(); row++) {
+                if (step.changes().status(row) == Status.ENDED) {
+                    endedAs.put(step.changes().id(row), step.changes().identity(row));
+                }
+            }
+        };
         undo(merged);
         desk.play(300, 310, traffic);
 
+        assertThat(endedAs).as("by which a search finds it").containsEntry(survivor, shownAs);
         assertThat(identityOf(idNear(618, apartM))).isEqualTo(Identity.keyOf(OTHER));
         assertThat(desk.liveRows()).hasSize(named ? 2 : 1);
         if (named) {

@@ -30,6 +30,9 @@ public final class Antennas {
     private static final double LED_OFF_M = 30;
 
     private static final double VACANT_M = 60;
+    /** Among so many craft within a hull's reach, one often lies on the line of its keel. */
+    private static final int CROWD = 6;
+
     private static final long NEWCOMER_MS = 15_000;
     /** The end of a hull seldom gives this many plots so soon. */
     private static final int HITS_AT_THE_ANTENNA = 3;
@@ -127,6 +130,7 @@ public final class Antennas {
             return false;
         }
         IntArrayList slots = room.around(antenna, timeMs, Hull.HALF_LONGEST_M);
+        int neighbours = 0;
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
             if (other != null && other != ship && other != echo) {
@@ -138,7 +142,8 @@ public final class Antennas {
                         ? isSteadilySeen(other) && toOther.length() < VACANT_M / 2
                         : reachesTheAntenna(other, ship, echo, timeMs)
                                 || (!Hull.isStatedLong(ship) && isAsNear(other, ship, echo, echoM, timeMs));
-                if (isRival) {
+                neighbours += other.isOnScreen() && toOther.length() < Hull.HALF_LONGEST_M ? 1 : 0;
+                if (isRival || (neighbours >= CROWD && !Hull.isStatedLong(ship))) {
                     return false;
                 }
             }

@@ -62,6 +62,7 @@ final class Relics {
         boolean ownsIdentity = survivor.identity != relic.identity;
         Track.Label heard = ownsIdentity ? survivor.ownLabel() : new Track.Label(Identity.NONE, null);
         boolean wasLent = Objects.equals(survivor.label, relic.label == null ? relic.ownLabel() : relic.label);
+        Track.Label own = survivor.ownLabel();
         tracks.holders.unbind(survivor);
         if (isStillExpected(relic)) {
             Track former = tracks.add();
@@ -85,6 +86,8 @@ final class Relics {
         changes.passDistress(survivor, relic);
         changes.touch(relic);
         changes.successions.add(new Succession(survivor.id, relic.id));
+        // A search goes by a track's last row.
+        tracks.holders.bind(survivor, own.identity(), own.text());
         changes.finish(survivor, Status.ENDED, 0);
         tracks.index.follow(relic);
     }
