@@ -46,6 +46,10 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [links-and-gossip](links-and-gossip.md) | How do routers learn of a new worker? | The winner tells them | Yes; the links are new |
 | [cell-moves](cell-moves.md) | How does a cell move without a stall? | Its ids go ahead | Yes |
 | [scale-out](scale-out.md), [placement](placement.md) | Hashed cells or ranges? | Hashed, and gathered from twelve nodes up; a fifth off p99 | Yes |
+| [rolling-upgrades](rolling-upgrades.md) | How is a node or a feed replaced? | Workers first, then clients; two feeds both send | Yes |
+| [takeover](takeover.md) | Must a new worker read all its tracks first? | No; 2.4 s became 0.35 | Yes |
+| [deadlines](deadlines.md) | What ends the doubt about an attempt? | A deadline that binds them all | Yes |
+| [refusing-on-a-full-core](refusing-on-a-full-core.md) | What does it cost to refuse a flood? | A third of what it did; a full core still fails | Yes |
 
 ## Speed outside the tracker
 
@@ -80,6 +84,10 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [who-may-name](who-may-name.md) | Who may name an object? | The first token to do so | Yes |
 | [feed-spool](feed-spool.md) | Who numbers a sensor's reports? | The feed, from a random start | Yes |
 | [reading-real-formats](reading-real-formats.md), [checking-frames-and-clocks](checking-frames-and-clocks.md) | What does a decoder believe? | Only what the source bears out | Yes |
+| [joining-a-stream](joining-a-stream.md) | How does a missing shard join a stream? | With no repeats | Yes |
+| [many-shards](many-shards.md) | What stops readers at 900 shards? | Cursors and the merge, which are mended | Yes |
+| [encoding-once](encoding-once.md) | Where should the picture be encoded? | Only its floors are measured | Yes |
+| [nmea-output](nmea-output.md) | How do chart plotters get the picture? | From a command that speaks NMEA | Yes |
 
 ## Alerts
 
@@ -89,6 +97,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [alert-stream](alert-stream.md) | How do alerts reach every node? | By a stream that carries no tracks | Yes |
 | [alerts-in-the-console](alerts-in-the-console.md) | How do all screens show one list? | They keep each alert's highest version | Yes |
 | [safety-texts](safety-texts.md) | When is a text a call? | Only in the form of one; a person judges the rest | Yes |
+| [sectors-and-webhooks](sectors-and-webhooks.md) | Whom does an alert call? | Each screen works that out; webhooks go by time | Yes |
 
 ## The tracker
 
@@ -115,3 +124,5 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [tracker-report-path](tracker-report-path.md), [tracker-upkeep](tracker-upkeep.md) | What do a report and a review cost? | About half, together | Yes, but not their view on memory |
 | [tracker-births-and-reviews](tracker-births-and-reviews.md) | Can births and reviews cost less? | A little; not enough to pay for the invariants | Yes |
 | [tracker-common-report](tracker-common-report.md) | Can most plots skip the filter? | Yes, by tallies; 0.88 of the time, where the aim was half | Yes |
+| [one-echo-one-track](one-echo-one-track.md) | Why did false fixes double a ship? | Two tracks lived on one echo | Yes |
+| [missing-scans](missing-scans.md) | Why did a crowd refill slowly? | Ships took neighbours for their echoes | Yes |
