@@ -10,7 +10,7 @@ export interface MapSetting {
 }
 
 export interface Cluster {
-  nodes: { id: number; up: boolean; url: string; waiting?: string; release?: string }[];
+  nodes: { id: number; up: boolean; url: string; waiting?: string; version?: string }[];
   shards: {
     id: number;
     /** 0 if there is none. */

@@ -75,10 +75,10 @@ function ShareLink() {
 /** A reload blanks the screen for a moment, so the officer chooses when. Until all nodes are up and agree, it could bring the same page or none. */
 function OtherRelease() {
   const nodes = cluster.value.reply?.nodes ?? [];
-  const other = nodes[0]?.release ?? RELEASE;
+  const other = nodes[0]?.version ?? RELEASE;
   return (
     other !== RELEASE &&
-    nodes.every(({ up, release }) => up && release === other) && (
+    nodes.every(({ up, version }) => up && version === other) && (
       <button onClick={() => location.reload()}>Load console {other}</button>
     )
   );

@@ -56,7 +56,7 @@ test('after an upgrade the page carries on, until the officer loads the new one'
   expect(await textOf(page, '.top')()).not.toContain('Load console');
   await page.route('**/v1/cluster', async (route) => {
     const response = await route.fetch();
-    await route.fulfill({ response, body: (await response.text()).replace(/"release":"[^"]*"/, '"release":"9.1.0"') });
+    await route.fulfill({ response, body: (await response.text()).replace(/"version":"[^"]*"/, '"version":"9.1.0"') });
   });
   await soon(textOf(page, '.top')).toContain('Load console 9.1.0');
   await expectNewAlarm(page);

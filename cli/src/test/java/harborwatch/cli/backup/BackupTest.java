@@ -88,10 +88,14 @@ final class BackupTest {
                 leaver = JSON.readTree(
                         client.post("/v1/tokens", "{\"name\":\"leaver\",\"role\":\"admin\"}".getBytes(UTF_8)));
                 report(client, 5);
-                run("backup", old, 0);
-                client.delete("/v1/tokens/" + leaver.required("id").asString());
                 observations = lines(client, "/v1/observations");
-                trail = JSON.readTree(client.get("/v1/tracks/" + trackOf(observations.getFirst())));
+                String track = "/v1/tracks/" + trackOf(observations.getFirst());
+                // These reports were late, so their trail is revised some seconds later, which may be during a backup.
+                do {
+                    trail = JSON.readTree(client.get(track));
+                    run("backup", old, 0);
+                } while (!JSON.readTree(client.get(track)).required("trail").equals(trail.required("trail")));
+                client.delete("/v1/tokens/" + leaver.required("id").asString());
             }
             cluster.process(1).destroyForcibly().waitFor();
         } finally {
