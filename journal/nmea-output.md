@@ -20,3 +20,23 @@ If it came back, each track would confirm itself, and a ship that had gone would
 | **That, with a slot number that does not exist** | Chosen. It is in the payload, and plotters do not read it. A name's message has its spare bit set instead. |
 
 Feeds do not read `TLL` or `TTM`. A decoder for them will have to tell ours apart, which have no mark yet.
+
+## CAT062
+
+It uses the same rounds and the same pool of small numbers, so an area is a service by being one run of the command. A restart gives new numbers, which each track's `TSB` announces.
+Its mark is in the special purpose field, since a feed cannot know which SAC and SIC are ours. The layout follows our own decoder's.
+
+## Checks
+
+Three real nodes had five AIS ships, one of them a beacon, five nameless craft and an aircraft. All three outputs ran with rounds of 1 s, and the first node was killed. It is one run.
+
+| output | read by | result | longest silence, s |
+| --- | --- | --- | --- |
+| VDM | gpsdecode 3.22 | All 125 messages | 1.1 |
+| TLL and TTM | pynmea2 1.15 | All 250 sentences. Each craft kept its number, and was within 11 m. | 1.1 |
+| CAT062 | tshark | All 275 records, none malformed | 1.1 |
+| CoT over mutual TLS | Python's `ssl`, with a `.p12` in OpenSSL's legacy form | 299 events, with the beacon's alert | 1.6 |
+
+`decode` took no observation from the NMEA or the CAT062. Names, callsigns and a track's last record were checked with the same programs, but not from a cluster. No real plotter, display or TAK server was tried.
+
+A warm round of 60,000 tracks takes 0.6 to 0.8 s of CPU as NMEA, with every name and half of them as both TLL and TTM, and 0.08 to 0.13 s as CAT062. The machine was overloaded.

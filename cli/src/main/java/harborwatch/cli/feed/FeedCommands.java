@@ -14,6 +14,7 @@ public final class FeedCommands {
                 ExportCommand.class,
                 TransmitCommand.class,
                 CotCommand.class,
-                NmeaCommand.class);
+                NmeaCommand.class,
+                AsterixCommand.class);
     }
 }

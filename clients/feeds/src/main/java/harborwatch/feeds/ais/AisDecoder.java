@@ -21,7 +21,7 @@ public final class AisDecoder extends LineDecoder {
     private static final int CHARS_IN_A_WORD = 10;
     private static final Skip COMMENT = Skip.noPosition("a comment");
     private static final Skip OTHER_SENTENCE = Skip.noPosition("an NMEA sentence that is not AIS");
-    private static final Skip OUR_OWN = Skip.noPosition("one of our own tracks, relayed back");
+
     private static final Skip NOT_NMEA = Skip.damaged("not an NMEA sentence");
     private static final Skip BAD_CHECKSUM = Skip.damaged("the checksum is wrong or missing");
     private static final Skip RUN_ON =
@@ -186,7 +186,7 @@ public final class AisDecoder extends LineDecoder {
         if (!unarmour(bytes, from, to)) {
             skip(BAD_PAYLOAD);
         } else if (RelayedAis.isOwn(bits)) {
-            skip(OUR_OWN);
+            skip(Skip.OUR_OWN);
         } else {
             messages.decode(bits, envelope.source(), receivedMs, envelope.timeMs() == NO_TIME);
         }

@@ -32,6 +32,10 @@ final class DataRecord {
         return category;
     }
 
+    boolean endsWith(byte[] ending) {
+        return end - start >= ending.length && Arrays.equals(data, end - ending.length, end, ending, 0, ending.length);
+    }
+
     byte[] copyOfBytes() {
         return Arrays.copyOfRange(data, start, end);
     }

@@ -132,6 +132,9 @@ final class Flags {
     }
 
     private static @Nullable Skip ofSystemTrack(DataRecord record) {
+        if (SystemTracks.isOwn(record)) {
+            return Skip.OUR_OWN;
+        }
         int typeAt = record.offsetOfPart(340, REPORT_TYPE_PART);
         if (record.hasFlag(80, 1, 0x80)
                 || (typeAt >= 0 && (record.unsigned(340, typeAt, 1) & 0x1c) != 0)) { // SIM; SIM, RAB, TST

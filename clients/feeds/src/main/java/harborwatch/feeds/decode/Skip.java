@@ -10,6 +10,8 @@ public record Skip(Cause cause, String reason) {
         NEEDS_OPTION
     }
 
+    public static final Skip OUR_OWN = noPosition("one of our own tracks, relayed back");
+
     /** The source itself says that the object does not exist. */
     public static final Skip NOT_REAL = noPosition("a simulated, test or field monitor target");
 

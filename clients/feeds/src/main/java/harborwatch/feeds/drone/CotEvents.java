@@ -43,7 +43,6 @@ final class CotEvents {
     private static final Skip NOT_AN_OBJECT = Skip.noPosition("a shape, message, task or removal");
     private static final Pattern INSTALLATION = Pattern.compile("a-.-G-I");
     private static final Skip FIXED = Skip.noPosition("an installation on the ground");
-    private static final Skip OUR_OWN = Skip.noPosition("one of our own tracks, relayed back");
 
     private static final Skip NOT_CURRENT = Skip.noPosition("an event that is stale already, or starts in the future");
 
@@ -81,7 +80,7 @@ final class CotEvents {
         if (!isObject && !isAlert) {
             out.skip(NOT_AN_OBJECT, place);
         } else if (event.uid.startsWith(CotIds.OWN_UID_PREFIX)) {
-            out.skip(OUR_OWN, place);
+            out.skip(Skip.OUR_OWN, place);
         } else if (event.uid.isEmpty()
                 || event.timeMs == NO_TIME
                 || (isObject && Double.isNaN(event.lat + event.lon))) {

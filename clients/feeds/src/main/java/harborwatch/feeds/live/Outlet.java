@@ -7,7 +7,6 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -74,7 +73,7 @@ public final class Outlet implements AutoCloseable {
     }
 
     /** For messages that replace the round before. A peer that has yet to begin on that one would show an old picture, and is cut off. */
-    public void sendRound(List<String> messages) {
+    public void sendRound(List<byte[]> messages) {
         try {
             for (Map.Entry<Socket, BlockingQueue<byte[]>> peer : peers.entrySet()) {
                 if (peer.getValue().size() > lastRoundSize) {
@@ -82,8 +81,8 @@ public final class Outlet implements AutoCloseable {
                 }
             }
             lastRoundSize = messages.size();
-            for (String message : messages) {
-                send(message.getBytes(StandardCharsets.US_ASCII));
+            for (byte[] message : messages) {
+                send(message);
             }
         } catch (IOException e) {
             log.warn("round-unsent detail=\"{}\"", e.getMessage());

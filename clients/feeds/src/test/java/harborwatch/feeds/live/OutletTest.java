@@ -93,7 +93,7 @@ final class OutletTest {
                     lines.lines().filter(line -> !line.isEmpty()).iterator();
             String round = "x".repeat(1 << 20);
             for (int sent = 0; sent < 30; sent++) {
-                outlet.sendRound(List.of(round + "\n"));
+                outlet.sendRound(List.of((round + "\n").getBytes(StandardCharsets.US_ASCII)));
                 assertThat(rounds.next()).hasSameSizeAs(round);
             }
 

@@ -1,4 +1,4 @@
-package harborwatch.feeds.plotter;
+package harborwatch.feeds.output;
 
 import harborwatch.feeds.ais.AisSentences;
 import harborwatch.feeds.ais.RelayedAis;

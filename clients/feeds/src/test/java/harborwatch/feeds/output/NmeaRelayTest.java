@@ -1,4 +1,4 @@
-package harborwatch.feeds.plotter;
+package harborwatch.feeds.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,19 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.ViewReader.Track;
-import java.time.Duration;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class NmeaRelayTest {
     private static final long NOW = Instant.parse("2027-01-04T22:00:07.250Z").toEpochMilli();
     private static final String ARGO = "mmsi:240000123";
 
-    private NmeaRelay relay = relayAt(null);
+    private NmeaRelay relay = new NmeaRelay(null);
 
     @Test
     void aNamelessCraftIsARadarTargetAndWhatFliesIsLeftOut() {
@@ -40,7 +38,7 @@ final class NmeaRelayTest {
 
     @Test
     void anOriginAddsRangeBearingSpeedAndCourse() {
-        relay = relayAt(NmeaRelay.Origin.parse("39.0, 23.2"));
+        relay = new NmeaRelay(NmeaRelay.Origin.parse("39.0, 23.2"));
 
         assertThat(round(0, track(1, "")).getFirst())
                 .isEqualTo("$RATTM,00,5.994,0.0,T,9.7,270.0,T,,,N,#1,T,,220007.25,A");
@@ -54,7 +52,7 @@ final class NmeaRelayTest {
                 .hasSize(3)
                 .allMatch(line -> line.startsWith("$RATLL"));
 
-        relay = relayAt(null);
+        relay = new NmeaRelay(null);
         twin.flags = TrackRows.FLAG_UNCONFIRMED;
         assertThat(round(0, track(1, ARGO), twin))
                 .satisfiesExactly(
@@ -77,7 +75,8 @@ final class NmeaRelayTest {
     void aStaleShardsTargetsAreNeitherRepeatedNorLostAndKeepTheirNumbers() {
         List<String> before = round(0, track(1, ""), track(2, ""));
 
-        assertThat(relay.round(List.of(track(1, "")), List.of(0), NOW + 3_000)).isEmpty();
+        assertThat(Rounds.spell(relay, List.of(track(1, "")), List.of(0), NOW + 3_000))
+                .isEmpty();
         assertThat(round(6, track(1, ""), track(2, ""))).isEqualTo(before);
     }
 
@@ -100,14 +99,10 @@ final class NmeaRelayTest {
         assertThat(round(3, track).getFirst()).contains(",DISTRESS,");
     }
 
-    private static NmeaRelay relayAt(NmeaRelay.@Nullable Origin origin) {
-        return new NmeaRelay(Duration.ofSeconds(3), origin, InstantSource.system(), _ -> {});
-    }
-
     /** Without their checksums. */
     private List<String> round(int second, Track... tracks) {
-        return relay.round(List.of(tracks), List.of(), NOW + 1_000L * second).stream()
-                .flatMap(String::lines)
+        return Rounds.spell(relay, List.of(tracks), List.of(), NOW + 1_000L * second).stream()
+                .flatMap(bytes -> new String(bytes, StandardCharsets.US_ASCII).lines())
                 .map(line -> line.substring(0, line.length() - 3))
                 .toList();
     }

@@ -1,0 +1,82 @@
+package harborwatch.feeds.output;
+
+import static harborwatch.feeds.Heard.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.feeds.Heard;
+import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.ViewReader.Track;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class AsterixRelayTest {
+    private static final DecodeOptions OPTIONS =
+            new DecodeOptions(null, LocalDate.of(2024, 3, 15), null, null, Map.of());
+
+    private final AsterixRelay relay = new AsterixRelay(2, 200);
+
+    @Test
+    void aFeedSkipsOurRecordButWouldReadItWithoutTheMark() {
+        Track track = track(1);
+        track.identity = "icao:4b1234";
+        track.callsign = "AEE12";
+        track.altM = 1_905;
+        track.inDistress = true;
+        byte[] block = relay.round(List.of(track), List.of(), NOON).getFirst();
+
+        Heard ours = Heard.in(OPTIONS, block);
+        block[block.length - 1] = 0;
+        Heard foreign = Heard.in(OPTIONS, block);
+
+        assertThat(ours.rows.size()).isZero();
+        assertThat(foreign.identities()).containsExactly("icao:4b1234");
+        assertThat(foreign.times()).containsExactly(NOON);
+        assertThat(foreign.lat(0)).isCloseTo(-33.5, within(1e-5));
+        assertThat(foreign.lon(0)).isCloseTo(-70.25, within(1e-5));
+        assertThat(foreign.rows.courseDeg[0]).isEqualTo(270);
+        assertThat(Condition.emergency(foreign.rows.condition[0])).isNotEqualTo(Emergency.NONE);
+    }
+
+    @Test
+    void aTracksFirstAndLastRecordsSaySo() {
+        int secondStatusOctet = 28;
+        Stream<List<Track>> rounds = Stream.of(List.of(track(1)), List.of(track(1)), List.of());
+
+        assertThat(rounds.map(tracks -> relay.round(tracks, List.of(), NOON).getFirst()[secondStatusOctet] & 0x60))
+                .containsExactly(0x20, 0, 0x40);
+        assertThat(relay.round(List.of(), List.of(), NOON)).isEmpty();
+    }
+
+    @Test
+    void noTwoTracksShareANumberAndEachBlockFitsADatagram() {
+        int recordBytes = new AsterixRelay(2, 200)
+                        .round(List.of(track(1)), List.of(), NOON)
+                        .getFirst()
+                        .length
+                - 3;
+
+        List<byte[]> blocks = relay.round(
+                LongStream.range(0, 70_000).mapToObj(AsterixRelayTest::track).toList(), List.of(), NOON);
+
+        assertThat(blocks).allMatch(block -> block.length <= 1_472);
+        assertThat(blocks.stream().mapToInt(block -> block.length - 3).sum()).isEqualTo(65_536 * recordBytes);
+    }
+
+    private static Track track(long id) {
+        var track = new Track();
+        track.id = id;
+        track.time = NOON;
+        track.latE7 = -335_000_000;
+        track.lonE7 = -702_500_000;
+        track.eastMps = -100;
+        track.altM = Float.NaN;
+        return track;
+    }
+}
