@@ -127,6 +127,11 @@ final class Lane {
         return Math.abs(now - overloadAt) < OVERLOAD_MEMORY_MS;
     }
 
+    /** Whether parts queue here though the node answers. Their worker cannot know of that wait, and would add all of its own. */
+    synchronized boolean isBehind(long now) {
+        return marks.stream().anyMatch(mark -> now - mark.time > LONGEST_WAIT_IN_OVERLOAD_MS && added - fresh.size() < mark.added);
+    }
+
     /** The parts that have waited too long. Those in doubt stay, since only their worker can say what became of them. */
     synchronized List<Part> takeOverdue(long now) {
         var parts = new ArrayList<Part>();

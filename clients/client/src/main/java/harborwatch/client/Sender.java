@@ -181,12 +181,13 @@ public final class Sender implements AutoCloseable {
             lane.takeOverdue(clock.millis())
                     .forEach(part ->
                             shedding.add(part, "the cluster is taking observations more slowly than they come"));
+            long strainedAt = lane.isBehind(clock.millis()) ? clock.millis() : overloadAt;
             for (List<Part> parts = lane.takeRequest(clock.millis());
                     !parts.isEmpty();
                     parts = lane.takeRequest(clock.millis())) {
                 ship(
                         new Shipment(
-                                parts, Deadline.of(parts, overloadAt, clock.millis(), routes.timeAt(monotonicMs()))),
+                                parts, Deadline.of(parts, strainedAt, clock.millis(), routes.timeAt(monotonicMs()))),
                         lane,
                         nodes.choose(routes.addresses().get(worker)));
             }
