@@ -36,6 +36,19 @@ class LaneTest {
     }
 
     @Test
+    void isBehindOnlyWhilePartsQueueForANodeThatAnswers() {
+        fillAndShip(34);
+        assertThat(lane.isBehind(5_000)).as("in a takeover").isFalse();
+
+        IntStream.range(0, 2).forEach(_ -> lane.onRequestEnded(10_000, true, 5_000));
+        assertThat(lane.isBehind(5_200)).isFalse();
+        assertThat(lane.isBehind(5_300)).isTrue();
+
+        assertThat(shipAll(5_300)).isEqualTo(2);
+        assertThat(lane.isBehind(5_300)).isFalse();
+    }
+
+    @Test
     void inOverloadWaitsLessButKeepsWhatIsInDoubt() {
         fillAndShip(40);
         lane.add(part(1));

@@ -129,7 +129,7 @@ public final class Node implements Closeable {
                 config.servesInMinority(),
                 Timers::monotonicMs,
                 ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
-        warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm());
+        warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
         var controller = new ControllerClient(peers, copy, this::controllerLeader, contact::mayAskForChanges);
         logs = startLogs(onFatal);
         Set<Integer> groupsOnDisk = logs.groupsOnDisk();

@@ -25,6 +25,7 @@ final class WarmUpTest {
             load comes after a second, FULL_ON_ONE_CORE,      0,   100,  1000
             a light load,              ON_SPARE_CORES,      100,   100,     0
             an idle node on one core,  FULL_ON_ONE_CORE,      0,     0, 20000
+            idle nodes on few cores,   ON_SHARED_CORES,       0,     0, 15000
             an idle crowded node,      QUICK_ON_ONE_CORE,     0,     0, 15000
             """)
     void aNodeRehearsesOnlyWhileThatCostsNoRealWork(

@@ -72,6 +72,9 @@ public final class Load implements Callable<Integer> {
     @Option(names = "--window", description = "Seconds measured. Default: ${DEFAULT-VALUE}.")
     private int windowS = 20;
 
+    @Option(names = "--flush-at", description = "The second in which a storm's feeds return. Default: ${DEFAULT-VALUE}.")
+    private int flushAtS = 80;
+
     @Option(names = "--lose-site-at", description = "The second in which the first site falls silent.")
     private int lossAtS = -1;
 
@@ -98,8 +101,8 @@ public final class Load implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Preconditions.checkArgument(
                 coasts >= 1 && coasts <= Tape.MOST_COASTS, "--coasts must be from 1 to %s", Tape.MOST_COASTS);
-        Scenario scenario =
-                Scenarios.named(scenarioName, objects).withSeed(seed).withRate(rate);
+        Scenario named = Scenarios.named(scenarioName, objects).withSeed(seed).withRate(rate);
+        Scenario scenario = named.with(named.storms().firstEndingAt(flushAtS * 1000L));
         var tape = new Tape(scenario, warmS + windowS);
         var accounts = new Accounts(tape, coasts);
         // Or the first collections under load would copy the tape, and their pauses count as the cluster's.
