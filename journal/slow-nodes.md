@@ -36,5 +36,5 @@ A cursor's time was that of the last commit of any shard, so a reader stayed on 
 ## Adding nodes
 
 Three nodes on two cores, at 220,000 reports a second, were joined by three on two more. p99 was 0.6 s while copies were made, and 3.6 and 2.6 s around two handovers. The controller had given a loaded worker to a new node that had none,
-and took it back when that node's own shard came. Nodes that await shards now get no workers. The run was not repeated with that change, and its sender fell behind, so [the bug](bugs/adding-nodes-under-load-is-late.md) stays open.
+and took it back when that node's own shard came. Nodes that await shards now get no workers. The run was not repeated with that change, and its sender fell behind, so [the bug](bugs/adding-nodes-under-load-is-late.md) stayed open until [it was traced](cold-nodes.md).
 A node that has just woken is still handed its workers 1.5 s apart. On starved cores, each of those stalled its shard for 3 to 4 s.

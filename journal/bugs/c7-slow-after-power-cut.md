@@ -19,4 +19,6 @@ since a node starts its replicas in turn, and the rehearsal competes for its cor
 **What was tried.** A node now opens its replicas side by side (`LocalReplicasTest.aReplicaThatIsSlowToOpenHoldsUpNoOther`). An independent test on three cores of a very busy machine could show no gain:
 service returned in 11.6 to 18.0 s in three runs, against 14.8 and 17.1 s before. Nothing was lost in any.
 
-**Why it is open.** It has not been measured with cores to spare, and the rehearsal could still wait for the replicas. The rest is the start of a JVM, and of the machine.
+**With two cores for each node** on a quiet machine, and no `precompile`, a batch for 60 cells was saved 9.1, 5.1, 5.2, 5.2, 4.7 and 4.5 s after the processes were started.
+
+**Why it is open.** Nodes that share a few busy cores were not timed again, and there the rehearsal could still wait for the replicas. The rest is the start of a JVM, and of the machine.

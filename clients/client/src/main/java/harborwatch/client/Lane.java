@@ -129,7 +129,8 @@ final class Lane {
 
     /** Whether parts queue here though the node answers. Their worker cannot know of that wait, and would add all of its own. */
     synchronized boolean isBehind(long now) {
-        return marks.stream().anyMatch(mark -> now - mark.time > LONGEST_WAIT_IN_OVERLOAD_MS && added - fresh.size() < mark.added);
+        return marks.stream()
+                .anyMatch(mark -> now - mark.time > LONGEST_WAIT_IN_OVERLOAD_MS && added - fresh.size() < mark.added);
     }
 
     /** The parts that have waited too long. Those in doubt stay, since only their worker can say what became of them. */

@@ -72,7 +72,9 @@ public final class Load implements Callable<Integer> {
     @Option(names = "--window", description = "Seconds measured. Default: ${DEFAULT-VALUE}.")
     private int windowS = 20;
 
-    @Option(names = "--flush-at", description = "The second in which a storm's feeds return. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--flush-at",
+            description = "The second in which a storm's feeds return. Default: ${DEFAULT-VALUE}.")
     private int flushAtS = 80;
 
     @Option(names = "--lose-site-at", description = "The second in which the first site falls silent.")

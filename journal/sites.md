@@ -1,0 +1,49 @@
+# Sites, and work that touches every shard
+
+## Three copies on six nodes
+
+Growing from three nodes to six raises the copies to five, so twice the cores saved only 1.2 times as much. The obvious cure is to keep three.
+
+But the third promise holds while a majority of *nodes* is healthy. Any two of five or six nodes may therefore fail, and with three copies two nodes hold a majority of some shard.
+No placement avoids that. So **five stay the default**, and `copies: 3` is for those who must survive only one node or one site.
+Two witnesses, which store the log and apply nothing, would keep the promise for less CPU, though not for fewer bytes. They were not built.
+
+## Bytes between sites
+
+With three copies in three sites, a log sends each commit once to each other site. A node with no copy then fetched it from the worker again, for its readers. It now asks a copy in its own site first.
+With five copies a commit leaves its site three or four times, where two would do. A follower would have to pass it on to its neighbour, which ties one follower's pace to another's. That was not built.
+
+**Workers near their sensors** were not built either. Cells are hashed over all shards, so no shard has a coast, and the Java client sends straight to the worker, so no node sees where a sensor is.
+It needs the client to name its site, and the balancer to gather cells by that. It would save half a round trip.
+
+## A site that returns
+
+After 300 s a dead node's copies were made again elsewhere. For a whole site that sends a third of all data over the remaining links, and back on its return, though its disks are whole.
+A site of several nodes that are all silent is now waited for twelve times as long. The price is that for that hour some shards survive no further failure.
+
+## What asks every shard
+
+| what | now |
+| --- | --- |
+| `OwnershipCheck`, twice at each takeover | Only after an outage, a new era or a vouch, or if the controller's map contests a cell. Each record says whether the check is done, so one that is owed passes to the next worker. A record of 0.10.0 says nothing, and so owes it. |
+| `Errand`, for an officer's action | It first asks the shard that raised the alert, for 300 ms at most. |
+| `Errand`, for a call | Unchanged: only all shards together can show that an identity is ambiguous. |
+| `Router.savedAmong` | It already asked only the owners, in a cluster of over twelve shards. |
+| `Resumption` | Unchanged. Asking only past partners is unsound, since a rewound log forgets its partners too. It runs once for each outage. |
+| `Inquiries`, and the alerts' `Search` | Unchanged: up to one message a second to every shard. Asking in turn would find a far namesake too late. They need a home shard for each identity. |
+| History's reads | Unchanged. Nothing records which shards once had a cell. |
+
+The check's question was also what made shards that share a base cell send their ids to a new worker. One that need not check now asks only those.
+
+`ScaleTest` counts the messages of gateways and shards in the 10 s after a kill, with three objects for each node. A node among 12 got 259, and one among 100 got 181. None was a question about ownership.
+So few objects bring few new identities, and the test reads no history, so it does not show the last two rows.
+
+**Shards are not retired.** An empty one still holds history and has a place in every cursor.
+
+## The benchmark
+
+The checker simulates, sends, judges and scores in one process, and at 2,000,000 a second it fell up to 36 s behind. A minute of that load would be 6 GB if it were all made ahead.
+So `load.Load` simulates one coast ahead of time, and plays it as up to 24, each 6° further east and with its own names. It keeps two bytes for each report, which show any that is lost or applied twice.
+It sends through the Java client, and took 0.9 to 1.1 cores for 650,000 a second in a deep overload, and 0.7 to 0.9 for 400,000 that were all saved.
+
+Its sites are relays on loopback that hold bytes back. The fault suite's delay line copies each packet of 1,500 bytes through Java, and needs root. The relays show nothing of TCP's windows or of loss, and clients are not delayed.
