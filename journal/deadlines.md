@@ -25,3 +25,6 @@ If the cluster's time steps back past a deadline that has been answered, an atte
 quick steps of repeats, so its next step of new reports took up to 1.8 s.
 
 In the cluster's simulation, 40 seeds send reports three times each around their deadlines, through kills, pauses, cell moves, wrong clocks and the raising of the level. None that had expired was saved.
+
+On real processes, a request that lay in a frozen node's socket past its deadline saved only its distress. With one node of three paused for 3 s in `harbor-watch flood --objects 3000 --times 25`, on two busy cores, the flood's p99 was 2.1 s,
+and its worst second's 3.3 s, against 9.7 s before. That is one run. Another, at `--times 40`, was void, since its sender ran 12 s late.

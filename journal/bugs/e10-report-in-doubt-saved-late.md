@@ -20,4 +20,4 @@ With no limit on their wait, the test's rows were all saved, but only after 3.4 
 The bug probably showed on real processes, in a [cold cluster](../one-queue-one-deadline.md#a-cold-cluster) that had stalled for 4.4 s: p99 to an answer was 16 s.
 
 **The fix** is [that deadline](../deadlines.md). The old test asked that all 20,000 be saved within 3 s, which takes its worker 3.4 s with nothing else in the way. The new one has the same load and the same 3 s. It asks that
-each be saved or finally refused by then, and that none be saved when the first attempt turns up later. A sender that names no deadline must still send until it hears "saved" or `late`.
+each be saved or finally refused by then, that over 6,400 be saved, and that none be saved when the first attempt turns up later. A sender that names no deadline must still send until it hears "saved" or `late`, and a second test has all 20,000 saved that way.

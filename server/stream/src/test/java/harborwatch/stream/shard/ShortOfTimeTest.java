@@ -113,32 +113,54 @@ class ShortOfTimeTest {
         Feed flood = rig.feed(500, 0, 1).at(50_000);
         Feed resender = rig.feed(500, 0, 1).at(0).sentBy(flood);
         rig.run(5_000);
+        Observations rows = inDoubt(flood);
+        resender.deadline = rig.shard.nowMs + 2_000;
+
+        resender.submit(rows, true);
+        rig.run(1_400);
+        resender.submit(rows, true);
+        rig.run(800);
+        resender.submit(rows, true);
+        rig.run(800);
+
+        List<Outcome.Refusal> refusals = resender.lastAnswer.refusals();
+        int saved = rows.size() - refusals.size();
+        assertThat(saved).isGreaterThan(6_400);
+        assertThat(refusals).map(Outcome.Refusal::verdict).containsOnly(Verdict.EXPIRED);
+
+        // The frozen node wakes after the flood, and passes the first attempt on.
+        flood.at(0);
+        rig.run(5_000);
+        rig.resetCounts();
+        resender.submit(rows, false);
+        rig.run(3_000);
+        assertThat(resender.saved).isEqualTo(saved);
+    }
+
+    @Test
+    void withNoDeadlineItIsAllSavedInTheFloodBySendingItAgain() {
+        rig.laterRowsPerBirth = 0;
+        Feed flood = rig.feed(500, 0, 1).at(50_000);
+        Feed resender = rig.feed(500, 0, 1).at(0).sentBy(flood);
+        rig.run(5_000);
+        Observations rows = inDoubt(flood);
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            rig.resetCounts();
+            resender.submit(rows, true);
+            rig.run(1_500);
+        }
+
+        assertThat(resender.saved).isEqualTo(20_000);
+    }
+
+    private Observations inDoubt(Feed flood) {
         var rows = new Observations();
         for (int row = 0; row < 20_000; row++) {
             long time = rig.shard.nowMs - 2_500 + row % 10_000 / 50;
             rows.add(flood.sensor, 1_000_000_000L + row, time, 30_000 * (1 + row % 50), 0);
         }
-        resender.deadline = rig.shard.nowMs + 2_000;
-
-        resender.submit(rows, true);
-        rig.run(2_200);
-        long saved = resender.saved;
-        resender.submit(rows, true);
-        rig.run(800);
-
-        assertThat(resender.saved).isEqualTo(2 * saved).isPositive();
-        List<Outcome.Refusal> refusals = resender.lastAnswer.refusals();
-        assertThat(refusals)
-                .hasSize(20_000 - (int) saved)
-                .map(Outcome.Refusal::verdict)
-                .containsOnly(Verdict.EXPIRED);
-
-        // The frozen node wakes after the flood, and passes the first attempt on.
-        flood.at(0);
-        rig.run(5_000);
-        resender.submit(rows, false);
-        rig.run(3_000);
-        assertThat(resender.saved).isEqualTo(3 * saved);
+        return rows;
     }
 
     @Test

@@ -166,8 +166,8 @@ final class Ledger {
                         && -oldestMs <= Verdict.FUTURE_AFTER_MS;
             case LATE -> oldestMs > ((word & SAVED) == 0 ? Verdict.LATE_AFTER_MS : Verdict.REPEAT_WINDOW_MS);
             case FUTURE -> furthestAheadMs > Verdict.FUTURE_AFTER_MS;
-            case OVERLOAD, FULL, EXPIRED -> true;
-            case INVALID, REUSED, FORBIDDEN, MUTED -> false;
+            case OVERLOAD, FULL -> true;
+            case INVALID, REUSED, FORBIDDEN, MUTED, EXPIRED -> false;
         };
     }
 
