@@ -75,6 +75,7 @@ class NarrowLinkTest {
     @Test
     void norDoesOneThatWakesFromAPause() {
         sites.narrowTo(1.5);
+        sites.cluster.sensors.leavesFrozenNodes = true;
         sites.cluster.host(3).pause();
         sites.cluster.scheduler.after(5_000, sites.cluster.host(3)::resume);
 

@@ -27,7 +27,6 @@ final class Sites {
         // A checkpoint crosses the simulated links for nothing.
         cluster.retention = new Driver.Retention(Integer.MAX_VALUE, 0);
         cluster.sensors.mayOverload = true;
-        cluster.sensors.leavesFrozenNodes = true;
         cluster.sensors.needlessResendShare = 0;
         var laid = new ArrayList<Way>();
         for (Host from : cluster.hosts) {
