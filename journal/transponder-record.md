@@ -55,6 +55,21 @@ Most of the new ones are boats that leave a berth, or state a false speed of zer
 
 On three real nodes, six ships were spoofed by 3 to 700 km, frozen or renamed, and a node was killed. None was live twice, the five that kept their MMSI kept their ids, and all of those said `parted`.
 
+## Rivals under a shared identity
+
+Once two tracks had been heard in turn, `isShared` switched `Rivalry` off for all with that identity. Two wild fixes on one hidden track were enough, and a false position was then live beside its craft.
+Now every pair is weighed, and `isShared` only keeps a lost fix from counting as a new beginning. A track that has given way also needs more than one fix, or a far-off one, to be live again.
+
+| `worlds`, on 200 new seeds | broken | live twice | absent | misplaced | live, % |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 9910001 --without wrong-merge --with spoofed-fixes,frozen-fixes`: before | 36 | 19 | 11 | 12 | 96.87 |
+| after | 31 | 13 | 11 | 11 | 96.83 |
+| `--seed 9920001`: before | 12 | 3 | 9 | 3 | 96.65 |
+| after | 12 | 3 | 9 | 3 | 96.68 |
+
+One absence went and one came. In 9910115 two boats share an identity and are both spoofed, and one's track is now taken for the other's. Never voiding a successor under a shared identity did not mend that, and added second tracks.
+Shards still do not show each other two tracks that are both known to be shared, unless they lie near an edge. These runs had one tracker.
+
 ## What failed
 
 - **Disbelieving every unseen successor of a track that scans hold.** A ship in a shadow, whose track a boat has carried off, draws the same picture. The fixes must also have jumped.

@@ -66,7 +66,7 @@ public final class Rivalry {
                     && theirs.heardMs <= fix.timeMs) {
                 if (own.intervalS == 0 || fix.timeMs - own.heardMs < IN_RHYTHM * 1_000 * own.intervalS) {
                     own.isShared = true;
-                } else {
+                } else if (!own.isShared || own.credit != Credit.SOUND) {
                     own.opening = Course.of(fix, track);
                 }
             }
@@ -168,8 +168,9 @@ public final class Rivalry {
             weighSplit(track, own.partner);
         }
         for (Track other = firstWith(track.identity); other != null; other = other.nextWithIdentity) {
-            own.isShared |= other.transponder.isShared;
-            if (!own.isShared && mayCompete(track, other)) {
+            // Stations report minutes apart, and one that has been proven need not wait for all the others.
+            boolean isStation = own.heardMs >= other.transponder.heardMs && Stations.areTwo(track, other);
+            if (mayCompete(track, other) && !isStation) {
                 weighNamesake(track, other);
             }
         }
@@ -284,6 +285,7 @@ public final class Rivalry {
         Track forerunner = isSuccessor ? other : track;
         Track successor = isSuccessor ? track : other;
         if (!succeeds(successor, forerunner)) {
+            lower(hasReturnedByOneFix(track) && other.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
             return;
         }
         Transponder first = forerunner.transponder;
@@ -314,6 +316,16 @@ public final class Rivalry {
                 changes.touch(track);
             }
         }
+    }
+
+    /** That fix may be a wild one, so it does not show that this transponder has gone on beside another. */
+    private boolean hasReturnedByOneFix(Track track) {
+        Transponder own = track.transponder;
+        return own.credit != Credit.SOUND
+                && own.intervalS > 0
+                && own.opening != null
+                && (own.heardMs <= own.opening.timeMs() || track.lastFixWasFarOff)
+                && !track.isSeenAt(tracks.clock.nowMs());
     }
 
     /** Plots that come by a slow link are as late as this. */

@@ -52,7 +52,7 @@ public final class Transponder {
     /** The fix with which it began, or took the word again from a namesake. */
     @Nullable
     Course opening;
-    /** Another transponder is known to send its identity. */
+    /** It has kept its rhythm beside another with its identity, so a lost fix does not make it begin anew. */
     public boolean isShared;
     /** Its ship lies so near another that, with its own echo faded, it would live on that one's plots. */
     boolean isHemmedIn;

@@ -71,6 +71,17 @@ class BrokenWorldsTest {
                 "former-craft-0 former-craft-10 former-radar former-receiver-0 moved-from-afar radar-0 shared-identity");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "770254,craft-1 radar-0 receiver-1 spoofed-fixes wild-fixes",
+        "770024,craft-4 no-velocity receiver-0 spoofed-fixes wild-fixes",
+        "770063,craft-0 craft-1 receiver-0 shared-identity spoofed-fixes",
+        "770117,craft-0 craft-1 frozen-fixes receiver-1 shared-identity"
+    })
+    void aThirdTrackWithItsIdentityDoesNotLetAFalsePositionDoubleACraft(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @Test
     void aLateRelayDoesNotMoveAShipBack() {
         assertFreeOf(Symptom.MISPLACED, 7_300_230, "craft-0 late-relay lost-fixes receiver-0 relay");
@@ -165,7 +176,6 @@ class BrokenWorldsTest {
     @KnownBug("false-fixes-still-double-some-craft")
     @ParameterizedTest
     @CsvSource({
-        "770117,craft-0 craft-1 frozen-fixes receiver-1 shared-identity",
         "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
         "880150,craft-15 drifting-fixes frames radar-0 receiver-0 stragglers",
         "880055,antenna-offset craft-4 drifting-fixes radar-0 receiver-0"
