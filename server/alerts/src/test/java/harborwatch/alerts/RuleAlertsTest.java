@@ -216,6 +216,16 @@ final class RuleAlertsTest {
                 .containsExactly(Cause.EXIT, Cause.DISTRESS);
     }
 
+    @Test
+    void aShipThatBearsDownOnAWholeMarinaHasABoundedNumberOfPairs() {
+        order(zone(0, Cause.COLLISION));
+        ramming(0);
+        IntStream.range(0, 200).forEach(boat -> coast.ship(0, "uas:" + boat, 0).sailsTo(0));
+        coast.pass(3_000);
+
+        assertThat(coast.active()).hasSize(20);
+    }
+
     private Ship ramming(int shard) {
         Ship ship = coast.ship(shard, OTHER, -600);
         ship.northMps = 10;

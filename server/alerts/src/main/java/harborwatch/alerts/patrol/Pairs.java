@@ -43,12 +43,18 @@ final class Pairs {
 
     private static final double FURTHEST_M = 250_000;
 
+    // Wide limits over a harbour make millions of pairs, and reports must not wait for those.
+    private static final int MOST_PAIRS_A_SWEEP = 1_000_000;
+    private static final int MOST_OF_A_TRACK_AND_RULE = 20;
+
     private final int shard;
     private final Contacts contacts;
     private final Holds holds;
     private final Supplier<CellMap> cells;
     private final Long2ObjectMap<Target> foreign = new Long2ObjectOpenHashMap<>();
     private Neighbours neighbours;
+    /** The pairs that have been looked at, less what each sweep since then was allowed. */
+    private long owed;
 
     // Since the last sweep: the tracks that have ended here, those that have anywhere, and the shards that were told of
     // any.
@@ -80,6 +86,10 @@ final class Pairs {
     }
 
     void sweep(Rulebook book, long nowMs, IntFunction<Bulletin> bulletins) {
+        owed = Math.max(0, owed - MOST_PAIRS_A_SWEEP);
+        if (owed > 0) {
+            return;
+        }
         foreign.values()
                 .removeIf(target -> Math.abs(nowMs - target.toldMs()) > TOLD_FOR_MS
                         || ended.contains(target.track())
@@ -88,8 +98,12 @@ final class Pairs {
                 foreign.size() + contacts.all().size());
         all.putAll(foreign);
         for (Contact contact : contacts.all()) {
+if (contact.pose.timeMs == 0) {
+// It has another's holds, and no update yet.
+continue;
+}
             Bearing[] bearings = contact.whereabouts.takeBearings(book, contact.holds);
-            if ((contact.whereabouts.isNearPairs() && contact.pose.timeMs != 0)
+            if (contact.whereabouts.isNearPairs()
                     || contact.holds.stream().anyMatch(hold -> hold.other != 0)) {
                 all.put(contact.pose.track, targetOf(contact, bearings, nowMs));
             }
@@ -161,6 +175,10 @@ final class Pairs {
         holds.follow(contact, rule, other.pose(), truth, encounter.timeMs(), encounter.afterMs(rule));
     }
 
+    private static boolean hasRoom(Contact contact, long rule) {
+        return contact.holds.stream().filter(hold -> hold.rule == rule).count() < MOST_OF_A_TRACK_AND_RULE;
+    }
+
     private static boolean applies(long rule, Target one, Target other) {
         return one.pose().isLive
                 && other.pose().isLive
@@ -176,6 +194,7 @@ final class Pairs {
                 Math.max(book.greatestOfPairs(Limit.CPA_M), book.greatestOfPairs(Limit.WITHIN_M)));
         var met = new Long2ObjectOpenHashMap<BitSet>();
         new Sweep(all, nowMs + TOLD_FOR_MS + (long) (1000 * aheadS), withinM).forEachPair((one, other) -> {
+owed++;
             Target lower = one.track() < other.track() ? one : other;
             Target higher = one.track() < other.track() ? other : one;
             if (lower.shard() == shard) {
@@ -223,7 +242,7 @@ final class Pairs {
             if (rule != null
                     && encounter.judge(rule, book) == Truth.YES
                     && applies(key, own, other)
-                    && !other.claims(key, own)
+                    && !other.claims(key, own) && hasRoom(contacts.of(own.track()), key)
                     && rule.schedule().holdsAt(own.toldMs())) {
                 holds.follow(
                         contacts.of(own.track()),

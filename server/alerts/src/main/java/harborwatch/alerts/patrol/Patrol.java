@@ -249,7 +249,7 @@ public final class Patrol {
 
     private void dropWhatIsRepealed() {
         contacts.all().forEach(this::dropWhatIsRepealed);
-        if (edition.book().isEmpty()) {
+        if (edition.book().isEmpty() && edition.version() >= Pledge.of(shard, tables)) {
             contacts.all().stream()
                     .filter(contact -> contact.holds.isEmpty())
                     .toList()

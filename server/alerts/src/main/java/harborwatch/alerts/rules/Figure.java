@@ -89,8 +89,8 @@ public final class Figure {
         return dimension;
     }
 
-    List<Envelope> boxes(double marginM) {
-        return Globe.boxesAround(centre, radians * Globe.LEAST_RADIUS_M + marginM);
+    S2LatLngRect box(double marginM) {
+        return Globe.boxAround(centre, radians * Globe.LEAST_RADIUS_M + marginM);
     }
 
     boolean contains(S2Point position) {

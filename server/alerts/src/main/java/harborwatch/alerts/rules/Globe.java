@@ -45,18 +45,16 @@ public final class Globe {
         return chordM < 20_000 ? chordM : 2 * MEAN_RADIUS_M * Math.asin(Math.min(1, chordM / (2 * MEAN_RADIUS_M)));
     }
 
-    /** Boxes in degrees that hold all within a distance: two if that crosses the antimeridian. */
-    static List<Envelope> boxesAround(S2Point centre, double radiusM) {
-        S2LatLngRect box = S2Cap.fromAxisAngle(centre, S1Angle.radians(Math.min(Math.PI, radiusM / LEAST_RADIUS_M)))
-                .getRectBound();
-        return boxes(
-                box.lngLo().degrees(),
-                box.latLo().degrees(),
-                box.lngHi().degrees(),
-                box.latHi().degrees());
+    static S2LatLngRect boxAround(S2Point centre, double radiusM) {
+        return S2Cap.fromAxisAngle(centre, S1Angle.radians(Math.min(Math.PI, radiusM / LEAST_RADIUS_M))).getRectBound();
     }
 
-    static List<Envelope> boxes(double west, double south, double east, double north) {
+    /** In degrees, and in two parts if it crosses the antimeridian. */
+    static List<Envelope> flatten(S2LatLngRect box) {
+        double west = box.lngLo().degrees();
+        double south = box.latLo().degrees();
+        double east = box.lngHi().degrees();
+        double north = box.latHi().degrees();
         return west > east
                 ? List.of(new Envelope(west, 180, south, north), new Envelope(-180, east, south, north))
                 : List.of(new Envelope(west, east, south, north));

@@ -83,7 +83,7 @@ public final class Rulebook {
     /** The zones with rules that may come within a distance, by id. */
     public SortedMap<String, Zone> near(S2Point position, double distanceM) {
         var found = new TreeMap<String, Zone>();
-        for (Envelope box : Globe.boxesAround(position, distanceM)) {
+        for (Envelope box : Globe.flatten(Globe.boxAround(position, distanceM))) {
             zones.query(box, zone -> found.put(((Zone) zone).id(), (Zone) zone));
         }
         return found;
@@ -91,7 +91,7 @@ public final class Rulebook {
 
     public boolean hasPairsJudgedNear(S2Point position, double distanceM) {
         return !zonesOfPairs.isEmpty()
-                && Globe.boxesAround(position, distanceM).stream()
+                && Globe.flatten(Globe.boxAround(position, distanceM)).stream()
                         .anyMatch(box -> !zonesOfPairs.query(box).isEmpty());
     }
 
@@ -119,7 +119,7 @@ public final class Rulebook {
         }
         zonesById.put(zone.id(), zone);
         for (Figure figure : zone.shape().figures()) {
-            for (Envelope box : figure.boxes(zone.shape().radiusM())) {
+            for (Envelope box : Globe.flatten(figure.box(zone.shape().radiusM()))) {
                 zones.insert(box, zone);
                 if (zone.rules().stream().anyMatch(Rule::isAboutPairs)) {
                     zonesOfPairs.insert(box, zone);

@@ -20,16 +20,10 @@ public record Shape(List<Figure> figures, double radiusM, double minAltM, double
         return figures.getFirst().dimension() == 1;
     }
 
-    /** By the circles around its figures. */
-    public boolean mayMeet(Bbox box) {
-        List<Envelope> sought = Globe.boxes(
-                Degrees.fromE7(box.westE7()),
-                Degrees.fromE7(box.southE7()),
-                Degrees.fromE7(box.eastE7()),
-                Degrees.fromE7(box.northE7()));
-        return figures.stream()
-                .flatMap(figure -> figure.boxes(radiusM).stream())
-                .anyMatch(own -> sought.stream().anyMatch(own::intersects));
+    /** It holds the circles around its figures, and a margin. */
+    public Bbox box(double marginM) {
+        S2LatLngRect box = figures.stream().map(figure -> figure.box(radiusM + marginM)).reduce(S2LatLngRect.empty(), S2LatLngRect::union);
+        return Bbox.ofDegrees(box.lngLo().degrees(), box.latLo().degrees(), box.lngHi().degrees(), box.latHi().degrees());
     }
 
     /** How far inside the edge a position is, on the map. It is negative outside. */

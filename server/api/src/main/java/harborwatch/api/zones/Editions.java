@@ -36,6 +36,8 @@ public final class Editions implements Supplier<Edition> {
     public Editions(StateCopy copy, Names names) {
         this.names = names;
         state = copy::get;
+        // Before any worker starts, which would wait only briefly for many zones.
+        catchUp();
         Executor background = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("zones").daemon().factory());
         copy.listen((_, _) -> background.execute(this::catchUp));
@@ -54,7 +56,7 @@ public final class Editions implements Supplier<Edition> {
 
     /** True also for a zone that has yet to be indexed. */
     boolean mayMeet(String key, Bbox box) {
-        return !(orders.get(key) instanceof Zone zone) || zone.shape().mayMeet(box);
+        return !(orders.get(key) instanceof Zone zone) || zone.shape().box(0).intersects(box);
     }
 
     /** That of an edition with all that this node knows of. */

@@ -16,6 +16,31 @@ paths:
       responses:
         '200': {description: Every later observation is judged by them., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/zones/preview:
+    post:
+      operationId: previewZone
+      summary: Estimates how many alerts a zone would have raised, from the stored trails. It saves nothing.
+      parameters:
+        - {name: from, in: query, description: 'An hour before `to` by default, and six at most.', schema: {type: string}}
+        - {name: to, in: query, description: Now by default., schema: {type: string}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Zone'}}}}
+      responses:
+        '200':
+          description: For the span that was covered, which is shorter if there is too much traffic.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, to, gaps, rules]
+                properties:
+                  from: {type: integer, format: int64}
+                  to: {type: integer, format: int64}
+                  gaps: {type: array, description: Periods that may lack some tracks., items: {type: object}}
+                  rules:
+                    type: array
+                    description: In the zone's order. Dark and spoof have no count.
+                    items: {type: object, properties: {'on': {type: string}, alerts: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/zones/{zone}:
     get:
       operationId: getZone

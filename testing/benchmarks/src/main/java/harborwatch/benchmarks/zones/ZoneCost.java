@@ -1,0 +1,136 @@
+package harborwatch.benchmarks.zones;
+
+import harborwatch.alerts.patrol.DryRun;
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.api.http.Replies;
+import harborwatch.api.zones.OrderJson;
+import harborwatch.checker.offline.OfflineRun;
+import harborwatch.model.Degrees;
+import harborwatch.model.Names;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.Succession;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
+import harborwatch.simulator.Simulation;
+import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.tracking.Step;
+import harborwatch.tracking.Territory;
+import harborwatch.tracking.Tracker;
+import harborwatch.tracking.Tracking;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+/**
+ * Times the rules on one thread over the full coast's updates. The arguments are a seed and, optionally, a folder. That gets the
+ * zones, and what {@code zones/postgis.sql} needs to check the entries and to time PostGIS.
+ */
+public final class ZoneCost {
+    private static final int ZONES = 10_000;
+    private static final int WARM_S = 20;
+    private static final int TIMED_S = 20;
+    private static final long STEP_MS = 100;
+    private static final double METRES_PER_DEGREE = 111_200;
+
+    private record Update(TrackRows changes, List<Succession> successions, long timeMs) {}
+
+    private final List<Update> updates = new ArrayList<>();
+
+    private ZoneCost(long seed) {
+        var simulation = new Simulation(Scenarios.named("tessaly", Scenarios.TESSALY_OBJECTS).withSeed(seed), OfflineRun.START_MS);
+        Tracking tracker = new Tracker(Territory.EVERYWHERE, new AtomicLong()::incrementAndGet);
+        for (long nowMs = OfflineRun.START_MS; updates.size() < (WARM_S + TIMED_S) * 1000 / STEP_MS; nowMs += STEP_MS) {
+            var reports = new Observations();
+            simulation.advanceTo(nowMs, packet -> reports.addAll(packet.rows()), _ -> {});
+            tracker.observe(reports, nowMs);
+            Step step = tracker.finishStep(nowMs);
+            updates.add(new Update(step.changes().withoutMemos(), List.copyOf(step.successions()), nowMs));
+        }
+    }
+
+    public static void main(String[] args) throws IOException {
+        var bench = new ZoneCost(Long.parseLong(args[0]));
+        var random = new SplittableRandom(Long.parseLong(args[0]));
+        TrackRows traffic = bench.updates.getLast().changes;
+        List<String> features = Stream.generate(() -> polygonNear(traffic, random)).limit(ZONES).toList();
+        List<Zone> zones = IntStream.range(0, ZONES).mapToObj(id -> zone("" + id, features.get(id))).toList();
+        Zone coast = zone("coast", """
+                {"type":"Feature","geometry":{"type":"Point","coordinates":[%s,%s]},
+                "properties":{"radius_m":1e6,"rules":[{"on":"collision"}]}}"""
+                .formatted(Degrees.fromE7(traffic.lonE7(0)), Degrees.fromE7(traffic.latE7(0))));
+        Set<String> entries = Set.of();
+        for (int round = 0; round < 3; round++) {
+            var _ = bench.time("no zones", List.of());
+            entries = bench.time("zones", zones);
+            var _ = bench.time("collisions", List.of(coast));
+        }
+        if (args.length > 1) {
+            Path folder = Files.createDirectories(Path.of(args[1]));
+            Files.write(folder.resolve("zones.tsv"), IntStream.range(0, ZONES).mapToObj(id -> id + "\t" + features.get(id)).toList());
+            Files.write(folder.resolve("entries.tsv"), entries);
+            Files.write(folder.resolve("updates.tsv"), bench.updates.stream().flatMap(update -> liveRows(update.changes)).toList());
+        }
+    }
+
+    /** Returns each track and zone that had an alert. */
+    private Set<String> time(String name, List<Zone> zones) {
+        var entries = new HashSet<String>();
+        var run = new DryRun(new Rulebook(zones, Names.NONE), (rule, subject, _) -> entries.add(subject.track() + "\t" + rule.owner()));
+        var none = new TrackedObservations();
+        var cpu = ManagementFactory.getThreadMXBean();
+        long nanos = 0;
+        long rows = 0;
+        for (Update update : updates) {
+            long start = cpu.getCurrentThreadCpuTime();
+            run.step(update.changes, none, update.successions, update.timeMs);
+            if (update.timeMs >= OfflineRun.START_MS + 1000 * WARM_S) {
+                nanos += cpu.getCurrentThreadCpuTime() - start;
+                rows += update.changes.size();
+            }
+        }
+        System.out.printf("%-10s %.3f cores, %4d ns an update, %d entries%n", name, nanos / 1e9 / TIMED_S, nanos / rows, entries.size());
+        return entries;
+    }
+
+    /** A wavy ring of 100 m to 3 km, with 4 to 5,000 vertices. Most have few, and the mean is about 400. */
+    private static String polygonNear(TrackRows traffic, SplittableRandom random) {
+        int near = random.nextInt(traffic.size());
+        double lat = Degrees.fromE7(traffic.latE7(near)) + random.nextGaussian(0, 0.1);
+        double lon = Degrees.fromE7(traffic.lonE7(near)) + random.nextGaussian(0, 0.1);
+        double radius = 100 * Math.pow(30, random.nextDouble()) / METRES_PER_DEGREE;
+        int vertices = (int) (4 * Math.pow(1_250, Math.pow(random.nextDouble(), 2)));
+        int waves = random.nextInt(2, 12);
+        String ring = IntStream.rangeClosed(0, vertices)
+                .mapToObj(vertex -> {
+                    double angle = 2 * Math.PI * (vertex % vertices) / vertices;
+                    double reach = radius * (1 + 0.4 * Math.sin(waves * angle));
+                    return String.format(Locale.ROOT, "[%.7f,%.7f]", lon + reach * Math.cos(angle), lat + reach * Math.sin(angle));
+                })
+                .collect(Collectors.joining(","));
+        return """
+                {"type":"Feature","geometry":{"type":"Polygon","coordinates":[[%s]]},"properties":{"rules":[{"on":"enter"}]}}"""
+                .formatted(ring);
+    }
+
+    private static Zone zone(String id, String feature) {
+        return OrderJson.zone(id, Replies.JSON.readTree(feature));
+    }
+
+    private static Stream<String> liveRows(TrackRows rows) {
+        return IntStream.range(0, rows.size())
+                .filter(row -> rows.status(row) == Status.LIVE)
+                .mapToObj(row -> rows.id(row) + "\t" + rows.version(row) + "\t" + Degrees.fromE7(rows.lonE7(row)) + "\t" + Degrees.fromE7(rows.latE7(row)));
+    }
+}
