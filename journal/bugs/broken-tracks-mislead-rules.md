@@ -1,8 +1,8 @@
 # A track that breaks gives a second alert, or none
 
 - State: open
-- Kind: wrong answer
-- Found by: the cluster simulation's planted events, seed 3
+- Kind: picture
+- Found by: the cluster simulation's planted events, with seed 3 and later seed 8
 - Test: `PlantedEventsTest.eachEventHasOneAlertAndNoNearMissHasAnyUnderSeededFaults`
 
 Rules judge tracks, so they are wrong where the tracker gives one object two tracks and never merges them. Two ways were seen, both amid a fault every two seconds.
@@ -13,3 +13,5 @@ Rules judge tracks, so they are wrong where the tracker gives one object two tra
    was marked as parted, so `spoof` was not raised.
 
 The cure belongs in the tracker: a merge or a succession in the first case, and a parting in the second.
+
+Which seeds show it changes with any change to the cluster's timing. So the unmarked test runs every seed, and excuses only a story in which the tracker showed more objects than there are, and at most one story in 30.

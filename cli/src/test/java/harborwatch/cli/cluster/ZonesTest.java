@@ -1,7 +1,11 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.cli.Main;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import harborwatch.api.http.Replies;
+import harborwatch.cli.Main;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
 import harborwatch.client.Sender;
@@ -15,9 +19,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** A zone and a watch list on three real nodes, through a kill, and then in a backup. */
 @Timeout(300)
@@ -58,31 +59,45 @@ final class ZonesTest {
     }
 
     private void standTheWatch(LocalCluster cluster, HarborClient client) throws Exception {
-        assertThatThrownBy(() -> client.put("/v1/zones/quay", bytes(ZONE.replace("\"on\":\"exit\"", "\"on\":\"exit\",\"soon\":1"))))
+        assertThatThrownBy(() -> client.put(
+                        "/v1/zones/quay", bytes(ZONE.replace("\"on\":\"exit\"", "\"on\":\"exit\",\"soon\":1"))))
                 .hasMessageContainingAll("400", "soon");
         client.put("/v1/zones/quay", bytes(ZONE));
         client.put("/v1/watchlists/wanted", bytes("{\"entries\":[{\"identity\":\"%s\"}]}".formatted(SHIP)));
         reportUntil(client, 2);
 
         int shard = client.alerts().open().alerts().getFirst().shard();
-        int worker = Replies.JSON.readTree(client.get("/v1/cluster")).at("/shards/" + shard + "/worker").asInt();
+        int worker = Replies.JSON
+                .readTree(client.get("/v1/cluster"))
+                .at("/shards/" + shard + "/worker")
+                .asInt();
         cluster.process(worker).destroyForcibly().waitFor();
         client.post("/v1/zones", bytes("{\"type\":\"FeatureCollection\",\"features\":[%s]}".formatted(ZONE)));
         report(client);
 
         assertThat(states(client)).containsExactlyInAnyOrder("enter quay true", "listed wanted true");
-        assertThat(Replies.JSON.readTree(client.post("/v1/zones/preview", bytes(ZONE))).required("rules"))
+        assertThat(Replies.JSON
+                        .readTree(client.post("/v1/zones/preview", bytes(ZONE)))
+                        .required("rules"))
                 .extracting(rule -> rule.required("alerts").asInt())
                 .containsExactly(1, 0);
     }
 
     private void carryOn(HarborClient client) throws Exception {
-        assertThat(Replies.JSON.readTree(client.get("/v1/zones?bbox=23,39,24,40")).required("features")).containsExactly(Replies.JSON.readTree(ZONE));
-        assertThat(Replies.JSON.readTree(client.get("/v1/zones?bbox=170,39,22,40")).required("features")).isEmpty();
+        assertThat(Replies.JSON
+                        .readTree(client.get("/v1/zones?bbox=23,39,24,40"))
+                        .required("features"))
+                .containsExactly(Replies.JSON.readTree(ZONE));
+        assertThat(Replies.JSON
+                        .readTree(client.get("/v1/zones?bbox=170,39,22,40"))
+                        .required("features"))
+                .isEmpty();
         reportUntil(client, 4);
         client.delete("/v1/zones/quay");
 
-        assertThat(states(client)).containsExactlyInAnyOrder("enter quay false", "listed wanted false", "enter quay false", "listed wanted true");
+        assertThat(states(client))
+                .containsExactlyInAnyOrder(
+                        "enter quay false", "listed wanted false", "enter quay false", "listed wanted true");
         assertThatThrownBy(() -> client.get("/v1/zones/quay")).hasMessageContaining("404");
     }
 
@@ -103,16 +118,22 @@ final class ZonesTest {
 
     private static List<String> states(HarborClient client) throws IOException {
         return client.alerts().open().alerts().stream()
-                .map(alert -> "%s %s %b".formatted(alert.on(), alert.zone() == null ? alert.list() : alert.zone(), alert.active()))
+                .map(alert -> "%s %s %b"
+                        .formatted(alert.on(), alert.zone() == null ? alert.list() : alert.zone(), alert.active()))
                 .toList();
     }
 
     private static ClusterFolder create(Path path, int nodes) throws IOException {
-        return ClusterFolder.create(path, Collections.nCopies(nodes, ClusterFolder.Host.LOCAL), FreePorts.base(), Map.of("shards_per_node", "2"));
+        return ClusterFolder.create(
+                path,
+                Collections.nCopies(nodes, ClusterFolder.Host.LOCAL),
+                FreePorts.base(),
+                Map.of("shards_per_node", "2"));
     }
 
     private static void run(String command, Path data, String backup) {
-        assertThat(Main.commandLine().execute(command, "--data=" + data, backup)).isZero();
+        assertThat(Main.commandLine().execute(command, "--data=" + data, backup))
+                .isZero();
     }
 
     private static byte[] bytes(String json) {

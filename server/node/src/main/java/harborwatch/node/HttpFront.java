@@ -36,6 +36,7 @@ import harborwatch.api.standards.CotEndpoints;
 import harborwatch.api.standards.NameEndpoints;
 import harborwatch.api.standards.OgcEndpoints;
 import harborwatch.api.tokens.TokenEndpoints;
+import harborwatch.api.zones.PreviewEndpoint;
 import harborwatch.api.zones.ZoneEndpoints;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
@@ -144,7 +145,7 @@ final class HttpFront implements AutoCloseable {
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),
                 new SectorEndpoints(cluster.controller(), clock),
-new PreviewEndpoint(data.history(), data.names(), clock),
+                new PreviewEndpoint(data.history(), data.names(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),
                 new CallEndpoint(desk, ledger::isMuted, clock),
                 new NameEndpoints(data.names(), tokens),

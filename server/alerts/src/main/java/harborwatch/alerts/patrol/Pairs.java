@@ -98,13 +98,12 @@ final class Pairs {
                 foreign.size() + contacts.all().size());
         all.putAll(foreign);
         for (Contact contact : contacts.all()) {
-if (contact.pose.timeMs == 0) {
-// It has another's holds, and no update yet.
-continue;
-}
+            if (contact.pose.timeMs == 0) {
+                // It has another's holds, and no update yet.
+                continue;
+            }
             Bearing[] bearings = contact.whereabouts.takeBearings(book, contact.holds);
-            if (contact.whereabouts.isNearPairs()
-                    || contact.holds.stream().anyMatch(hold -> hold.other != 0)) {
+            if (contact.whereabouts.isNearPairs() || contact.holds.stream().anyMatch(hold -> hold.other != 0)) {
                 all.put(contact.pose.track, targetOf(contact, bearings, nowMs));
             }
         }
@@ -194,7 +193,7 @@ continue;
                 Math.max(book.greatestOfPairs(Limit.CPA_M), book.greatestOfPairs(Limit.WITHIN_M)));
         var met = new Long2ObjectOpenHashMap<BitSet>();
         new Sweep(all, nowMs + TOLD_FOR_MS + (long) (1000 * aheadS), withinM).forEachPair((one, other) -> {
-owed++;
+            owed++;
             Target lower = one.track() < other.track() ? one : other;
             Target higher = one.track() < other.track() ? other : one;
             if (lower.shard() == shard) {
@@ -242,7 +241,8 @@ owed++;
             if (rule != null
                     && encounter.judge(rule, book) == Truth.YES
                     && applies(key, own, other)
-                    && !other.claims(key, own) && hasRoom(contacts.of(own.track()), key)
+                    && !other.claims(key, own)
+                    && hasRoom(contacts.of(own.track()), key)
                     && rule.schedule().holdsAt(own.toldMs())) {
                 holds.follow(
                         contacts.of(own.track()),

@@ -1,5 +1,6 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.alerts.Pledge;
 import harborwatch.alerts.Table;
 import harborwatch.alerts.patrol.Alerter.Occurrence;
 import harborwatch.alerts.patrol.Holds.Truth;

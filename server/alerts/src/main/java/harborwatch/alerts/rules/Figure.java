@@ -1,6 +1,7 @@
 package harborwatch.alerts.rules;
 
 import com.google.common.geometry.S2LatLng;
+import com.google.common.geometry.S2LatLngRect;
 import com.google.common.geometry.S2Point;
 import harborwatch.model.FormatException;
 import java.util.Arrays;

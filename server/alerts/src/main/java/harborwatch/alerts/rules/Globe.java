@@ -46,7 +46,8 @@ public final class Globe {
     }
 
     static S2LatLngRect boxAround(S2Point centre, double radiusM) {
-        return S2Cap.fromAxisAngle(centre, S1Angle.radians(Math.min(Math.PI, radiusM / LEAST_RADIUS_M))).getRectBound();
+        return S2Cap.fromAxisAngle(centre, S1Angle.radians(Math.min(Math.PI, radiusM / LEAST_RADIUS_M)))
+                .getRectBound();
     }
 
     /** In degrees, and in two parts if it crosses the antimeridian. */

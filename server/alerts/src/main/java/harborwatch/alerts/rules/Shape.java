@@ -1,10 +1,9 @@
 package harborwatch.alerts.rules;
 
+import com.google.common.geometry.S2LatLngRect;
 import com.google.common.geometry.S2Point;
 import harborwatch.model.Bbox;
-import harborwatch.model.Degrees;
 import java.util.List;
-import org.locationtech.jts.geom.Envelope;
 
 /**
  * Where a zone lies: in its figures or within {@code radiusM} of them, and between two altitudes, which may be infinite.
@@ -22,8 +21,14 @@ public record Shape(List<Figure> figures, double radiusM, double minAltM, double
 
     /** It holds the circles around its figures, and a margin. */
     public Bbox box(double marginM) {
-        S2LatLngRect box = figures.stream().map(figure -> figure.box(radiusM + marginM)).reduce(S2LatLngRect.empty(), S2LatLngRect::union);
-        return Bbox.ofDegrees(box.lngLo().degrees(), box.latLo().degrees(), box.lngHi().degrees(), box.latHi().degrees());
+        S2LatLngRect box = figures.stream()
+                .map(figure -> figure.box(radiusM + marginM))
+                .reduce(S2LatLngRect.empty(), S2LatLngRect::union);
+        return Bbox.ofDegrees(
+                box.lngLo().degrees(),
+                box.latLo().degrees(),
+                box.lngHi().degrees(),
+                box.latHi().degrees());
     }
 
     /** How far inside the edge a position is, on the map. It is negative outside. */

@@ -1,10 +1,35 @@
 package harborwatch.api.zones;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import harborwatch.alerts.patrol.DryRun;
+import harborwatch.alerts.rules.Globe;
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
 import harborwatch.history.Chunk;
 import harborwatch.history.History;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
 import harborwatch.history.gaps.Period;
+import harborwatch.model.Identity;
+import harborwatch.model.Names;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
+import harborwatch.model.alert.Cause;
+import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Says how many alerts a zone would have raised, by the stored trails. Those are thinner than updates, so it is an estimate. */
 public final class PreviewEndpoint implements Endpoints {
@@ -45,23 +70,41 @@ public final class PreviewEndpoint implements Endpoints {
         if (from > to || to - from > MOST_HOURS * HOUR_MS) {
             throw new ApiException(400, "from must be at most " + MOST_HOURS + " hours before to");
         }
-        Replies.after(request, Replies.IN_TURN, () -> OrderJson.zone("preview", Params.jsonBody(request)), zone ->
-                Replies.bounded(request, previews, "application/json", () ->
-                        history.playback(zone.shape().box(AROUND_M), List.of(), from, to, 5_000)
-                                .thenApplyAsync(past -> Replies.JSON.writeValueAsBytes(judge(zone, past)), Replies.SPARE_TIME)));
+        Replies.after(
+                request,
+                Replies.IN_TURN,
+                () -> OrderJson.zone("preview", Params.jsonBody(request)),
+                zone -> Replies.bounded(
+                        request,
+                        previews,
+                        "application/json",
+                        () -> history.playback(zone.shape().box(AROUND_M), List.of(), from, to, 5_000)
+                                .thenApplyAsync(
+                                        past -> Replies.JSON.writeValueAsBytes(judge(zone, past)),
+                                        Replies.SPARE_TIME)));
     }
 
     private Reply judge(Zone zone, Playback past) {
         var bySecond = new TreeMap<Long, TrackRows>();
-        past.tracks().forEach(trail -> add(trail, zone, timeMs -> bySecond.computeIfAbsent(timeMs / 1_000, _ -> new TrackRows(1))));
+        past.tracks()
+                .forEach(trail ->
+                        add(trail, zone, timeMs -> bySecond.computeIfAbsent(timeMs / 1_000, _ -> new TrackRows(1))));
         Multiset<Long> raised = HashMultiset.create();
         var run = new DryRun(new Rulebook(List.of(zone), names), (rule, _, _) -> raised.add(rule.key()));
         var none = new TrackedObservations();
         bySecond.forEach((second, rows) -> run.step(rows, none, List.of(), 1_000 * second));
         List<Count> counts = zone.rules().stream()
-                .map(rule -> new Count(rule.on().label(), rule.on() == Cause.DARK || rule.on() == Cause.SPOOF ? null : raised.count(rule.key())))
+                .map(rule -> new Count(
+                        rule.on().label(),
+                        rule.on() == Cause.DARK || rule.on() == Cause.SPOOF ? null : raised.count(rule.key())))
                 .toList();
-        return new Reply(past.coveredFrom(), past.coveredTo(), past.gaps().stream().filter(gap -> gap.to() >= past.coveredFrom() && gap.from() <= past.coveredTo()).toList(), counts);
+        return new Reply(
+                past.coveredFrom(),
+                past.coveredTo(),
+                past.gaps().stream()
+                        .filter(gap -> gap.to() >= past.coveredFrom() && gap.from() <= past.coveredTo())
+                        .toList(),
+                counts);
     }
 
     private static void add(Chunk trail, Zone zone, LongFunction<TrackRows> stepAt) {
@@ -70,8 +113,13 @@ public final class PreviewEndpoint implements Endpoints {
             Point point = points.get(i);
             add(trail, point, Status.LIVE, stepAt.apply(point.time()));
             if (i == points.size() - 1) {
-                add(trail, point, trail.last().status(0) == Status.MERGED ? Status.MERGED : Status.ENDED, stepAt.apply(point.time() + 1_000));
-            } else if (points.get(i + 1).time() - point.time() > GAP_MS && zone.shape().depthM(Globe.atE7(10 * point.latE6(), 10 * point.lonE6())) < -AROUND_M / 2) {
+                add(
+                        trail,
+                        point,
+                        trail.last().status(0) == Status.MERGED ? Status.MERGED : Status.ENDED,
+                        stepAt.apply(point.time() + 1_000));
+            } else if (points.get(i + 1).time() - point.time() > GAP_MS
+                    && zone.shape().depthM(Globe.atE7(10 * point.latE6(), 10 * point.lonE6())) < -AROUND_M / 2) {
                 // It may come back on the other side, and has then not passed through.
                 add(trail, point, Status.ENDED, stepAt.apply(point.time() + 1_000));
             }
@@ -81,7 +129,13 @@ public final class PreviewEndpoint implements Endpoints {
     private static void add(Chunk trail, Point point, Status status, TrackRows rows) {
         int row = rows.add(trail.id());
         rows.setHead(row, 1, status, trail.last().kind(0), 0);
-        rows.setPosition(row, point.time(), 10 * point.latE6(), 10 * point.lonE6(), ERROR_M, point.altM() == Point.NO_ALTITUDE ? Float.NaN : point.altM());
+        rows.setPosition(
+                row,
+                point.time(),
+                10 * point.latE6(),
+                10 * point.lonE6(),
+                ERROR_M,
+                point.altM() == Point.NO_ALTITUDE ? Float.NaN : point.altM());
         rows.setVelocity(row, point.eastDmps() / 10f, point.northDmps() / 10f);
         if (point.identity() != null) {
             rows.setIdentity(row, Identity.keyOf(point.identity()), point.identity());

@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
  * Times the rules on one thread over the full coast's updates. The arguments are a seed and, optionally, a folder. That gets the
  * zones, and what {@code zones/postgis.sql} needs to check the entries and to time PostGIS.
@@ -49,7 +50,8 @@ public final class ZoneCost {
     private final List<Update> updates = new ArrayList<>();
 
     private ZoneCost(long seed) {
-        var simulation = new Simulation(Scenarios.named("tessaly", Scenarios.TESSALY_OBJECTS).withSeed(seed), OfflineRun.START_MS);
+        var simulation = new Simulation(
+                Scenarios.named("tessaly", Scenarios.TESSALY_OBJECTS).withSeed(seed), OfflineRun.START_MS);
         Tracking tracker = new Tracker(Territory.EVERYWHERE, new AtomicLong()::incrementAndGet);
         for (long nowMs = OfflineRun.START_MS; updates.size() < (WARM_S + TIMED_S) * 1000 / STEP_MS; nowMs += STEP_MS) {
             var reports = new Observations();
@@ -64,12 +66,14 @@ public final class ZoneCost {
         var bench = new ZoneCost(Long.parseLong(args[0]));
         var random = new SplittableRandom(Long.parseLong(args[0]));
         TrackRows traffic = bench.updates.getLast().changes;
-        List<String> features = Stream.generate(() -> polygonNear(traffic, random)).limit(ZONES).toList();
-        List<Zone> zones = IntStream.range(0, ZONES).mapToObj(id -> zone("" + id, features.get(id))).toList();
+        List<String> features =
+                Stream.generate(() -> polygonNear(traffic, random)).limit(ZONES).toList();
+        List<Zone> zones = IntStream.range(0, ZONES)
+                .mapToObj(id -> zone("" + id, features.get(id)))
+                .toList();
         Zone coast = zone("coast", """
                 {"type":"Feature","geometry":{"type":"Point","coordinates":[%s,%s]},
-                "properties":{"radius_m":1e6,"rules":[{"on":"collision"}]}}"""
-                .formatted(Degrees.fromE7(traffic.lonE7(0)), Degrees.fromE7(traffic.latE7(0))));
+                "properties":{"radius_m":1e6,"rules":[{"on":"collision"}]}}""".formatted(Degrees.fromE7(traffic.lonE7(0)), Degrees.fromE7(traffic.latE7(0))));
         Set<String> entries = Set.of();
         for (int round = 0; round < 3; round++) {
             var _ = bench.time("no zones", List.of());
@@ -78,16 +82,26 @@ public final class ZoneCost {
         }
         if (args.length > 1) {
             Path folder = Files.createDirectories(Path.of(args[1]));
-            Files.write(folder.resolve("zones.tsv"), IntStream.range(0, ZONES).mapToObj(id -> id + "\t" + features.get(id)).toList());
+            Files.write(
+                    folder.resolve("zones.tsv"),
+                    IntStream.range(0, ZONES)
+                            .mapToObj(id -> id + "\t" + features.get(id))
+                            .toList());
             Files.write(folder.resolve("entries.tsv"), entries);
-            Files.write(folder.resolve("updates.tsv"), bench.updates.stream().flatMap(update -> liveRows(update.changes)).toList());
+            Files.write(
+                    folder.resolve("updates.tsv"),
+                    bench.updates.stream()
+                            .flatMap(update -> liveRows(update.changes))
+                            .toList());
         }
     }
 
     /** Returns each track and zone that had an alert. */
     private Set<String> time(String name, List<Zone> zones) {
         var entries = new HashSet<String>();
-        var run = new DryRun(new Rulebook(zones, Names.NONE), (rule, subject, _) -> entries.add(subject.track() + "\t" + rule.owner()));
+        var run = new DryRun(
+                new Rulebook(zones, Names.NONE),
+                (rule, subject, _) -> entries.add(subject.track() + "\t" + rule.owner()));
         var none = new TrackedObservations();
         var cpu = ManagementFactory.getThreadMXBean();
         long nanos = 0;
@@ -100,7 +114,9 @@ public final class ZoneCost {
                 rows += update.changes.size();
             }
         }
-        System.out.printf("%-10s %.3f cores, %4d ns an update, %d entries%n", name, nanos / 1e9 / TIMED_S, nanos / rows, entries.size());
+        System.out.printf(
+                "%-10s %.3f cores, %4d ns an update, %d entries%n",
+                name, nanos / 1e9 / TIMED_S, nanos / rows, entries.size());
         return entries;
     }
 
@@ -116,12 +132,12 @@ public final class ZoneCost {
                 .mapToObj(vertex -> {
                     double angle = 2 * Math.PI * (vertex % vertices) / vertices;
                     double reach = radius * (1 + 0.4 * Math.sin(waves * angle));
-                    return String.format(Locale.ROOT, "[%.7f,%.7f]", lon + reach * Math.cos(angle), lat + reach * Math.sin(angle));
+                    return String.format(
+                            Locale.ROOT, "[%.7f,%.7f]", lon + reach * Math.cos(angle), lat + reach * Math.sin(angle));
                 })
                 .collect(Collectors.joining(","));
         return """
-                {"type":"Feature","geometry":{"type":"Polygon","coordinates":[[%s]]},"properties":{"rules":[{"on":"enter"}]}}"""
-                .formatted(ring);
+                {"type":"Feature","geometry":{"type":"Polygon","coordinates":[[%s]]},"properties":{"rules":[{"on":"enter"}]}}""".formatted(ring);
     }
 
     private static Zone zone(String id, String feature) {
@@ -131,6 +147,7 @@ public final class ZoneCost {
     private static Stream<String> liveRows(TrackRows rows) {
         return IntStream.range(0, rows.size())
                 .filter(row -> rows.status(row) == Status.LIVE)
-                .mapToObj(row -> rows.id(row) + "\t" + rows.version(row) + "\t" + Degrees.fromE7(rows.lonE7(row)) + "\t" + Degrees.fromE7(rows.latE7(row)));
+                .mapToObj(row -> rows.id(row) + "\t" + rows.version(row) + "\t" + Degrees.fromE7(rows.lonE7(row)) + "\t"
+                        + Degrees.fromE7(rows.latE7(row)));
     }
 }
