@@ -47,3 +47,16 @@ So `load.Load` simulates one coast ahead of time, and plays it as up to 24, each
 It sends through the Java client, and took 0.9 to 1.1 cores for 650,000 a second in a deep overload, and 0.7 to 0.9 for 400,000 that were all saved.
 
 Its sites are relays on loopback that hold bytes back. The fault suite's delay line copies each packet of 1,500 bytes through Java, and needs root. The relays show nothing of TCP's windows or of loss, and clients are not delayed.
+
+## The national service on one machine
+
+This is `national --warm 20 --window 36 --flush-at 42 --lose-site-at 44` on an AMD EPYC of 32 cores, alternating. So it is shortened: the site does not return, and there are no zones.
+No report was lost or applied twice. The first run with five copies is void, since its host withheld the CPU and the sender fell 1.7 s behind. Its worst 10 s took 12.6 s.
+
+| copies | p99 to a screen before the flush, ms | worst 10 s on the stream, s | on a screen, s | refused in seconds 40 to 50, % | Mbit/s between sites |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 259, 299 | 3.4, 3.8 | 8.5, 6.7 | 48, 45 | 896, 932 |
+| 3 | 201, 243, 254 | 3.6, 3.7, 2.7 | 3.5, 7.0, 7.5 | 30, 48, 34 | 633, 655, 636 |
+| the aim | 120 | | 0.75 | 0.1 | |
+
+Every aim is missed, and the loss [makes reports late](bugs/site-lost-at-peak-is-late.md). The four survivors used 15 of their 16 cores.
