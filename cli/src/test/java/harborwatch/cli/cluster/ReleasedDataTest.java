@@ -165,6 +165,7 @@ final class ReleasedDataTest {
                 assertThat(found.required("name").asString()).isEqualTo("ARGO");
                 findTheCasualtiesAndCorrections(folder, officer);
                 findTheAlerts(folder, officer);
+                findTheAreasAndLists(folder, officer);
                 findTheObservations(officer, release, saved.required("time").asLong());
                 if (!release.equals("0.1.0")) {
                     assertThat(found.required("callsign").asString()).isEqualTo("SVAB");
@@ -204,6 +205,16 @@ final class ReleasedDataTest {
                     .hasSize(3)
                     .containsExactlyInAnyOrderElementsOf(lastingPartsOf(Files.readAllBytes(file)))
                     .anyMatch(alert -> alert.has("acknowledged"));
+        }
+    }
+
+    private static void findTheAreasAndLists(ClusterFolder folder, HarborClient officer) throws Exception {
+        for (String list : List.of("zones", "watchlists", "sectors")) {
+            Path file = folder.path().resolve(list + ".json");
+            if (Files.exists(file)) {
+                ClusterLifeTest.eventually(
+                        () -> JSON.readTree(officer.get("/v1/" + list)).equals(JSON.readTree(file)));
+            }
         }
     }
 

@@ -26,8 +26,8 @@ class PlantedBugTest {
     static final List<Bug> BUGS = List.of(
             new Bug(
                     "a new worker forgets its alerts",
-                    "alerts/Watch.java",
-                    ".filter(cases::isWhole)",
+                    "alerts/Cases.java",
+                    ".filter(this::isWhole)",
                     ".filter(_ -> false)",
                     "ONE_ALERT|TRUE_ANSWERS",
                     "runWithDistress"),
