@@ -16,7 +16,8 @@ from itertools import pairwise
 
 from local import LAUNCHER, Cluster, fresh_cluster
 
-APART_M = 270
+WIDTH_M = 190_000
+"""A wider fleet would leave its cell."""
 SPEED_MPS = 5
 METRES_A_DEGREE = 111_320
 REQUESTS_A_SECOND = 20
@@ -29,6 +30,7 @@ class Fleet:
 
     def __init__(self, ships: int, period_s: int) -> None:
         self._side = math.isqrt(ships) + 1
+        self._apart_m = min(270, WIDTH_M / self._side)
         self._places = random.Random(1).sample(range(ships), ships)
         self._each = ships // (period_s * REQUESTS_A_SECOND)
         self._began = time.time()
@@ -39,8 +41,8 @@ class Fleet:
         seqs = range(request * count, (request + 1) * count)
         ships = [seq % len(self._places) for seq in seqs]
         grid = [divmod(self._places[ship], self._side) for ship in ships]
-        lats = [39 + (row - self._side / 2) * APART_M / METRES_A_DEGREE for row, _ in grid]
-        easts = [(column - self._side / 2) * APART_M + SPEED_MPS * (now - self._began) for _, column in grid]
+        lats = [39 + (row - self._side / 2) * self._apart_m / METRES_A_DEGREE for row, _ in grid]
+        easts = [(column - self._side / 2) * self._apart_m + SPEED_MPS * (now - self._began) for _, column in grid]
         lons = [-30 + east / (METRES_A_DEGREE * math.cos(math.radians(lat))) for east, lat in zip(easts, lats, strict=True)]
 
         def column(kind: str, values: list[int]) -> bytes:

@@ -77,7 +77,7 @@ class LargeTakeoverTest {
     void aFullWorkerIsRestoredInTime() {
         TrackTable table = table(Tracking.MOST_TRACKS);
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        long startNs = threads.getCurrentThreadUserTime();
+        long startNs = threads.getCurrentThreadCpuTime();
         Tracker tracker = takenOver(table);
         for (int step = 0, ship = 0; step < 60; step++) {
             long nowMs = NOW_MS + 150L * step;
@@ -89,11 +89,11 @@ class LargeTakeoverTest {
             tracker.observe(fixes, nowMs);
             Step done = tracker.finishStep(nowMs);
 
-            assertThat(Duration.ofNanos(threads.getCurrentThreadUserTime() - startNs))
+            assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNs))
                     .isLessThan(Duration.ofSeconds(1));
             assertThat(done.lineage().size()).isEqualTo(fixes.size());
             table.apply(done.changes());
-            startNs = threads.getCurrentThreadUserTime();
+            startNs = threads.getCurrentThreadCpuTime();
         }
 
         assertThat(tracker.useSpareTime()).as("some are still unread").isFalse();

@@ -1,5 +1,6 @@
 package harborwatch.tracking.sensor;
 
+import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.tracking.geometry.Measurement;
@@ -20,6 +21,8 @@ public final class Bearings {
     private static final int MOST_SAMPLED_ROUTINELY = 48;
     private static final long SHORTEST_SAMPLE_MS = 2_000;
     private static final double SAMPLED_TURN = 0.8;
+    /** A misaligned radar's scatter is learnt from the wrong tracks, and grows until any turn fits. */
+    private static final double ROUGHEST_M = 30;
     /** Chance can give this much, so a turn that rests on less yields to plots that fit well unturned. */
     private static final double WEAK = 15;
 
@@ -81,7 +84,8 @@ public final class Bearings {
         int place = offered < most ? offered : Math.floorMod(HashCommon.mix(offered), offered + 1);
         offered++;
         if (place < most) {
-            var error = new Measurement().spread(plot.error.ee, plot.error.en, plot.error.nn);
+            double share = plot.statesError || plot.isUnderRadar ? 1 : Math.min(1, square(ROUGHEST_M / plot.errorM));
+            var error = new Measurement().spread(share * plot.error.ee, share * plot.error.en, share * plot.error.nn);
             var one = new Sampled(plot.position.latE7, plot.position.lonE7, plot.timeMs, error);
             if (place == sample.size()) {
                 sample.add(one);

@@ -208,6 +208,14 @@ class ScenariosTest {
         assertThat(radarEstimates(biased)).anyMatch(radar -> Math.abs(radar.bearingBiasDeg()) > 0.1);
     }
 
+    @Test
+    void aRadarThatStartsFarOffOverTheHarborIsAlignedInTime() {
+        Scenario scenario = Scenarios.named("misaligned-radars").withSeed(614_005);
+        Score score = new OfflineRun(scenario, new Partitioning(6, 9)).play(24).score();
+
+        assertThat(score.spellsOverPromise()).isZero();
+    }
+
     private static OfflineRun roughCoast(double biasM, double clutter, long seed) {
         Scenario scenario = Scenario.of(Traffic.mixed(6_000, 24_000, 0))
                 .with(Storms.USUAL.firstEndingAt(55_000))
