@@ -39,3 +39,9 @@ After an outage all tracks are judged before the first report, so all are read f
 Most of what is left after a kill is `Backlog.flush`, which applies the up to 6 s of commits that a standby has kept unread. It took three times as long as the pass over the table.
 
 With every takeover made to read on demand, however few its tracks, 387 of 388 tests of takeovers, outages, corrections and alarms passed. The other had a tracker that took its first step 20 s after an outage, which is now read at once.
+
+## The limit stays at 500,000
+
+`Tracking.MOST_TRACKS` was raised to 850,000, which is 3 GB, and put back, since no cluster was seen to take such a worker over. In one thread it passed `LargeTakeoverTest`.
+The first runs of the benchmark were given too little time. In the next, the fleet seems to have spilt into a second cell, so that no worker had it all; it is now drawn closer.
+The last had one core a node, and never became calm: collections took up to 1 s in heaps of 6 GB, and workers kept changing. Run it with two cores a node before raising the limit again.

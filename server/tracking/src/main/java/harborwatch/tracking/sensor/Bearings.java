@@ -1,6 +1,7 @@
 package harborwatch.tracking.sensor;
 
 import static harborwatch.tracking.geometry.Numbers.square;
+
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.tracking.geometry.Measurement;
