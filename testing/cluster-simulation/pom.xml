@@ -11,6 +11,11 @@
   <artifactId>harbor-watch-cluster-simulation</artifactId>
   <description>A whole cluster in one thread, under seeded faults. Tests only.</description>
 
+  <properties>
+    <!-- The run on 200 nodes alone fills 3 GB. -->
+    <test.heap>6g</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.harborwatch</groupId>
