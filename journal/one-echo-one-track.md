@@ -57,4 +57,4 @@ Barring such a ship from all plots until its next fix gained nothing in `harbor`
 
 ## Not done
 
-No older rule was switched off, so `Namesakes`, the wake tests of `Relays`, `Copies` and `Casualties.excludes` are still to be measured. A takeover forgets a sensor's standing and the remembered messages.
+No older rule was switched off, so `Namesakes`, the wake tests of `Relays`, `Copies` and `Casualties.excludes` are still to be measured. 

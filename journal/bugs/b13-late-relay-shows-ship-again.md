@@ -15,4 +15,4 @@ In that one, seed 600102 with a relay forced on, no message had yet been heard d
 - One ship, whose echo a radar sees, and whose fixes come only by a relay that is 50 s late.
 - A nameless ship, and 50 s astern of it a boat with a transponder and no echo, whose receiver is on time.
 
-A takeover forgets the messages, so a relay is unknown again for as long as it is late. The route in the row still guards a named ship then, but nothing guards one with no identity.
+A takeover forgets the messages, but the row keeps a named ship's route, and [which sensor repeats a nameless one](takeover-forgets-relays-and-rivals.md).

@@ -1,8 +1,10 @@
-# After a takeover, a late relay doubles a nameless ship for as long as it is late, and an ended boat that is still being sought returns
+# After a takeover, a late relay doubled a nameless ship for as long as it was late, and an ended boat that was still being sought returned
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: a review of the fixes for relays and corrections
 - Test: `IdentityTest.aRelayDoesNotDoubleANamelessShipAfterATakeover`
 
-No row holds a sensor's standing as a relay, or the ships that `Muster` must account for.
+No row held a sensor's standing as a relay, or the ships that `Muster` must account for.
+
+`RelayNotes` and `MusterNotes` now do. A relay keeps its standing for 200 s from its last known repeat, and a track that it begins meanwhile is unconfirmed.

@@ -386,7 +386,7 @@ class IdentityTest {
     }
 
     @Test
-    @KnownBug("takeover-forgets-relays-and-rivals")
+    
     void aRelayDoesNotDoubleANamelessShipAfterATakeover() {
         var coast = new Desk();
         int[] doubledS = {0};

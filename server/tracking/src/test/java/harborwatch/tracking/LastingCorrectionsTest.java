@@ -319,7 +319,7 @@ class LastingCorrectionsTest {
     }
 
     @Test
-    @KnownBug("takeover-forgets-relays-and-rivals")
+    
     void soDoesItASecondTakeoverBeforeTheBoatIsFound() {
         endAnEcho(5);
         desk.play(40, 60, second -> {

@@ -87,7 +87,7 @@ public final class Associator {
     private final Straddles straddles;
     private final Wins wins;
     private final Copies copies;
-    private final NamelessRelays relays = new NamelessRelays();
+    private final NamelessRelays relays;
     private final LongFunction<@Nullable Track> heirs = this::heirOf;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
@@ -110,6 +110,7 @@ public final class Associator {
         this.births = births;
         aligner = new Aligner(tracks, changes);
         gate = new Gate(tracks);
+ relays = tracks.relays.nameless;
         columns = new Columns(tracks.filters);
         wins = new Wins(tracks);
         copies = new Copies(tracks.clock);

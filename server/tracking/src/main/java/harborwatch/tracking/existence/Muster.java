@@ -1,5 +1,6 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.model.Correction.Target;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -46,14 +47,15 @@ final class Muster {
 
     private boolean isFound(Rival rival, Track dormant) {
         Course due = rival.course().at(tracks.clock.nowMs());
-        return rival.track().timeMs > rival.course().timeMs()
+        Track track = tracks.withId(tracks.heirs.follow(new Target(rival.id(), Track.NONE), Track.NONE).id());
+        return (track != null && track.timeMs > rival.course().timeMs())
                 || around(due.latE7(), due.lonE7(), offCourseM(rival.course())).stream()
-                        .anyMatch(track -> carriesOn(track, rival, dormant));
+                        .anyMatch(other -> carriesOn(other, rival, dormant));
     }
 
     private boolean carriesOn(Track track, Rival rival, Track dormant) {
         Course course = rival.course();
-        return track.birthMs > course.timeMs()
+        return (track.birthMs > course.timeMs() || (track.formerly != null && track.formerly.key() == rival.id()))
                 && track.hits > 2
                 && course.distanceTo(track)
                         < Math.min(offCourseM(course), Course.of(dormant).distanceTo(track) / 2)

@@ -37,7 +37,7 @@ final class Rivals {
     private double widestM;
 
     /** A ship's track, and how that was before the downtime. */
-    record Rival(Track track, Course course) {
+    record Rival(long id, Course course) {
         boolean reaches(long timeMs, Track place, double slackM) {
             return course.distanceTo(course.timeMs(), place.latE7, place.lonE7) < reachM(course, timeMs) + slackM;
         }
@@ -73,7 +73,7 @@ final class Rivals {
                 .mapToObj(tile -> shipsByTile.getOrDefault(tile, List.of()))
                 .flatMap(List::stream)
                 .filter(other -> other != track)
-                .map(other -> new Rival(other, Course.of(other)))
+                .map(other -> new Rival(other.id, Course.of(other)))
                 .filter(rival -> rival.reaches(nowMs, track, ownM))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.identity;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.tracking.filtering.Motion;
@@ -36,11 +37,17 @@ public final class NamelessRelays {
     private static final int LEAST_RUN = 3;
 
     private long[] entries = {};
+    /** By a sensor's key. Until then, it repeats what only another tracker has heard. */
+    private final Int2LongOpenHashMap presumedUntilMs = new Int2LongOpenHashMap();
+
+    void presume(int sensorKey, long repeatedMs) {
+        presumedUntilMs.mergeLong(sensorKey, repeatedMs + (long) (1_000 * Relays.USUAL_DELAY_S), Math::max);
+    }
 
     /** Call it once a report has gone to its track. */
     public void remember(Report report) {
         if (mayBeAMessage(report)) {
-            report.sensor.noteMessage(false);
+            report.sensor.noteMessage(report.timeMs < presumedUntilMs.get(report.sensor.key));
             if (entries.length == 0) {
                 entries = new long[REMEMBERED * WORDS];
             }
@@ -79,6 +86,10 @@ public final class NamelessRelays {
         boolean hasGoneOn = isUnderWay || (taker != null && taker.speedMps() >= Motion.ANCHORED_MPS);
         if (hasGoneOn && delayMs > LEAST_LAG_MS && (isExact || report.hasVelocity())) {
             report.sensor.noteMessage(true);
+        }
+        if (taker != null && report.sensor.isLateRelay() && (isExact || isUnderWay)) {
+            taker.transponder.relayKey = report.sensor.key;
+            taker.transponder.relayedMs = report.timeMs;
         }
         // The messages of a ship at rest are all alike, so they keep its track going once the first sensor has ceased
         // to.

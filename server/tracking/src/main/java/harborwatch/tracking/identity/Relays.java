@@ -44,6 +44,7 @@ public final class Relays {
     /** A hash of a fix and its track's id, above 16 bits of its fingerprint. */
     private long[] fixes = {};
 
+    public final NamelessRelays nameless = new NamelessRelays();
     private final Offset offset = new Offset();
 
     public void remember(Track track, Report fix) {

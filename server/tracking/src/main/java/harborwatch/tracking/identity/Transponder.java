@@ -80,6 +80,8 @@ public final class Transponder {
     public @Nullable Course relayedFix;
 
     public int relayKey;
+    /** When that sensor last repeated it, if it sends no identity. */
+    long relayedMs;
     /** Set while its fixes lie off its track. */
     public @Nullable Dissent dissent;
 

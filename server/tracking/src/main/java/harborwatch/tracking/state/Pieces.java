@@ -1,5 +1,7 @@
 package harborwatch.tracking.state;
 
+import harborwatch.tracking.existence.MusterNotes;
+import harborwatch.tracking.identity.RelayNotes;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
@@ -36,7 +38,9 @@ final class Pieces {
                 .with(2, new RemovalNotes())
                 .with(30, new TransponderNotes())
                 .with(50, new Wake.Notes())
-                .with(80, new SplitNotes());
+                .with(80, new SplitNotes())
+.with(81, new RelayNotes(tracks.relays.nameless))
+.with(82, new MusterNotes());
     }
 
     private Pieces with(int tag, MemoPiece piece) {
