@@ -55,6 +55,14 @@ A mean of the switches is good to about 0.05, so the 0.41 and 0.46 of six seeds 
 
 Barring such a ship from all plots until its next fix gained nothing in `harbor` (0.034). In `outage` it raised the spells with unconfirmed tracks from 5.4 to 9.0 a run, and was dropped.
 
+At full size (`real-coast`, 60,000 objects, 6 trackers, seeds 990101 and 990102), no run had a long double:
+
+| | wrong names, % | id switches an hour | spells with unconfirmed tracks | tracks that passed, in all |
+| --- | --- | --- | --- | --- |
+| 0.9.0 | 0.033 | 0.291 | 100.5 | 0 |
+| 0.10.0 | 0.030 | 0.294 | 101.0 | 1 |
+| now, with the tracker's other changes | 0.030 | 0.285 | **104.5** | 1 |
+
 ## Not done
 
 No older rule was switched off, so `Namesakes`, the wake tests of `Relays`, `Copies` and `Casualties.excludes` are still to be measured. 

@@ -21,4 +21,4 @@ Some of the rest are [unavoidable](fixes-false-before-any-scan.md). These are no
 | Two craft share the identity, or wild fixes make it seem so. | 770117, 770254 |
 | The false track goes on getting plots, from the other end of a hull or from a rough radar. `Partings` asks whether scans see it, and should ask whether one scan sees both. | 770152, 770198 |
 | The ship's echo had a track of its own before its first fix, and was never tied to it. | 880055 |
-| After the two are joined, false fixes that are still near win the track back. | 880150 |
+

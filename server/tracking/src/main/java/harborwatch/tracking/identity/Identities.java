@@ -468,7 +468,10 @@ public final class Identities {
     public static boolean succeeds(Track track, Report fix, Track holder) {
         boolean silentSinceClaim =
                 track.claimedIdentity == fix.identity && holder.transponder.heardMs < track.claimTimeMs;
+        // Fixes that have left the holder's echo prove nothing by falling on a stray plot.
+        boolean isStillParted = holder.transponder.isParted && holder.isSeenAt(fix.timeMs) && !track.isSeenAt(fix.timeMs);
         return !holder.isGhost()
+                && !isStillParted
                 && track.hits > 0
                 && (followsItsLastFix(holder, fix)
                         || hasSailedFrom(holder, track, fix)
