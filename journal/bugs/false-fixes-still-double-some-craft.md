@@ -14,11 +14,13 @@
 | `spoofed-fixes` | 35 | 20 | 21 |
 | no false fixes | 5 | 5 | 5 |
 
+Rivalry by pair came after these runs. Of 200 other worlds, from seed 9910001, it left 13 of 19, which were not traced.
+
 Some of the rest are [unavoidable](fixes-false-before-any-scan.md). These are not known to be:
 
 | cause | world |
 | --- | --- |
-| Two craft share the identity, or wild fixes make it seem so. | 770117, 770254 |
+| Two craft share the identity. `Rivalry` now judges them pair by pair, but `Inquiries` does not, so this may remain across shards. | none run |
 | The false track goes on getting plots, from the other end of a hull or from a rough radar. `Partings` asks whether scans see it, and should ask whether one scan sees both. | 770152, 770198 |
 | The ship's echo had a track of its own before its first fix, and was never tied to it. | 880055 |
 

@@ -7,7 +7,6 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
@@ -386,7 +385,6 @@ class IdentityTest {
     }
 
     @Test
-    
     void aRelayDoesNotDoubleANamelessShipAfterATakeover() {
         var coast = new Desk();
         int[] doubledS = {0};

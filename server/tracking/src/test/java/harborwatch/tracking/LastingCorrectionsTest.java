@@ -6,7 +6,6 @@ import harborwatch.model.Correction.Action;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -319,7 +318,6 @@ class LastingCorrectionsTest {
     }
 
     @Test
-    
     void soDoesItASecondTakeoverBeforeTheBoatIsFound() {
         endAnEcho(5);
         desk.play(40, 60, second -> {

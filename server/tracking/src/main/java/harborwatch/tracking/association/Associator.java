@@ -110,7 +110,7 @@ public final class Associator {
         this.births = births;
         aligner = new Aligner(tracks, changes);
         gate = new Gate(tracks);
- relays = tracks.relays.nameless;
+        relays = tracks.relays.nameless;
         columns = new Columns(tracks.filters);
         wins = new Wins(tracks);
         copies = new Copies(tracks.clock);

@@ -1,8 +1,8 @@
 package harborwatch.tracking.existence;
 
-import harborwatch.model.Correction.Target;
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.model.Correction.Target;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.existence.Rivals.Rival;
 import harborwatch.tracking.geometry.Measurement;
@@ -47,7 +47,9 @@ final class Muster {
 
     private boolean isFound(Rival rival, Track dormant) {
         Course due = rival.course().at(tracks.clock.nowMs());
-        Track track = tracks.withId(tracks.heirs.follow(new Target(rival.id(), Track.NONE), Track.NONE).id());
+        Track track = tracks.withId(tracks.heirs
+                .follow(new Target(rival.id(), Track.NONE), Track.NONE)
+                .id());
         return (track != null && track.timeMs > rival.course().timeMs())
                 || around(due.latE7(), due.lonE7(), offCourseM(rival.course())).stream()
                         .anyMatch(other -> carriesOn(other, rival, dormant));

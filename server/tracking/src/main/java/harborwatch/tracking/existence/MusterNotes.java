@@ -15,7 +15,10 @@ public final class MusterNotes implements MemoPiece {
         if (track.removal != null) {
             for (Rival rival : track.removal.rivals) {
                 Course course = rival.course();
-                out.putVarint(rival.id()).putVarint(course.timeMs()).putInt(course.latE7()).putInt(course.lonE7());
+                out.putVarint(rival.id())
+                        .putVarint(course.timeMs())
+                        .putInt(course.latE7())
+                        .putInt(course.lonE7());
                 out.putFloat(course.eastMps()).putFloat(course.northMps()).putFloat(course.errM());
             }
         }
@@ -27,7 +30,15 @@ public final class MusterNotes implements MemoPiece {
             var rivals = new ArrayList<Rival>();
             while (in.remaining() > 0) {
                 long id = in.getVarint();
-                rivals.add(new Rival(id, new Course(in.getVarint(), in.getInt(), in.getInt(), in.getFloat(), in.getFloat(), in.getFloat())));
+                rivals.add(new Rival(
+                        id,
+                        new Course(
+                                in.getVarint(),
+                                in.getInt(),
+                                in.getInt(),
+                                in.getFloat(),
+                                in.getFloat(),
+                                in.getFloat())));
             }
             track.removal.rivals = rivals;
         }

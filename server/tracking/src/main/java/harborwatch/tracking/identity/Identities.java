@@ -469,7 +469,8 @@ public final class Identities {
         boolean silentSinceClaim =
                 track.claimedIdentity == fix.identity && holder.transponder.heardMs < track.claimTimeMs;
         // Fixes that have left the holder's echo prove nothing by falling on a stray plot.
-        boolean isStillParted = holder.transponder.isParted && holder.isSeenAt(fix.timeMs) && !track.isSeenAt(fix.timeMs);
+        boolean isStillParted =
+                holder.transponder.isParted && holder.isSeenAt(fix.timeMs) && !track.isSeenAt(fix.timeMs);
         return !holder.isGhost()
                 && !isStillParted
                 && track.hits > 0

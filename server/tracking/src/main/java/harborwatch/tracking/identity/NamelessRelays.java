@@ -1,6 +1,5 @@
 package harborwatch.tracking.identity;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.tracking.filtering.Motion;
@@ -8,6 +7,7 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package harborwatch.tracking.identity;
 
-import harborwatch.model.Kind;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Kind;
 import harborwatch.tracking.state.MemoPiece;
 import harborwatch.tracking.state.Track;
 

@@ -1,10 +1,10 @@
 package harborwatch.tracking.state;
 
-import harborwatch.tracking.existence.MusterNotes;
-import harborwatch.tracking.identity.RelayNotes;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
+import harborwatch.tracking.existence.MusterNotes;
+import harborwatch.tracking.identity.RelayNotes;
 import harborwatch.tracking.identity.SplitNotes;
 import harborwatch.tracking.identity.TransponderNotes;
 import harborwatch.tracking.identity.Wake;
@@ -39,8 +39,8 @@ final class Pieces {
                 .with(30, new TransponderNotes())
                 .with(50, new Wake.Notes())
                 .with(80, new SplitNotes())
-.with(81, new RelayNotes(tracks.relays.nameless))
-.with(82, new MusterNotes());
+                .with(81, new RelayNotes(tracks.relays.nameless))
+                .with(82, new MusterNotes());
     }
 
     private Pieces with(int tag, MemoPiece piece) {

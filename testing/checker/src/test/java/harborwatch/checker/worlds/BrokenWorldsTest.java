@@ -159,7 +159,7 @@ class BrokenWorldsTest {
         "541101,craft-4 drifting-fixes radar-1 receiver-0 slow-link",
         "541141,craft-2 frozen-fixes lost-fixes radar-0 receiver-2",
         "541082,craft-2 frozen-fixes receiver-0",
-"880150,craft-15 drifting-fixes frames radar-0 receiver-0 stragglers",
+        "880150,craft-15 drifting-fixes frames radar-0 receiver-0 stragglers",
         "541105,craft-0 late-relay receiver-0 relay spoofed-fixes",
         "880151,craft-0 late-relay lost-fixes receiver-0 relay spoofed-fixes",
         "880048,craft-3 drifting-fixes no-dimensions no-heading radar-0 receiver-0 stragglers",
@@ -178,7 +178,6 @@ class BrokenWorldsTest {
     @ParameterizedTest
     @CsvSource({
         "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
-        
         "880055,antenna-offset craft-4 drifting-fixes radar-0 receiver-0"
     })
     void soIsOneWithASecondFault(long seed, String names) {
