@@ -50,6 +50,11 @@ Ghosts reach a few hundred metres, and two ships close kilometres. Rows sent to 
 The chosen row gives most planted collisions 70 s of warning, and the last only 40 s. The defaults were fitted to this one hour, so another harbour will have more false calls. Those that were looked at are mostly tugs, and ferries that head for a berth.
 A ship that turns between reports a minute apart cannot be foreseen by straight lines, and a third of those collisions are missed.
 
+## A storm
+
+Three nodes and the client shared four busy cores. They imported the 10,000 zones below, 92 MB, in 55 s, with one 503 that was sent again. Two further zones were then put over 6,000 ships, and a node was killed and wiped amid the second storm.
+Each zone gave exactly 6,000 alerts, and no report was refused. From a report to the stream, p99 was 461 and 253 ms, which misses the aim of 250. The preview counted 6,000 too.
+
 ## Cost
 
 `zones.ZoneCost 1` times the rules alone over the full coast's 140,000 updates a second. These are three rounds of one run, on a busy machine.
@@ -62,3 +67,8 @@ A ship that turns between reports a minute apart cannot be foreseen by straight 
 
 The aim was 15% of the cluster's 6 to 13 µs, so it is missed about tenfold. Nothing has been profiled or tuned. The suspects are the search through a track's holds, which is quadratic in the zones that it is inside;
 judging every near zone's rules at each update though nothing has changed; and a new `Target` for each track in each sweep. The simulator's ships do not avoid each other, so that run also had 22,000 tracks with a collision alert.
+
+## Against PostGIS
+
+`testing/benchmarks/zones/postgis.sql` joins each track's live updates into a line, and finds the zones that it meets. The two agree on 358,059 entries. 4,302 are ours alone and 94 are PostGIS's alone, by up to 2.4 km.
+That is not explained yet. The script knows nothing of merges and new ids, across which the rules carry a track's last position and its holds, but a fault of ours is not ruled out.

@@ -15,14 +15,15 @@ create temp table ours (track bigint, zone int);
 
 create temp table zones as select zone, st_geomfromgeojson(feature -> 'geometry') as shape from features;
 create temp table updates as select track, version, st_point(lon, lat, 4326) as place from reported;
-create temp table ways as select track, st_makeline(place order by version) as way from (table updates union all table updates) twice group by track;
+create temp table ways as select track, st_makevalid(st_removerepeatedpoints(st_makeline(place order by version))) as way
+from (table updates union all table updates) twice group by track;
 -- PostGIS is fastest on small pieces.
 create temp table pieces as select zone, st_subdivide(shape, 64) as shape from zones;
 create index on pieces using gist (shape);
 create index on ways using gist (way);
 analyze zones, updates, ways, pieces;
 
-create temp table theirs as select track, zone from zones join ways on st_intersects(shape, st_makevalid(way));
+create temp table theirs as select distinct track, zone from pieces join ways on st_intersects(shape, way);
 select count(*) as agreed from ours natural join theirs;
 -- Its edges are straight in degrees and ours on the globe, so a way that grazes an edge can differ.
 select count(*) as differing, max(greatest(
