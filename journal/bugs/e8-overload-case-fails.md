@@ -26,3 +26,6 @@ so the quiet cores may be the whole reason. The model still fails, and no run ha
 
 **The model now passes** (`ShortOfTimeTest.aSenderWithinItsShareLosesNothingThoughTheFloodSlowsTheWorker`). Its cause was the flood's [births](../one-queue-one-deadline.md#births), and not the shares.
 The case itself was run once since, on four cores that its checker shared with the nodes. It failed, with 1.5% refused and a p99 of 20 s. The checker could send only a fifth of its flood there, and we guess that its readers were what lagged. It needs a run on more cores.
+
+Two later runs had the same four shared cores, on a machine with a load of 80. Both failed. One, with [deadlines](../deadlines.md), refused 30% at a p99 of 23 s, and a node that seemed slow handed over two workers. The other, with the code of 0.10.0, refused 17% at 25 s.
+Whether that difference is the build's or the machine's is not known.
