@@ -46,7 +46,7 @@ In the last two rounds the ships were missing before the flood began. Side by si
 - One drone made its area known within seconds, and the births of the whole new coast were then rationed.
 - Slow start could shrink to one row a step when upkeep made steps slow, though those rows started no tracks.
 
-Both are mended, after that table.
+Both were changed after that table. The second has a test that fails without its change. The first is not shown to be mended: its test passes either way, and with the fast craft begun 3 s before the coast, it fails either way.
 
 ## The floor
 
