@@ -71,4 +71,5 @@ judging every near zone's rules at each update though nothing has changed; and a
 ## Against PostGIS
 
 `testing/benchmarks/zones/postgis.sql` joins each track's live updates into a line, and finds the zones that it meets. The two agree on 358,059 entries. 4,302 are ours alone and 94 are PostGIS's alone, by up to 2.4 km.
-That is not explained yet. The script knows nothing of merges and new ids, across which the rules carry a track's last position and its holds, but a fault of ours is not ruled out.
+That was a fault of ours. JTS's `FacetSequenceTreeBuilder` puts the last edge of one path in six into two runs, which does no harm to distances, but spoils a count of crossings. `Figure` now cuts the runs itself.
+The planted events had only squares and straight lines, so they could not show it.

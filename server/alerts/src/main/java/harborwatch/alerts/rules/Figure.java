@@ -17,13 +17,15 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryComponentFilter;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.LinearRing;
+import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.impl.PackedCoordinateSequence;
 import org.locationtech.jts.geom.impl.PackedCoordinateSequenceFactory;
 import org.locationtech.jts.index.strtree.STRtree;
 import org.locationtech.jts.operation.distance.FacetSequence;
-import org.locationtech.jts.operation.distance.FacetSequenceTreeBuilder;
 import org.locationtech.jts.operation.valid.IsValidOp;
 import org.locationtech.jts.operation.valid.TopologyValidationError;
 
@@ -37,6 +39,8 @@ public final class Figure {
     /** The map ends at a quarter of the way round. What lies beyond this cosine is drawn at it. */
     private static final double HORIZON = 0.01;
 
+    private static final int EDGES_A_RUN = 6;
+
     private static final GeometryFactory PLANE = new GeometryFactory(PackedCoordinateSequenceFactory.DOUBLE_FACTORY);
 
     private final S2Point centre;
@@ -45,7 +49,7 @@ public final class Figure {
     private final double radians;
     private final int dimension;
     private final double rightmost;
-    private final STRtree edges;
+    private final STRtree edges = new STRtree(4);
 
     private Figure(List<List<S2Point>> paths, int dimension) {
         this.dimension = dimension;
@@ -70,7 +74,14 @@ public final class Figure {
                     where.latDegrees()));
         }
         rightmost = drawn.getEnvelopeInternal().getMaxX();
-        edges = FacetSequenceTreeBuilder.build(drawn);
+        drawn.apply((GeometryComponentFilter) part -> {
+            if (part instanceof LineString path) {
+                index(path.getCoordinateSequence());
+            } else if (part instanceof Point point) {
+                index(point.getCoordinateSequence());
+            }
+        });
+        edges.build();
     }
 
     /** The outline, and then the holes. Each ends where it begins. */
@@ -131,6 +142,14 @@ public final class Figure {
     private static boolean parts(Coordinate from, Coordinate to, Coordinate one, Coordinate other) {
         return (Orientation.index(from, to, one) == Orientation.LEFT)
                 != (Orientation.index(from, to, other) == Orientation.LEFT);
+    }
+
+    /** The runs of JTS's own builder can share an edge, which would then be counted twice. */
+    private void index(CoordinateSequence path) {
+        for (int first = 0; first < Math.max(1, path.size() - 1); first += EDGES_A_RUN) {
+            var run = new FacetSequence(path, first, Math.min(path.size(), first + EDGES_A_RUN + 1));
+            edges.insert(run.getEnvelope(), run);
+        }
     }
 
     private void forEdgesIn(Envelope box, BiConsumer<Coordinate, Coordinate> visitor) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.geometry.S2Point;
+import harborwatch.alerts.rules.Figure;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
@@ -12,6 +14,7 @@ import harborwatch.alerts.rules.Shape;
 import harborwatch.api.http.Replies;
 import harborwatch.model.FormatException;
 import harborwatch.model.Rfc3339;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,27 @@ final class OrderJsonTest {
         assertThat(Stream.of("08T03:00", "08T19:59", "08T20:00", "09T03:59", "09T04:00", "09T21:00")
                         .filter(time -> nights.holdsAt(Rfc3339.toMillis("2027-01-" + time + ":00Z"))))
                 .containsExactly("08T20:00", "09T03:59");
+    }
+
+    @Test
+    void everyEdgeCountsOnceWhateverTheNumberOfVertices() {
+        for (int vertices = 4; vertices < 40; vertices++) {
+            var ring = new ArrayList<S2Point>();
+            for (int vertex = 0; vertex <= vertices; vertex++) {
+                ring.add(around(1, (double) (vertex % vertices) / vertices));
+            }
+            var shape = new Shape(List.of(Figure.polygon(List.of(ring))), 0, 0, 0, 1);
+            for (double turn = 0.001; turn < 1; turn += 0.005) {
+                assertThat(shape.depthM(around(0.5, turn))).isPositive();
+                assertThat(shape.depthM(around(1.5, turn))).isNegative();
+                assertThat(shape.crossings(around(0.5, turn), around(1.5, turn)))
+                        .isOne();
+            }
+        }
+    }
+
+    private static S2Point around(double degrees, double turn) {
+        return Globe.at(degrees * Math.sin(2 * Math.PI * turn), degrees * Math.cos(2 * Math.PI * turn));
     }
 
     static Zone zone(String type, String coordinates, String properties) {
