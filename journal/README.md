@@ -50,6 +50,8 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [takeover](takeover.md) | Must a new worker read all its tracks first? | No; 2.4 s became 0.35 | Yes |
 | [deadlines](deadlines.md) | What ends the doubt about an attempt? | A deadline that binds them all | Yes |
 | [refusing-on-a-full-core](refusing-on-a-full-core.md) | What does it cost to refuse a flood? | A third of what it did; a full core still fails | Yes |
+| [cold-nodes](cold-nodes.md) | Why were cold nodes late? | Reports waited in the client and through redirects | Yes |
+| [sites](sites.md) | What changes over three sites? | Fewer questions go to every shard; the national aims are missed | Yes |
 
 ## Speed outside the tracker
 
@@ -98,6 +100,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [alerts-in-the-console](alerts-in-the-console.md) | How do all screens show one list? | They keep each alert's highest version | Yes |
 | [safety-texts](safety-texts.md) | When is a text a call? | Only in the form of one; a person judges the rest | Yes |
 | [sectors-and-webhooks](sectors-and-webhooks.md) | Whom does an alert call? | Each screen works that out; webhooks go by time | Yes |
+| [zones](zones.md) | How does a rule raise one alert? | Its state is rows of the record | Yes |
 
 ## The tracker
 
@@ -126,3 +129,5 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [tracker-common-report](tracker-common-report.md) | Can most plots skip the filter? | Yes, by tallies; 0.88 of the time, where the aim was half | Yes |
 | [one-echo-one-track](one-echo-one-track.md) | Why did false fixes double a ship? | Two tracks lived on one echo | Yes |
 | [missing-scans](missing-scans.md) | Why did a crowd refill slowly? | Ships took neighbours for their echoes | Yes |
+| [hull-likelihood](hull-likelihood.md) | Can one likelihood join a hull's ends? | It is a patch that awaits its last tests | Yes |
+| [tracker-in-a-crowd](tracker-in-a-crowd.md) | What does a dense harbor cost? | The profile is flat; two patches are not taken | Yes |

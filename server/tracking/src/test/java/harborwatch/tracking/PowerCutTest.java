@@ -26,7 +26,7 @@ class PowerCutTest {
                 .allMatch(seed -> holds(seed, action, isNamed));
     }
 
-    @KnownBug("correction-lost-when-its-boat-cannot-be-traced")
+    @KnownBug("correction-lost-in-a-crowd")
     @Test
     void soIsANamelessOneWhoseLastVelocityWasWrong() {
         assertThat(holds(UNTRACEABLE_SEED, Action.END, false)).isTrue();
