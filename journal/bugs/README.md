@@ -61,7 +61,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
 | [backlog-loses-mayday](backlog-loses-mayday.md) | After a link stalls, an older DSC cancellation swallows a newer MAYDAY text | fixed |
 | [beacon-after-cancel-never-listed](beacon-after-cancel-never-listed.md) | For 15 minutes after a cancellation, a feed cancelled the craft's new calls itself | fixed |
-| [call-in-unforeseen-words-unseen](call-in-unforeseen-words-unseen.md) | A safety text that tells of trouble with none of the known words for it, such as "RUDDER GONE IN SURF", reaches no officer | **open** |
+| [call-in-unforeseen-words-unseen](call-in-unforeseen-words-unseen.md) | A safety text that told of trouble with none of the known words for it reached no officer | fixed |
 | [call-misses-identified-track](call-misses-identified-track.md) | A call from a ship that a supervisor has identified raises its alarm on a second track | fixed |
 | [call-without-any-position](call-without-any-position.md) | A distress call that had no position was only logged, if its feed had never heard where the craft was | fixed |
 | [call-without-line-end-held](call-without-line-end-held.md) | On TCP, a distress sentence with no line end waits for the next sentence | fixed |
@@ -73,7 +73,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [cancellation-undone-by-other-feed](cancellation-undone-by-other-feed.md) | A saved cancellation is undone within seconds by a feed that did not hear it | fixed |
 | [cancelled-alarm-stays](cancelled-alarm-stays.md) | A cancelled alarm stays if the call's position was far off, or the ship's clock is fast | fixed |
 | [cancelled-call-raised-later](cancelled-call-raised-later.md) | A call without a position outlived a cancellation that had one, and was later raised on the ship | fixed |
-| [casualties-miscounted-after-kills-in-upgrade](casualties-miscounted-after-kills-in-upgrade.md) | If a node is killed just as it first starts on 0.9.0's data, that data's silent casualties can get no alert | **open** |
+| [casualties-miscounted-after-kills-in-upgrade](casualties-miscounted-after-kills-in-upgrade.md) | A kill soon after a long outage ended silent tracks, and casualties of 0.9.0 then got no alert | fixed |
 | [console-1-merge-cancels-beacon](console-1-merge-cancels-beacon.md) | A merge into a quiet beacon cancels its alarm | fixed |
 | [console-14-search-error-stays](console-14-search-error-stays.md) | A search made in an outage leaves its error over the distress bar for good | fixed |
 | [console-2-call-lost-while-away](console-2-call-lost-while-away.md) | A single distress call is gone after 15 s, so a console that was away never shows it | fixed |
@@ -198,7 +198,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [c2-new-stream-refused-beside-dead-shard](c2-new-stream-refused-beside-dead-shard.md) | A new update stream gets 503 while any one shard has no majority | fixed |
 | [c3-native-memory-may-grow](c3-native-memory-may-grow.md) | A node's native memory rose in a soak of 48 minutes, and was not known to level off | fixed |
 | [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | On a busy machine, some cases of `harbor-watch faults` refuse more timely reports than they allow | **open** |
-| [c6-untraced-collapses](c6-untraced-collapses.md) | Two failures of 0.5.0 are not shown to be fixed: a collapse at 2.7 million reports a second, and tracks that circle between shards | **open** |
+| [c6-untraced-collapses](c6-untraced-collapses.md) | Two failures of 0.5.0: a collapse at 2.7 million reports a second, and tracks that seemed to circle between shards | fixed |
 | [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service takes about 15 s to return | **open** |
 | [catch-up-sends-entries-twice](catch-up-sends-entries-twice.md) | Over a slow link, a replica's catching up can take twice as long as it should | fixed |
 | [controller-frozen-after-vouch](controller-frozen-after-vouch.md) | After a vouch for old disks, no token could be issued or revoked once the third node returned | fixed |
@@ -209,17 +209,18 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [full-disk-alert-says-vouch](full-disk-alert-says-vouch.md) | A nearly full disk raises an alert that calls the disk stale and offers a vouch | fixed |
 | [full-disk-leaves-abandoned-files](full-disk-leaves-abandoned-files.md) | Each time that the disk of a lone node fills completely, it leaves another `abandoned/` folder | fixed |
 | [full-newcomer-blocks-repair](full-newcomer-blocks-repair.md) | One node with a full disk stops the rebuilding of a dead node's copies | fixed |
-| [full-quota-stops-node](full-quota-stops-node.md) | A user's disk quota that runs out stops the node, where a full disk only makes it refuse observations | **open** |
-| [full-worker-slow-to-take-over](full-worker-slow-to-take-over.md) | On a busy machine, a worker near its limit of 500,000 tracks can take a little over 3 s to replace | **open** |
+| [full-quota-stops-node](full-quota-stops-node.md) | A user's disk quota that runs out stops the node, where a full disk only makes it refuse observations | fixed |
+| [full-worker-slow-to-take-over](full-worker-slow-to-take-over.md) | On a busy machine, a worker near its limit of tracks could take over 3 s to replace | fixed |
 | [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | fixed |
 | [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | unavoidable |
 | [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | unavoidable |
 | [leader-resigns-during-catch-up](leader-resigns-during-catch-up.md) | With one node dead and another catching up over a slow link, the leader resigns again and again | fixed |
 | [leader-that-cannot-append](leader-that-cannot-append.md) | A node that loses only its large packets takes a shard, and holds it stopped | fixed |
-| [lost-shard-after-many-handoffs-holds-back-streams](lost-shard-after-many-handoffs-holds-back-streams.md) | A shard that is lost just after it gave away over 200 tracks still holds back other shards in an open stream | **open** |
+| [lost-shard-after-many-handoffs-holds-back-streams](lost-shard-after-many-handoffs-holds-back-streams.md) | A shard that is lost just after it gave away over 200 tracks still holds back other shards in an open stream | fixed |
 | [names-jam-controller](names-jam-controller.md) | With a coast's worth of names, the feeds jammed the controller, and revoking a token failed | fixed |
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
 | [platform-assumptions](platform-assumptions.md) | A node assumed a large machine, an English locale, a `/tmp` that allows programs, a trustworthy `/dev/shm` and no suspension | fixed |
+| [readers-stall-as-a-node-returns](readers-stall-as-a-node-returns.md) | The readers that came back with a busy node drew their backlog from the leaders, and once everything stood still for 3 s | fixed |
 | [ready-behind-mtu-hole](ready-behind-mtu-hole.md) | A node that could not receive large packets said that it was ready, and answered every post with 503 | fixed |
 | [ready-with-full-disks](ready-with-full-disks.md) | /readyz says ready while full disks let nothing be saved | fixed |
 | [remove-hangs-beside-second-dead-node](remove-hangs-beside-second-dead-node.md) | With two of six nodes dead, removing one of them waits for ever | fixed |
@@ -240,15 +241,18 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [accurate-radar-shifted-after-restart](accurate-radar-shifted-after-restart.md) | After a restart under overload, an accurate radar was turned by 6.6°, and a quarter of a harbor was shown twice | fixed |
 | [anchored-ship-doubted-when-echo-fades](anchored-ship-doubted-when-echo-fades.md) | A ship at anchor turned unconfirmed whenever its echo faded | fixed |
 | [b1-wrong-ship-after-outage](b1-wrong-ship-after-outage.md) | After an outage, a track's id, name and trail carry on with a ship that is well off its course | fixed |
-| [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a named ship's track now and then takes a close neighbour's plots | **open** |
-| [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times can show a ship twice, if some of them were not heard directly | **open** |
+| [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a named ship's track now and then took a close neighbour's plots | fixed |
+| [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times could show a ship twice, if some of them were not heard directly | fixed |
 | [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | fixed |
 | [bearing-makes-track-at-antenna](bearing-makes-track-at-antenna.md) | A report that is only a bearing makes a live track at the antenna | fixed |
+| [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | **open** |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
 | [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
-| [correction-lost-when-its-boat-cannot-be-traced](correction-lost-when-its-boat-cannot-be-traced.md) | After an outage of over 30 s, an ended nameless boat can be shown again if it is off its old course and another ship was near | **open** |
-| [crowd-known-in-part-taken-for-a-knock](crowd-known-in-part-taken-for-a-knock.md) | A sound radar can be taken for knocked if its plots of a crowd's named ships are missing, and those of their neighbours are not | **open** |
+| [correction-lost-in-a-crowd](correction-lost-in-a-crowd.md) | After an outage of over 30 s, an ended nameless boat can be shown again if its last velocity was wrong, over 12 ships were near, or it turned into another shard beside one | **open** |
+| [correction-lost-when-its-boat-cannot-be-traced](correction-lost-when-its-boat-cannot-be-traced.md) | After an outage of over 30 s, an ended nameless boat was shown again if it was off its old course and another ship was near | fixed |
+| [crowd-known-in-part-taken-for-a-knock](crowd-known-in-part-taken-for-a-knock.md) | A sound radar was taken for knocked if its plots of a crowd's named ships were missing, and those of their neighbours were not | fixed |
 | [dark-ship-still-at-anchor](dark-ship-still-at-anchor.md) | A ship that switched off her transponder at anchor and sailed was still shown at anchor, with her old heading | fixed |
+| [doubles-as-a-node-returns-in-overload](doubles-as-a-node-returns-in-overload.md) | When a killed node returns to an overloaded cluster, a few ships are counted as live twice for over 10 s | fixed |
 | [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
 | [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
@@ -264,19 +268,22 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [f6-real-radar](f6-real-radar.md) | On recordings of a real radar, boats are off the screen for nearly a tenth of the time | **open** |
 | [f7-nameless-drones-off-screen](f7-nameless-drones-off-screen.md) | In a storm, a nameless drone that turns is shown over 50 m from its place for 1 to 3% of the time | **open** |
 | [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd, or under one far radar, are not all shown in their places | **open** |
-| [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft whose fixes are led slowly away, or freeze at its berth, can still be live twice | **open** |
+| [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft with false fixes can still be live twice if it shares its identity, or if its false track goes on getting plots | **open** |
 | [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
+| [fixes-false-before-any-scan](fixes-false-before-any-scan.md) | A ship is shown twice if its fixes were already false, or came only by a late relay, when a radar first saw it | unavoidable |
 | [frozen-gps-doubles-ship-under-radar](frozen-gps-doubles-ship-under-radar.md) | A ship whose position had frozen was live there and at its echo | fixed |
 | [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
 | [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
-| [harbor-refills-slowly-after-restart](harbor-refills-slowly-after-restart.md) | After all nodes restart under overload, a dense harbor takes about two minutes to fill again, and a ship can be live twice | **open** |
+| [harbor-refills-slowly-after-restart](harbor-refills-slowly-after-restart.md) | After all nodes restarted under overload, a dense harbor was slow to fill again, and a ship could be live twice | fixed |
 | [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull that every scan splits for over 10 s is shown as two ships | unavoidable |
+| [id-passes-to-neighbour-while-scans-are-lost](id-passes-to-neighbour-while-scans-are-lost.md) | While half or more of a moving crowd's reports are lost, a track can pass to the next ship, and count as a double for up to 16 s | **open** |
 | [lagging-receiver-doubles-aircraft](lagging-receiver-doubles-aircraft.md) | A receiver that lagged behind a hub drew a second aircraft | fixed |
 | [lost-track-live-again-after-handoff](lost-track-live-again-after-handoff.md) | After an outage, a lost track became live again when it changed shard | fixed |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
 | [misaligned-radar-doubles-ships](misaligned-radar-doubles-ships.md) | A radar that started degrees off showed every ship twice | fixed |
+| [misaligned-radar-taken-for-a-camera](misaligned-radar-taken-for-a-camera.md) | A radar that started degrees off over a crowd could stay unaligned for a minute, and show ships twice | fixed |
 | [mmsi-change-leaves-double](mmsi-change-leaves-double.md) | A ship that changed its MMSI was live twice for a minute | fixed |
 | [moored-ship-dragged-by-shore-echoes](moored-ship-dragged-by-shore-echoes.md) | Rough echoes of the shore dragged a moored ship some hundred metres off | fixed |
 | [name-passes-in-a-radar-shadow](name-passes-in-a-radar-shadow.md) | A ship that goes into a radar's shadow loses its name to a boat 200 m away, until its next fixes | fixed |
@@ -288,11 +295,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [placeholder-uid-hides-drones](placeholder-uid-hides-drones.md) | Hovering drones under one placeholder uid had one track between them | fixed |
 | [quiet-ais-link-dated-a-minute-early](quiet-ais-link-dated-a-minute-early.md) | The first fix for backlogs could date a quiet AIS link a minute early for good | fixed |
 | [radar-heard-twice](radar-heard-twice.md) | A radar that reaches the cluster by two paths puts every boat on the screen twice | fixed |
+| [radar-over-a-crowd-aligned-late](radar-over-a-crowd-aligned-late.md) | A radar that started over 4° off, above a dense harbor, could take 13 s to be aligned, and show ships twice for that long | fixed |
+| [radar-sees-only-the-boats-beside-named-ships](radar-sees-only-the-boats-beside-named-ships.md) | A radar that sees no named ship, but a dark boat at the same offset from each, can be taken for biased | unavoidable |
 | [radar-shadow-erases-name](radar-shadow-erases-name.md) | A dark ship came out of a radar's shadow as a new track, with no trace of her name | fixed |
 | [removed-ship-returns-after-power-cut](removed-ship-returns-after-power-cut.md) | After a power cut, a ship that was ended or merged on a shard's edge could come back, and a survivor could jump to the other ship | fixed |
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
 | [shared-mmsi-hides-boats-at-rest](shared-mmsi-hides-boats-at-rest.md) | Boats at rest that shared an MMSI and stated no speed had one track between them | fixed |
+| [ship-replaced-during-outage](ship-replaced-during-outage.md) | A ship that takes another's very berth in an outage bears its name, and an ended boat returns if it and a neighbour both turned | unavoidable |
 | [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster could give a lost ship's id to a neighbour, which counted as two live tracks for some seconds | fixed |
 | [ships-in-one-resolution-cell](ships-in-one-resolution-cell.md) | Two nameless craft that every sensor sees as one echo are shown as one | unavoidable |
 | [silent-raft-live-beside-its-beacon](silent-raft-live-beside-its-beacon.md) | A raft and its beacon became two live tracks once their sensors had fallen silent | fixed |
@@ -302,6 +312,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
 | [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |
 | [takeover-ends-tracks-of-full-worker](takeover-ends-tracks-of-full-worker.md) | A takeover ends the tracks of anchored ships on a worker that holds over 400,000 | fixed |
+| [takeover-forgets-relays-and-rivals](takeover-forgets-relays-and-rivals.md) | After a takeover, a late relay doubled a nameless ship for as long as it was late, and an ended boat that was still being sought returned | fixed |
 | [takeover-just-after-vouch-undoes-merge](takeover-just-after-vouch-undoes-merge.md) | A takeover within seconds of a vouch could undo a merge across a shard edge | fixed |
 | [takeover-taken-for-an-outage](takeover-taken-for-an-outage.md) | On a quiet shard a takeover is taken for a long outage, and ships at anchor become unconfirmed | fixed |
 | [track-on-two-shards-after-vouch](track-on-two-shards-after-vouch.md) | After a vouch, a track stays on two shards, and its steadily reported ship leaves every screen | fixed |
@@ -314,30 +325,32 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 
 | bug | what went wrong | state |
 | --- | --- | --- |
-| [adding-nodes-under-load-is-late](adding-nodes-under-load-is-late.md) | Adding nodes to a cluster that is short of CPU can delay reports by over 3 s | **open** |
+| [adding-nodes-under-load-is-late](adding-nodes-under-load-is-late.md) | Adding nodes to a cluster that is short of CPU can delay reports by over 3 s | fixed |
 | [b2-java-client-refuses-a-repeat](b2-java-client-refuses-a-repeat.md) | In overload, the Java client could give `overload` for a report that its caller sent again after it was saved | fixed |
 | [b2-repeat-refused-as-overload](b2-repeat-refused-as-overload.md) | A busy node could refuse a repeat of a saved report as `overload` | fixed |
 | [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | fixed |
-| [cell-moves-on-narrow-links-are-late](cell-moves-on-narrow-links-are-late.md) | Moving many cells over links that have only 15% to spare delays reports by over 3 s | **open** |
+| [cell-moves-on-narrow-links-are-late](cell-moves-on-narrow-links-are-late.md) | Moving many cells over links that have only 15% to spare delays reports by over 3 s | fixed |
 | [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | fixed |
-| [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | **open** |
+| [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | fixed |
 | [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | fixed |
 | [e2-flood-goes-unanswered](e2-flood-goes-unanswered.md) | In a plain JSON flood on small nodes, some requests get no verdict within 3 s | **open** |
 | [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers | **open** |
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
-| [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | **open** |
+| [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | fixed |
 | [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, some timely reports are refused: 0.6% on quiet cores, and 4% on a full machine | **open** |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 | [flood-mark-outlasts-flush](flood-mark-outlasts-flush.md) | On a very busy machine, a sender stays refused after its flush has ended | fixed |
 | [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
+| [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
+| [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | **open** |
 
 ## Reads and the console
 
 | bug | what went wrong | state |
 | --- | --- | --- |
-| [alert-stream-repeats-after-missing-shard](alert-stream-repeats-after-missing-shard.md) | A stream of alerts that began while a shard was missing gives some versions twice | **open** |
+| [alert-stream-repeats-after-missing-shard](alert-stream-repeats-after-missing-shard.md) | A stream of alerts that began while a shard was missing gives some versions twice | fixed |
 | [b5-read-misses-moved-cell](b5-read-misses-moved-cell.md) | With over 16 shards, a read lacked a moved cell's tracks until the node learnt of the move | fixed |
 | [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gave an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | fixed |
 | [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a silent track went to another shard, its trail could gain a point, or its last point could move | fixed |
@@ -369,7 +382,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [health-learns-outages](health-learns-outages.md) | Health learnt to ignore a sensor that kept failing | fixed |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
-| [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | **open** |
+| [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | fixed |
 | [new-stream-skips-records-in-flight](new-stream-skips-records-in-flight.md) | A stream that began without a shard never got the reports that were in flight there, though they were saved later | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
@@ -383,8 +396,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [playback-hides-outage](playback-hides-outage.md) | Playback across an outage drew solid doubles, and did not say that the picture was frozen | fixed |
 | [playback-lists-ship-that-left](playback-lists-ship-that-left.md) | Playback listed a ship that had left the box before the span | fixed |
 | [playback-lists-tracks-not-shown](playback-lists-tracks-not-shown.md) | Playback and the console's export listed tracks that were on no screen in the period | fixed |
-| [playback-shown-from-late-reports](playback-shown-from-late-reports.md) | After an outage, playback can say that a craft was shown in a box before any screen had it there | **open** |
-| [playback-shows-first-name-early](playback-shows-first-name-early.md) | Playback gives an identity its first name before that was saved | **open** |
+| [playback-shown-from-late-reports](playback-shown-from-late-reports.md) | After an outage, playback said that a craft was shown in a box before any screen had it there | fixed |
+| [playback-shows-first-name-early](playback-shows-first-name-early.md) | The interface did not say that playback gives an identity its first name before that was heard | fixed |
 | [playback-shows-new-track-early](playback-shows-new-track-early.md) | Playback can show a new ship some seconds before it was on any screen, if late reports came for that time | fixed |
 | [playback-shows-new-track-late](playback-shows-new-track-late.md) | Playback lacked a new ship's first seconds, if a late report came from the minute before | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
@@ -395,6 +408,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [restored-track-goes-back-after-clock-step](restored-track-goes-back-after-clock-step.md) | After a restore, a step back of the clock made restored tracks go back in version, and cut their trails | fixed |
 | [restored-track-lacks-identity-corrected](restored-track-lacks-identity-corrected.md) | A restored track that was live at the backup no longer said that a supervisor had set its identity | fixed |
 | [search-lists-plots-merged-unseen](search-lists-plots-merged-unseen.md) | Search listed tracks as `merged` that were never on a screen | fixed |
+| [search-misses-an-ended-track](search-misses-an-ended-track.md) | A search by part of an identity can miss an ended track, and not say that it is incomplete | fixed |
 | [search-misses-ended-tracks](search-misses-ended-tracks.md) | Search found an ended track only by a whole identity or id, or by one of ten names | fixed |
 | [second-restore-of-old-restore-shows-ghosts](second-restore-of-old-restore-shows-ghosts.md) | A backup of a cluster that 0.6.0 had restored played the first backup's ships back as shown after it | fixed |
 | [sensor-counts-double-after-step-back](sensor-counts-double-after-step-back.md) | After the cluster's time had stepped back, a track's counts by sensor were too high for some seconds each minute | fixed |
@@ -462,6 +476,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [audit-expects-todays-names-in-playback](audit-expects-todays-names-in-playback.md) | The audit failed a sound cluster, since it held playback to today's names | fixed |
+| [audit-sends-oversized-bodies](audit-sends-oversized-bodies.md) | On starved cores, the audit's sender posted its backlog as one body, and called the 413 untrue | fixed |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
 | [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses 3 to 5% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
@@ -473,4 +488,5 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [g7-small-worlds-bounds](g7-small-worlds-bounds.md) | A few small worlds look different in a cluster, and the tests allow for that and for broken worlds | **open** |
 | [g9-outage-test-avoids-neighbours](g9-outage-test-avoids-neighbours.md) | The test of a ten-minute outage had only ships that were 10 km apart | fixed |
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
+| [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
 | [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
