@@ -34,3 +34,12 @@ on nodes of any size. That threshold was not tuned, and our runs of `faults whol
 
 **The wrong guess** was that the logs are most of a record's cost. Each further record cost about 3 ms, of which 0.8 were in the threads that write, 0.3 in the links' threads, and 1.5 or more on the shards' own threads.
 We did not find out where that part goes.
+
+## A plan for records that follow the load
+
+Nothing of this is built. In one run each at 102,000 a second, a report took 63.8 bytes of log in 0.9.0, and 69.3 early in 0.11.0. Tracks grew from 21.0 to 27.4, and summaries from 10.5 to 14.2.
+
+1. **Shards that follow the load** should beat one journal a node, which saved nothing with two shards. Found with two a node, open more while the mean load stays over half, and close them slowly.
+   Count tracks as load too, so that takeovers stay short. A cold start looks like load, and `CellMover`'s ration for newcomers would throttle the new shards.
+2. **A record on every beat**, within the log's window. Level 1 must keep to three in flight, for 0.10.0's readers. `Stepper` rebuilds from committed state after a failure, so it must still wait for an empty pipe.
+3. **Quiet shards.** `Composer` asks for a prompt record after any update, though heartbeats now tell of commits. `Feeds` rouses empty shards every second while anyone reads.

@@ -1,4 +1,4 @@
-# On cores that other work shares, `harbor-watch faults overload` refuses 3 to 5% of the first coast's timely reports where it allows 1%
+# On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1%
 
 - State: open
 - Kind: tests
