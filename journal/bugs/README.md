@@ -478,7 +478,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [audit-expects-todays-names-in-playback](audit-expects-todays-names-in-playback.md) | The audit failed a sound cluster, since it held playback to today's names | fixed |
 | [audit-sends-oversized-bodies](audit-sends-oversized-bodies.md) | On starved cores, the audit's sender posted its backlog as one body, and called the 413 untrue | fixed |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
-| [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses 3 to 5% of the first coast's timely reports where it allows 1% | **open** |
+| [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
 | [flaky-console-test](flaky-console-test.md) | The console's browser test can fail on a busy machine | fixed |
 | [g1-modest-sender-test-loosened](g1-modest-sender-test-loosened.md) | The test of a modest sender was halved to 2,000 rows a second when it failed | fixed |
