@@ -73,3 +73,4 @@ judging every near zone's rules at each update though nothing has changed; and a
 `testing/benchmarks/zones/postgis.sql` joins each track's live updates into a line, and finds the zones that it meets. The two agree on 358,059 entries. 4,302 are ours alone and 94 are PostGIS's alone, by up to 2.4 km.
 That was a fault of ours. JTS's `FacetSequenceTreeBuilder` puts the last edge of one path in six into two runs, which does no harm to distances, but spoils a count of crossings. `Figure` now cuts the runs itself.
 The planted events had only squares and straight lines, so they could not show it.
+After that, a twelfth of the tracks were judged again, and all 29,838 entries agreed. PostGIS took 135 µs for each of their updates, in one run on a busy core.

@@ -16,6 +16,7 @@ final class Transponders {
     private static final double SILENCE_AT_REST_S = 600;
 
     private static final long HELD_BY_RADAR_MS = 15_000;
+    private static final long AGREED_MS = 6_000;
     /** A track keeps its receiver for so long, since each change is a row to write. */
     private static final long RECEIVER_KEPT_MS = 15_000;
     /** Other shards are asked so much sooner, for their answers to be in time. */
@@ -76,7 +77,11 @@ final class Transponders {
     }
 
     void spoof(Contact contact, Rule rule, Bearing bearing, TrackRows rows, int row) {
-        Truth truth = !Sources.haveParted(rows, row) ? Truth.NO : bearing.isInside() ? Truth.YES : Truth.AT_THE_EDGE;
+        Hold hold = contact.hold(rule.key(), 0);
+        // The mark can lapse until the tracker is sure again, so the fixes must agree for longer than that takes.
+        boolean isHeardSince = hold != null && hold.doubtMs != 0 && Sources.heardMs(rows, row) > hold.doubtMs + AGREED_MS;
+        Truth unmarked = isHeardSince ? Truth.NO : Truth.DOUBTFUL;
+        Truth truth = !Sources.haveParted(rows, row) ? unmarked : bearing.isInside() ? Truth.YES : Truth.AT_THE_EDGE;
         holds.follow(contact, rule, null, truth, contact.pose.timeMs, rule.afterMs(0));
     }
 
