@@ -202,9 +202,11 @@ final class ReleasedDataTest {
     private static void findTheAlerts(ClusterFolder folder, HarborClient officer) throws IOException {
         Path file = folder.path().resolve("alerts.json");
         if (Files.exists(file)) {
+            // The sensors are long dead, and each may get an alert by now. Those have no identity.
             assertThat(lastingPartsOf(officer.get("/v1/alerts")))
+                    .containsOnlyOnceElementsOf(lastingPartsOf(Files.readAllBytes(file)))
+                    .filteredOn(alert -> alert.has("identity"))
                     .hasSize(3)
-                    .containsExactlyInAnyOrderElementsOf(lastingPartsOf(Files.readAllBytes(file)))
                     .anyMatch(alert -> alert.has("acknowledged"));
         }
     }

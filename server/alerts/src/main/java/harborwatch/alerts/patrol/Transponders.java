@@ -79,7 +79,8 @@ final class Transponders {
     void spoof(Contact contact, Rule rule, Bearing bearing, TrackRows rows, int row) {
         Hold hold = contact.hold(rule.key(), 0);
         // The mark can lapse until the tracker is sure again, so the fixes must agree for longer than that takes.
-        boolean isHeardSince = hold != null && hold.doubtMs != 0 && Sources.heardMs(rows, row) > hold.doubtMs + AGREED_MS;
+        boolean isHeardSince =
+                hold != null && hold.doubtMs != 0 && Sources.heardMs(rows, row) > hold.doubtMs + AGREED_MS;
         Truth unmarked = isHeardSince ? Truth.NO : Truth.DOUBTFUL;
         Truth truth = !Sources.haveParted(rows, row) ? unmarked : bearing.isInside() ? Truth.YES : Truth.AT_THE_EDGE;
         holds.follow(contact, rule, null, truth, contact.pose.timeMs, rule.afterMs(0));
