@@ -99,8 +99,15 @@ final class CallsTest {
 
     @Test
     void aCancellationThatEitherOfTwoShipsMayHaveSentEndsNoAlarm() throws Exception {
-        sail(39);
-        sail(41);
+        // A lone fix may be a wild one, whose track leaves the screen once the other ship is heard again.
+        eventually(() -> {
+            report(39, "");
+            report(41, "");
+            return get("/v1/tracks?bbox=%d,38,%d.9,42".formatted(ships, ships))
+                            .required("features")
+                            .size()
+                    == 2;
+        });
         report(41, ",'emergency':'distress','signal_age_ms':5000");
         eventually(() -> listed("emergencies").size() == 1);
 

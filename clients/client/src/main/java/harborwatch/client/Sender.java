@@ -187,11 +187,18 @@ public final class Sender implements AutoCloseable {
                     parts = lane.takeRequest(clock.millis())) {
                 ship(
                         new Shipment(
-                                parts, Deadline.of(parts, strainedAt, clock.millis(), routes.timeAt(monotonicMs()))),
+                                parts,
+                                Deadline.of(parts, strainedAt, clock.millis(), routes.timeAt(monotonicMs())),
+                                () -> noteOverload(lane)),
                         lane,
                         nodes.choose(routes.addresses().get(worker)));
             }
         });
+    }
+
+    private void noteOverload(Lane lane) {
+        lane.onOverload(clock.millis());
+        overloadAt = clock.millis();
     }
 
     private void ship(Shipment shipment, Lane lane, URI direct) {
@@ -228,10 +235,6 @@ public final class Sender implements AutoCloseable {
                 .thenAccept(again -> {
                     if (shipment.saved() > 0) {
                         lane.onSaved(shipment.saved(), clock.millis());
-                    }
-                    if (shipment.metOverload()) {
-                        lane.onOverload(clock.millis());
-                        overloadAt = clock.millis();
                     }
                     again.forEach(this::resend);
                 });

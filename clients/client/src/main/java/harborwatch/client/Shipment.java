@@ -25,11 +25,12 @@ final class Shipment {
 
     private final List<Part> parts;
     private final Deadline deadline;
+    private final Runnable onOverload;
     private final int size;
-    private boolean metOverload;
     private int saved;
 
-    Shipment(List<Part> parts, Deadline deadline) {
+    Shipment(List<Part> parts, Deadline deadline, Runnable onOverload) {
+        this.onOverload = onOverload;
         this.deadline = deadline;
         this.parts = parts;
         size = parts.stream().mapToInt(part -> part.rows().size()).sum();
@@ -45,10 +46,6 @@ final class Shipment {
 
     int saved() {
         return saved;
-    }
-
-    boolean metOverload() {
-        return metOverload;
     }
 
     HttpRequest toRequest(HttpRequest.Builder request, Format format) {
@@ -143,6 +140,10 @@ final class Shipment {
     }
 
     private List<Part> settle(Verdict[] verdicts, String[] details, long now) {
+        // Before any caller has its receipt, or its next packet would get a calm cluster's deadline.
+        if (Arrays.asList(verdicts).contains(Verdict.OVERLOAD)) {
+            onOverload.run();
+        }
         var again = new ArrayList<Part>();
         int line = 0;
         for (Part part : parts) {
@@ -151,7 +152,6 @@ final class Shipment {
             for (int i = 0; i < part.rows().size(); i++, line++) {
                 int row = part.rows().getInt(i);
                 boolean inDoubt = part.failedAttempts() > 0 && packet.isInDoubt(row);
-                metOverload |= verdicts[line] == Verdict.OVERLOAD;
                 boolean mayYetBeSaved = inDoubt && packet.mayYetBeSaved(row, verdicts[line], deadline.time(), now);
                 if (verdicts[line] == Verdict.EXPIRED && deadline.isFarOff(now)) {
                     packet.wasMistimed = true;
