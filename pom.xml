@@ -38,6 +38,7 @@
   </modules>
 
   <properties>
+    <build.folder>target</build.folder>
     <test.heap>3g</test.heap>
     <junit.version>6.1.3</junit.version>
     <maven.compiler.release>25</maven.compiler.release>
@@ -140,6 +141,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

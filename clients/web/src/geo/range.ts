@@ -16,6 +16,14 @@ export function rangeAndBearing(from: LonLat, to: LonLat): { rangeM: number; bea
   return { rangeM: EARTH_RADIUS_M * Math.atan2(Math.hypot(east, north), up), bearingDeg: bearingOf(east, north) };
 }
 
+/** Along a great circle. The longitude may pass 180°, so that a line to it is drawn the short way. */
+export function placeFrom([lon, lat]: LonLat, bearingDeg: number, rangeM: number): LonLat {
+  const [arc, from, bearing] = [rangeM / EARTH_RADIUS_M, lat * RADIANS, bearingDeg * RADIANS];
+  const sinTo = Math.sin(from) * Math.cos(arc) + Math.cos(from) * Math.sin(arc) * Math.cos(bearing);
+  const turn = Math.atan2(Math.sin(bearing) * Math.sin(arc) * Math.cos(from), Math.cos(arc) - Math.sin(from) * sinTo);
+  return [lon + turn / RADIANS, Math.asin(sinTo) / RADIANS];
+}
+
 export interface Course {
   timeMs: number;
   lon: number;

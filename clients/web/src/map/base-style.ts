@@ -2,10 +2,22 @@
 import type { FeatureCollection } from 'geojson';
 import type { ExpressionSpecification, LayerSpecification, StyleSpecification } from 'maplibre-gl';
 import type { MapSetting } from '../server/shapes';
+import { clueLayers } from './clue-shapes';
 import { PALETTES, type PaletteName } from './palette';
 
 /** The GeoJSON sources, whose data is set apart from the style. */
-export const SOURCES = ['world', 'own', 'stale', 'overloaded', 'cells', 'zones', 'sectors', 'sketch'] as const;
+export const SOURCES = [
+  'world',
+  'own',
+  'stale',
+  'overloaded',
+  'cells',
+  'zones',
+  'sectors',
+  'sketch',
+  'bearings',
+  'last-known',
+] as const;
 export type SourceName = (typeof SOURCES)[number];
 
 export const NO_FEATURES: FeatureCollection = { type: 'FeatureCollection', features: [] };
@@ -123,6 +135,7 @@ function baseLayers(paletteName: PaletteName, tiled: boolean): LayerSpecificatio
       paint: { 'text-color': colours.place, 'text-halo-color': colours.land, 'text-halo-width': 1 },
     },
     ...zoneLayers(paletteName),
+    ...clueLayers(paletteName),
     {
       id: 'cells',
       type: 'fill',

@@ -2,6 +2,7 @@
 import { computed, effect, untracked } from '@preact/signals';
 import type { Bbox, LonLat } from '../geo/mercator';
 import type { Overloaded } from '../picture/frames';
+import { bearings, lastKnown, onBearings } from '../state/clues';
 import { engine } from '../state/engine';
 import { cells, mapSetting, record } from '../state/remote';
 import { measurement } from '../state/ruler';
@@ -10,6 +11,7 @@ import * as store from '../state/store';
 import { zones } from '../state/zones';
 import { needsWorld } from './base-style';
 import { Chart } from './chart';
+import { bearingShapes, lastKnownShapes } from './clue-shapes';
 import { PALETTES } from './palette';
 import { cellShapes, overloadedShapes, staleShapes } from './shapes';
 import { Traffic } from './traffic';
@@ -71,6 +73,9 @@ function showBase(chart: Chart, follow: Follow): void {
   follow(() => chart.setData('zones', zoneShapes(zones.value)));
   follow(() => chart.setData('sectors', sectorShapes(sectors.value)));
   follow(() => chart.setData('sketch', sketchShapes(store.sketch.value ?? [])));
+  const nowMs = () => store.status.peek().nowMs || Date.now();
+  follow(() => chart.setData('bearings', bearingShapes(bearings.value, onBearings.value, nowMs())));
+  follow(() => chart.setData('last-known', lastKnownShapes(lastKnown.value, nowMs())));
   // As text, so that the base map is drawn again only when the areas differ.
   const stale = computed(() => JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.staleAreas));
   follow(() => chart.setData('stale', staleShapes(JSON.parse(stale.value) as LonLat[][])));

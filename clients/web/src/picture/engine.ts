@@ -1,3 +1,5 @@
+import { liesOn, type Bearing } from '../geo/bearings';
+import { placeAt } from '../geo/range';
 import { lonNear, worldPx, type Bbox, type LonLat } from '../geo/mercator';
 import { exportTracks, type ExportFormat } from '../playback/export';
 import { fetchExcerpt, fetchRecording, type Period, type Summary } from '../playback/history';
@@ -149,6 +151,13 @@ export class Engine {
   describe(ids: string[]): Track[] {
     const wanted = new Set(ids);
     return this.shownTracks().filter(({ id }) => wanted.has(id));
+  }
+
+  /** Where those on the screen are that lay on any of some bearings. */
+  onBearings(bearings: Bearing[]): LonLat[] {
+    return this.shownTracks()
+      .filter((track) => bearings.some((each) => liesOn(each, placeAt(track, each.time))))
+      .map((track) => placeAt(track, this.sceneTimeMs));
   }
 
   /** The box around all tracks in view. */

@@ -1,14 +1,13 @@
 package harborwatch.alerts;
 
+import harborwatch.model.Aside;
 import harborwatch.model.Condition;
 import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
-import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
-import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Signal;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ import java.util.Map;
  * @param speedMps NaN unless its report has a velocity, as a transponder's has
  */
 record Heard(Signal signal, long track, boolean statesAge, float speedMps) {
-    private static final float ASSUMED_ERROR_M = 100;
 
     /** The signals among the observations that a record applies, whatever became of their positions. */
     static List<Heard> in(Turn turn) {
@@ -37,7 +35,7 @@ record Heard(Signal signal, long track, boolean statesAge, float speedMps) {
                 successors = successors == null ? successorsIn(turn) : successors;
                 long track = lastOf(turn.observations().track(row), successors);
                 all.add(new Heard(
-                        signalOf(rows, row, condition, turn.nowMs()),
+                        Signal.of(rows, row, condition, turn.nowMs()),
                         track,
                         rows.hasSignalAge(row),
                         rows.speedMps[row]));
@@ -48,21 +46,9 @@ record Heard(Signal signal, long track, boolean statesAge, float speedMps) {
 
     private static boolean isSignal(TrackedObservations applied, int row, char condition) {
         return (Condition.emergency(condition) != Emergency.NONE || Condition.cancels(condition))
+                && !Aside.is(applied.rows(), row)
                 && applied.track(row) != TrackedObservations.NO_TRACK
                 && !applied.rows().sensor[row].startsWith(Correction.SENSOR_PREFIX);
-    }
-
-    private static Signal signalOf(Observations rows, int row, char condition, long nowMs) {
-        long ageMs = rows.time[row] - rows.signalTime(row);
-        return new Signal(
-                Condition.cancels(condition) ? Signal.Type.CANCELLATION : Signal.Type.CALL,
-                Condition.emergency(condition),
-                rows.sensor[row],
-                Identity.text(rows.identity[row], rows.identityText[row]),
-                rows.signalTime(row),
-                nowMs - ageMs,
-                new Place(rows.latE7[row], rows.lonE7[row], rows.errM[row] > 0 ? rows.errM[row] : ASSUMED_ERROR_M),
-                null);
     }
 
     /** By each id that the step has ended, the one that goes on for it, or 0. */

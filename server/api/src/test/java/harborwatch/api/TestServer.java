@@ -77,6 +77,7 @@ final class TestServer implements AutoCloseable {
                         ids -> savedAmong.apply(ids),
                         () -> 1,
                         new SensorLedger(limits.sensors(), InstantSource.system()),
+                        IngestEndpoints.Bearings.NONE,
                         limits,
                         metrics),
                 routes -> List.of(more).forEach(group -> group.addTo(routes)),

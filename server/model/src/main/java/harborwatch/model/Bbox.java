@@ -39,6 +39,18 @@ public record Bbox(int westE7, int southE7, int eastE7, int northE7) {
                 Degrees.fromE7(northE7));
     }
 
+    /** By so many degrees on each side. */
+    public Bbox widenedBy(double degrees) {
+        double west = Degrees.fromE7(westE7) - degrees;
+        double east = Degrees.fromE7(eastE7) + degrees;
+        boolean isRing = east - west + (crossesAntimeridian() ? 360 : 0) >= 360;
+        return ofDegrees(
+                isRing ? -180 : Math.IEEEremainder(west, 360),
+                Math.max(-90, Degrees.fromE7(southE7) - degrees),
+                isRing ? 180 : Math.IEEEremainder(east, 360),
+                Math.min(90, Degrees.fromE7(northE7) + degrees));
+    }
+
     public boolean crossesAntimeridian() {
         return westE7 > eastE7;
     }

@@ -29,8 +29,8 @@ enum ObservationField {
     TO_PORT_M,
     TO_STARBOARD_M,
     SIGNAL_AGE_MS,
-    /** Known only so that it can be refused. */
-    BEARING_DEG;
+    BEARING_DEG,
+    ERR_DEG;
 
     static final ObservationField[] ALL = values();
 

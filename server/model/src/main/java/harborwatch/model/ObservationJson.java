@@ -54,22 +54,29 @@ public final class ObservationJson {
     private static void writeFields(JsonGenerator out, Observations batch, int row) {
         out.writeName(ObservationField.SENSOR.key).writeString(batch.sensor[row]);
         out.writeName(ObservationField.SEQ.key).writeNumber(batch.seq[row]);
-        out.writeName(ObservationField.TIME.key).writeNumber(batch.time[row]);
+        out.writeName(ObservationField.TIME.key).writeNumber(Aside.measuredMs(batch, row));
         out.writeName(ObservationField.LAT.key).writeNumber(Degrees.fromE7(batch.latE7[row]));
         out.writeName(ObservationField.LON.key).writeNumber(Degrees.fromE7(batch.lonE7[row]));
         writeIfPresent(out, ObservationField.ERR_M, batch.errM[row]);
-        writeIfPresent(out, ObservationField.ERR_MINOR_M, batch.errMinorM[row]);
-        writeIfPresent(out, ObservationField.ERR_AXIS_DEG, batch.errAxisDeg[row]);
+        if (Aside.isBearing(batch, row)) {
+            writeIfPresent(out, ObservationField.BEARING_DEG, Aside.bearingDeg(batch, row));
+            writeIfPresent(out, ObservationField.ERR_DEG, Aside.errDeg(batch, row));
+        } else {
+            writeIfPresent(out, ObservationField.ERR_MINOR_M, batch.errMinorM[row]);
+            writeIfPresent(out, ObservationField.ERR_AXIS_DEG, batch.errAxisDeg[row]);
+        }
         writeIfPresent(out, ObservationField.ALT_M, batch.altM[row]);
         writeIfPresent(out, ObservationField.ERR_ALT_M, batch.errAltM[row]);
         writeIfPresent(out, ObservationField.SPEED_MPS, batch.speedMps[row]);
         writeIfPresent(out, ObservationField.COURSE_DEG, batch.courseDeg[row]);
-        if (batch.scan[row] != Observations.NO_SCAN) {
+        if (Aside.isLate(batch, row)) {
+            out.writeNumberProperty("received", batch.time[row]);
+        } else if (batch.scan[row] != Observations.NO_SCAN) {
             out.writeName(ObservationField.SCAN.key).writeNumber(batch.scan[row]);
         }
-        if (batch.kind[row] != Kind.UNKNOWN.code()) {
+        if (Aside.kindOf(batch, row) != Kind.UNKNOWN) {
             out.writeName(ObservationField.KIND.key)
-                    .writeString(Kind.of(batch.kind[row]).label());
+                    .writeString(Aside.kindOf(batch, row).label());
         }
         String identity = Identity.text(batch.identity[row], batch.identityText[row]);
         if (identity != null) {

@@ -76,6 +76,8 @@ public final class ObservationReader {
 
     private void readObject(JsonLine in, Observations into, int row) {
         int present = 0;
+        float bearingDeg = Float.NaN;
+        float errDeg = Float.NaN;
         for (ObservationField field = in.next(); field != null; field = in.next()) {
             switch (field) {
                 case SENSOR -> into.sensor[row] = sensor(in.text(), into, row);
@@ -101,15 +103,17 @@ public final class ObservationReader {
                 case TO_BOW_M, TO_STERN_M, TO_PORT_M, TO_STARBOARD_M ->
                     into.outline[row] = withDistance(into.outline[row], field, in.number());
                 case SIGNAL_AGE_MS -> into.signalAgeMs[row] = signalAgeMs(in);
-                case BEARING_DEG ->
-                    throw new FormatException("bearing_deg makes this a bearing from lat and lon, and only"
-                            + " positions are understood; send the object's own lat and lon without it");
+                case BEARING_DEG -> bearingDeg = (float) in.number();
+                case ERR_DEG -> errDeg = (float) in.number();
             }
             present |= 1 << field.ordinal();
         }
         if ((present & REQUIRED) != REQUIRED) {
             throw new FormatException(
                     ObservationField.ALL[Integer.numberOfTrailingZeros(~present)].label + " is missing");
+        }
+        if (!Float.isNaN(bearingDeg)) {
+            Aside.setBearing(into, row, bearingDeg, errDeg);
         }
         rules.enforceNext(into, row);
     }

@@ -20,6 +20,8 @@ public final class ObservationRules {
     private static final Range ERR = new Range("err_m", 0, 1_000_000);
     private static final Range ERR_MINOR = new Range("err_minor_m", 0, 1_000_000);
     private static final Range ERR_AXIS = new Range("err_axis_deg", -360, 360);
+    private static final Range BEARING = new Range("bearing_deg", -360, 360);
+    private static final Range ERR_DEG = new Range("err_deg", 0, 90);
     private static final Range ALT = new Range("alt_m", -12_000, 1_000_000);
     private static final Range ERR_ALT = new Range("err_alt_m", 0, 1_000_000);
     private static final Range SPEED = new Range("speed_mps", 0, 10_000);
@@ -92,8 +94,11 @@ public final class ObservationRules {
         LAT.check(Degrees.fromE7(batch.latE7[row]));
         LON.check(Degrees.fromE7(batch.lonE7[row]));
         ERR.check(batch.errM[row]);
-        ERR_MINOR.check(batch.errMinorM[row]);
-        ERR_AXIS.check(batch.errAxisDeg[row]);
+        if (Aside.isBearing(batch, row)) {
+            checkBearing(batch, row);
+        } else {
+            enforceEllipse(batch, row);
+        }
         ALT.check(batch.altM[row]);
         ERR_ALT.check(batch.errAltM[row]);
         SPEED.check(batch.speedMps[row]);
@@ -104,7 +109,7 @@ public final class ObservationRules {
         if (batch.hasSignalAge(row)) {
             SIGNAL_AGE.check((long) batch.signalAgeMs[row]);
         }
-        if (batch.kind[row] < 0 || batch.kind[row] >= KINDS) {
+        if (batch.kind[row] < 0 || (batch.kind[row] & ~Aside.BEARING) >= KINDS) {
             throw new FormatException("kind code " + batch.kind[row] + " is not known");
         }
         if (!Condition.isValid(batch.condition[row])) {
@@ -114,6 +119,23 @@ public final class ObservationRules {
             throw new FormatException("outline code " + batch.outline[row] + " is not known");
         }
         enforceIdentity(batch, row, batch.identityText[row]);
+    }
+
+    private static void checkBearing(Observations batch, int row) {
+        if (Float.isNaN(Aside.bearingDeg(batch, row))) {
+            throw new FormatException("bearing_deg is missing");
+        }
+        BEARING.check(Aside.bearingDeg(batch, row));
+        ERR_DEG.check(Aside.errDeg(batch, row));
+        if (Condition.emergency(batch.condition[row]) != Emergency.NONE || Condition.cancels(batch.condition[row])) {
+            throw new FormatException(
+                    "a bearing does not place a call; send the call to /v1/calls, and the bearing without it");
+        }
+    }
+
+    private static void enforceEllipse(Observations batch, int row) {
+        ERR_MINOR.check(batch.errMinorM[row]);
+        ERR_AXIS.check(batch.errAxisDeg[row]);
         if (Float.isNaN(batch.errM[row] + batch.errMinorM[row] + batch.errAxisDeg[row])) {
             batch.errMinorM[row] = Float.NaN;
             batch.errAxisDeg[row] = Float.NaN;

@@ -93,8 +93,10 @@ class ObservationLinesTest {
             "time":NaN | time must be a number, not NaN
             "seq":Infinity | seq must be a whole number
             "lat":1.2.3 | not valid JSON
-            "bearing_deg":71.5,"err_deg":2 | bearing_deg makes this a bearing
-            "bearing_deg":"71","note":1 | bearing_deg makes this a bearing
+            "bearing_deg":71.5,"err_deg":91 | err_deg 91 is outside 0..90
+            "bearing_deg":361 | bearing_deg 361 is outside
+            "bearing_deg":71.5,"emergency":"sart" | a bearing does not place a call
+            "bearing_deg":"71","note":1 | bearing_deg must be a number
             "scan":-1 | scan -1 is outside
             "x":1}{"y":2 | more follows the object
             """)

@@ -26,10 +26,14 @@ import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
 import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.ingest.IngestRehearsal;
+import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.picture.CorrectionEndpoint;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.picture.SearchEndpoint;
+import harborwatch.api.sensors.LastKnown;
+import harborwatch.api.sensors.LastKnownEndpoint;
+import harborwatch.api.sensors.RecentBearings;
 import harborwatch.api.sensors.SensorEndpoints;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.api.standards.CotEndpoints;
@@ -56,6 +60,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,11 +102,15 @@ final class HttpFront implements AutoCloseable {
         this.foundingToken = foundingToken;
         tokens = new Tokens(foundingToken, contact, clock);
         var ledger = new SensorLedger(limits.sensors(), clock);
+        Supplier<List<Integer>> nodeIds =
+                () -> List.copyOf(cluster.topology().members().keySet());
+        var bearings = new RecentBearings(cluster.peers(), nodeIds, data.rules()::areAllowed, clock);
+        var lastKnown = new LastKnown(cluster.controller(), clock);
         sensors = new SensorEndpoints(
                 ledger,
                 cluster.peers(),
                 cluster.controller(),
-                () -> List.copyOf(cluster.topology().members().keySet()),
+                nodeIds,
                 data.shards()::sensorEstimates,
                 data.router().alerts(),
                 metrics);
@@ -116,8 +125,18 @@ final class HttpFront implements AutoCloseable {
                         data.router()::savedAmong,
                         data.router()::areasWorthNaming,
                         ledger,
+                        bearings,
                         limits,
                         metrics),
+                bearings,
+                new LatePositionEndpoint(
+                        batch -> data.router().submit(Submit.UNKNOWN_SENDER, batch),
+                        lastKnown,
+                        desk,
+                        ledger::isMuted,
+                        data.rules()::areAllowed,
+                        clock),
+                new LastKnownEndpoint(lastKnown, data.picture()::tracksWithUnconfirmed, data.names()),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(

@@ -64,6 +64,7 @@ public final class Tracker implements Tracking {
     private final Vigilance vigilance = new Vigilance(tracks, sensors, clock);
     private final Changes changes;
     private final OwnFleet fleet;
+    private final Asides asides;
     private final Edges edges;
     private final Lifecycle lifecycle;
     private final Rivalry rivalry;
@@ -100,6 +101,7 @@ public final class Tracker implements Tracking {
         room = new Room(tracks, headroom);
         changes = new Changes(tracks, queue, newTrackIds);
         fleet = new OwnFleet(tracks, changes);
+        asides = new Asides(tracks, queue, changes);
         budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, queue, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, vigilance, doubleOdds, clock);
@@ -176,7 +178,7 @@ public final class Tracker implements Tracking {
     @Override
     public void observe(Observations batch, long nowMs) {
         enter(nowMs);
-        queue.add(batch);
+        queue.add(asides.takeFrom(batch));
     }
 
     @Override
@@ -194,6 +196,7 @@ public final class Tracker implements Tracking {
     @Override
     public void releaseCells(CellSet cells, int neighbour, long nowMs) {
         enter(nowMs);
+        asides.endEarlier();
         queue.drain(this::take);
         edges.releaseCells(cells, neighbour);
     }
@@ -211,6 +214,7 @@ public final class Tracker implements Tracking {
     @Override
     public Step finishStep(long nowMs) {
         enter(nowMs);
+        asides.endEarlier();
         tracks.readOwed();
         fleet.publishMarks();
         tracks.index.followSilentTracks();
@@ -223,6 +227,7 @@ public final class Tracker implements Tracking {
         lifecycle.showProven(budget);
         tracks.index.followGrownTrails();
         room.review();
+        asides.list();
         changes.seal();
         return new Step(
                 changes.rows,

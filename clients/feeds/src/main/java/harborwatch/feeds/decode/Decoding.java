@@ -1,5 +1,6 @@
 package harborwatch.feeds.decode;
 
+import harborwatch.model.Aside;
 import harborwatch.model.Degrees;
 import harborwatch.model.FormatException;
 import harborwatch.model.Hull;
@@ -221,7 +222,7 @@ public final class Decoding {
             skip(INVALID, () -> place.get() + " (" + e.getMessage() + ")");
             return false;
         }
-        if (isSighting) {
+        if (isSighting && !Aside.is(batch, row)) {
             calls.onPosition(batch, row);
         }
         if (batch.size() >= BATCH_ROWS) {

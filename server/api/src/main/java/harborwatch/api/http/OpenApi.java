@@ -18,7 +18,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  * taken from its route. A test fails for a route with no description, and for a description with no route.
  */
 final class OpenApi {
-    private static final List<String> PARTS = List.of("core", "picture", "alerts", "zones", "cluster", "standards");
+    private static final List<String> PARTS =
+            List.of("core", "picture", "alerts", "zones", "sensors", "cluster", "standards");
 
     record Route(HttpMethod method, String path, Access access) {}
 

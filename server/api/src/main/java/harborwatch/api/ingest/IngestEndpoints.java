@@ -13,6 +13,7 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.sensors.SensorLedger;
+import harborwatch.model.Aside;
 import harborwatch.model.AwakeTime;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -79,6 +80,7 @@ public final class IngestEndpoints implements Endpoints {
     private final Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong;
     private final IntSupplier areasWorthNaming;
     private final SensorLedger sensors;
+    private final Bearings bearings;
     private final MemoryBudget budget;
     /**
      * For bodies that wait to hear of their repeats. Each collection copies them, and a long one sets off elections. A body that does
@@ -102,12 +104,31 @@ public final class IngestEndpoints implements Endpoints {
                 int sender, Observations batch, long waitedMs, boolean isResent, long deadline);
     }
 
+    /** What shows bearings to screens. */
+    public interface Bearings {
+        Bearings NONE = new Bearings() {
+            @Override
+            public boolean areAllowed() {
+                return false;
+            }
+
+            @Override
+            public void onSaved(Observations bearings) {}
+        };
+
+        /** Whether all nodes can read them. */
+        boolean areAllowed();
+
+        void onSaved(Observations bearings);
+    }
+
     /** {@code savedAmong} is {@link harborwatch.stream.gateway.Router#savedAmong}. */
     public IngestEndpoints(
             Workers workers,
             Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong,
             IntSupplier areasWorthNaming,
             SensorLedger sensors,
+            Bearings bearings,
             Limits limits,
             PrometheusRegistry registry) {
         this.workers = workers;
@@ -115,6 +136,7 @@ public final class IngestEndpoints implements Endpoints {
         this.areasWorthNaming = areasWorthNaming;
         windows = new Windows(limits.firstWindowBytes(), AwakeTime.ofProcess()::nowMs);
         this.sensors = sensors;
+        this.bearings = bearings;
         budget = new MemoryBudget(limits.inFlightBytes(), limits.connections() / 2);
         skimmed = new MemoryBudget(limits.inFlightBytes(), limits.connections());
         metrics = new IngestMetrics(registry, budget);
@@ -421,6 +443,9 @@ public final class IngestEndpoints implements Endpoints {
                 .refusals()
                 .forEach(refusal ->
                         sensors.onRefused(refusal.sensor(), refusal.lines(), refusal.reason(), refusal.detail()));
+        if (Aside.isAnyIn(submission.batch())) {
+            bearings.onSaved(submission.savedBearings());
+        }
         return new Verdicts(submission.saved(), submission.refusals(), outcome.thinningByShard());
     }
 
@@ -442,6 +467,9 @@ public final class IngestEndpoints implements Endpoints {
             }
         }
         submission.dropRefused();
+        if (Aside.isAnyIn(submission.batch()) && !bearings.areAllowed()) {
+            submission.refuseBearings("bearing_deg is taken only once the upgrade is finalized");
+        }
     }
 
     private static boolean areShedTogether(Outcome.Refusal one, Outcome.Refusal next) {

@@ -10,6 +10,7 @@ import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Limits;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Registry.Expected;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.ObservationJson;
@@ -80,6 +81,7 @@ public final class IngestRehearsal {
                 _ -> CompletableFuture.completedFuture(new ObservationIds()),
                 () -> 1,
                 new SensorLedger(limits.sensors(), InstantSource.system()),
+                IngestEndpoints.Bearings.NONE,
                 limits,
                 metrics);
         var alone = new Alone();

@@ -1,5 +1,6 @@
 package harborwatch.api.ingest;
 
+import harborwatch.model.Aside;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -79,5 +80,20 @@ final class Submission {
     private boolean followsOn(int row) {
         return lineOfRow.getInt(row) == lineOfRow.getInt(row - 1) + 1
                 && batch.sensor[row].equals(batch.sensor[row - 1]);
+    }
+
+    void refuseBearings(String detail) {
+        bearings().forEach(row -> refuse(row, row + 1, Verdict.INVALID, detail));
+        dropRefused();
+    }
+
+    Observations savedBearings() {
+        var saved = new Observations();
+        bearings().filter(row -> !refusedRows.get(row)).forEach(row -> saved.add(batch, row));
+        return saved;
+    }
+
+    private IntStream bearings() {
+        return IntStream.range(0, batch.size()).filter(row -> Aside.isBearing(batch, row));
     }
 }

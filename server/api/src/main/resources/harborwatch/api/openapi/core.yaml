@@ -373,6 +373,8 @@ components:
           enum: [under_way, at_anchor, not_under_command, restricted_manoeuvrability, constrained_by_draught, moored, aground, fishing, sailing, towing, pushing, beacon_test, distress_cancelled]
         emergency: {type: string, enum: [sart, man_overboard, epirb, squawk_7500, squawk_7600, squawk_7700, distress]}
         signal_age_ms: {type: integer, minimum: 0, maximum: 3600000, description: 'How long before `time` the call in `emergency`, or its cancellation, was made.'}
+        bearing_deg: {type: number, minimum: -360, maximum: 360, description: 'Makes the report a true bearing, taken from `lat` and `lon`.'}
+        err_deg: {type: number, minimum: 0, maximum: 90, description: One standard deviation of that bearing.}
         to_bow_m: {type: number, minimum: 0, maximum: 1022, description: 'From the reported position to the bow, as in AIS. Kept in whole metres, up to 511. Zero means that the place of the antenna is unknown.'}
         to_stern_m: {type: number, minimum: 0, maximum: 1022, description: 'Kept up to 511.'}
         to_port_m: {type: number, minimum: 0, maximum: 1022, description: 'Kept up to 63.'}

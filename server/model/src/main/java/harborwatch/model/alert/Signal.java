@@ -1,7 +1,9 @@
 package harborwatch.model.alert;
 
+import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.Observations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ public record Signal(
         long latestMs,
         @Nullable Place place,
         @Nullable String text) {
+    private static final float ASSUMED_ERROR_M = 100;
+
     /** The ordinals are stored. */
     public enum Type {
         CALL,
@@ -35,6 +39,20 @@ public record Signal(
             throw new IllegalArgumentException(
                     "a signal needs an identity or a place, and an emergency only if it is a call: " + type);
         }
+    }
+
+    /** That of a report which reached the cluster by {@code nowMs}. */
+    public static Signal of(Observations rows, int row, char condition, long nowMs) {
+        long ageMs = rows.time[row] - rows.signalTime(row);
+        return new Signal(
+                Condition.cancels(condition) ? Type.CANCELLATION : Type.CALL,
+                Condition.emergency(condition),
+                rows.sensor[row],
+                Identity.text(rows.identity[row], rows.identityText[row]),
+                rows.signalTime(row),
+                nowMs - ageMs,
+                new Place(rows.latE7[row], rows.lonE7[row], rows.errM[row] > 0 ? rows.errM[row] : ASSUMED_ERROR_M),
+                null);
     }
 
     public boolean tellsOfTrouble() {

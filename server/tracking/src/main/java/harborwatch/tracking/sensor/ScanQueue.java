@@ -60,6 +60,13 @@ public final class ScanQueue {
         }
     }
 
+    /** After {@link #drain}, adds a report that belongs to no scan. Returns its row. */
+    public int addDrained(Observations batch, int row) {
+        hops.add(0);
+        drained++;
+        return observations.add(batch, row);
+    }
+
     /** How many times a report has been forwarded. */
     public int hops(Report report) {
         return hops.getInt(report.row);

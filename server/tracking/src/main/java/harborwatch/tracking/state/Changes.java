@@ -124,6 +124,12 @@ public final class Changes {
         }
     }
 
+    /** Lists a row of the step's observations on a track, which learns nothing from it. */
+    public void list(Track track, int observation) {
+        openRow(track);
+        applied.add((long) rowOf(track) << Integer.SIZE | observation);
+    }
+
     /** Has a track start anew, under a new id, as soon as it is found again. What it knows of the place still serves. */
     public void doubtId(Track track) {
         track.isIdInDoubt = true;

@@ -1,0 +1,131 @@
+package harborwatch.api.ingest;
+
+import com.google.common.collect.Lists;
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Grant;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.api.sensors.LastKnown;
+import harborwatch.model.Aside;
+import harborwatch.model.Condition;
+import harborwatch.model.DistressLane;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.AlertOutcome;
+import harborwatch.model.alert.Signal;
+import harborwatch.stream.gateway.AlertDesk;
+import harborwatch.stream.gateway.Outcome;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * {@code POST /v1/late-positions}, for satellite AIS and other relays that take minutes. These are stored, and say where a craft
+ * was last known to be. They move no track, so the limit on an observation's age stands.
+ */
+public record LatePositionEndpoint(
+        Function<Observations, CompletableFuture<Outcome>> store,
+        LastKnown lastKnown,
+        AlertDesk desk,
+        Predicate<String> isMuted,
+        BooleanSupplier isAllowed,
+        InstantSource clock)
+        implements Endpoints {
+    private static final int MOST_BYTES = 1 << 20;
+    private static final int POSTS_AT_ONCE = 4;
+    private static final int CALLS_AT_ONCE = 50;
+
+    @Override
+    public void addTo(Routes routes) {
+        var posts = new Permits(POSTS_AT_ONCE);
+        routes.post("/v1/late-positions", Access.WRITE, MOST_BYTES, request -> {
+            if (!isAllowed.getAsBoolean()) {
+                throw new ApiException(409, "late positions are taken only once the upgrade is finalized");
+            }
+            Runnable release = posts.acquire(request);
+            request.addEndHandler(_ -> release.run());
+            Replies.when(
+                    request,
+                    save(new JsonBody(Params.body(request)).read(), Routes.caller(request)),
+                    verdicts -> Replies.bytes(request, "application/json", verdicts.toReply()));
+        });
+    }
+
+    private CompletableFuture<Verdicts> save(Submission lines, Grant caller) {
+        long nowMs = clock.millis();
+        screen(lines, caller, nowMs);
+        Observations rows = lines.batch();
+        CompletableFuture<Void> heard = hearCalls(rows, caller, nowMs);
+        // Its time of arrival makes each attempt another report, which must not have the same id.
+        long firstSeq = ThreadLocalRandom.current().nextLong(1L << 52);
+        for (int row = 0; row < rows.size(); row++) {
+            Aside.setLate(rows, row, nowMs);
+            rows.seq[row] = firstSeq + row;
+        }
+        CompletableFuture<Outcome> stored =
+                rows.size() == 0 ? CompletableFuture.completedFuture(new Outcome(List.of())) : store.apply(rows);
+        return stored.thenComposeAsync(outcome -> {
+                    outcome.refusals()
+                            .forEach(each -> lines.refuse(
+                                    each.row(),
+                                    each.row() + 1,
+                                    each.verdict(),
+                                    Refusal.explain(each.verdict(), nowMs, each.logTime())));
+                    lines.dropRefused();
+                    return lastKnown.note(lines.batch());
+                })
+                .thenCombine(heard, (_, _) -> new Verdicts(lines.saved(), lines.refusals(), Map.of()));
+    }
+
+    private void screen(Submission lines, Grant caller, long nowMs) {
+        Observations rows = lines.batch();
+        for (int row = 0; row < rows.size(); row++) {
+            if (!caller.mayWriteAs(rows.sensor[row])) {
+                lines.refuse(row, row + 1, Verdict.FORBIDDEN, "this token may not write as " + rows.sensor[row]);
+            } else if (isMuted.test(rows.sensor[row])) {
+                lines.refuse(row, row + 1, Verdict.MUTED, "an admin has muted this sensor");
+            } else if (rows.identity[row] == Identity.NONE || Aside.isBearing(rows, row)) {
+                lines.refuse(row, row + 1, Verdict.INVALID, "a late position needs an identity, and is no bearing");
+            } else if (rows.time[row] > nowMs + Verdict.FUTURE_AFTER_MS) {
+                lines.refuse(row, row + 1, Verdict.FUTURE, Refusal.explain(Verdict.FUTURE, rows.time[row], nowMs));
+            } else if (rows.time[row] < nowMs - LastKnown.KEPT_MS && !DistressLane.isDistress(rows, row)) {
+                lines.refuse(row, row + 1, Verdict.LATE, "over a day old");
+            }
+        }
+        lines.dropRefused();
+    }
+
+    /** Distress is heard at any age. */
+    private CompletableFuture<Void> hearCalls(Observations rows, Grant caller, long nowMs) {
+        var calls = new ArrayList<AlertCommand>();
+        for (int row = 0; row < rows.size(); row++) {
+            char condition = Condition.withBeacon(rows.condition[row], rows.identity[row]);
+            if (Condition.emergency(condition) != Emergency.NONE || Condition.cancels(condition)) {
+                calls.add(new AlertCommand.Hear(
+                        Signal.of(rows, row, condition, Math.min(nowMs, rows.time[row])), caller.id()));
+            }
+        }
+        CompletableFuture<Void> done = CompletableFuture.allOf();
+        for (List<AlertCommand> part : Lists.partition(calls, CALLS_AT_ONCE)) {
+            done = done.thenCompose(_ -> desk.submit(part)).thenAccept(outcomes -> {
+                if (outcomes.stream().anyMatch(outcome -> outcome.result() == AlertOutcome.Result.FULL)) {
+                    throw new ApiException(503, "this token has too many open alerts; send these again");
+                }
+            });
+        }
+        return done;
+    }
+}

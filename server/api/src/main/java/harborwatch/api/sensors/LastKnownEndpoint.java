@@ -1,0 +1,76 @@
+package harborwatch.api.sensors;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.api.standards.TrackSource;
+import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
+import harborwatch.model.Name;
+import harborwatch.model.Names;
+import harborwatch.model.TrackRows;
+import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** {@code GET /v1/last-known}: the late positions in a box, but for craft that have a fresher track in or near it. */
+public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names names) implements Endpoints {
+    private static final double NEAR_DEG = 0.5;
+
+    private record Shown(
+            String identity,
+            @Nullable String name,
+            long time,
+            double lat,
+            double lon,
+            @Nullable Float speedMps,
+            @Nullable Float courseDeg) {}
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/last-known", Access.READ, request -> {
+            Bbox box = Params.bbox(request);
+            Replies.after(request, Replies.IN_TURN, () -> lastKnown.in(box), known -> {
+                if (known.isEmpty()) {
+                    reply(request, known);
+                } else {
+                    Replies.when(
+                            request,
+                            tracks.tracks(box.widenedBy(NEAR_DEG), true)
+                                    .thenAcceptAsync(live -> dropTracked(known, live.rows()), Replies.SPARE_TIME),
+                            _ -> reply(request, known));
+                }
+            });
+        });
+    }
+
+    private static void dropTracked(Map<String, LastKnown.Position> known, TrackRows rows) {
+        for (int row = 0; row < rows.size(); row++) {
+            String identity = Identity.text(rows.identity(row), rows.identityText(row));
+            long timeMs = rows.time(row);
+            if (identity != null) {
+                known.computeIfPresent(identity, (_, position) -> position.time() > timeMs ? position : null);
+            }
+        }
+    }
+
+    private void reply(RoutingContext request, Map<String, LastKnown.Position> known) {
+        var shown = new ArrayList<Shown>();
+        known.forEach((identity, at) -> {
+            Name name = names.find(Identity.keyOf(identity));
+            shown.add(new Shown(
+                    identity,
+                    name == null ? null : name.name(),
+                    at.time(),
+                    Degrees.fromE7(at.latE7()),
+                    Degrees.fromE7(at.lonE7()),
+                    at.speedMps(),
+                    at.courseDeg()));
+        });
+        Replies.json(request, Map.of("positions", shown));
+    }
+}

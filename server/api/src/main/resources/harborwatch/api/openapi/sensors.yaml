@@ -1,0 +1,51 @@
+paths:
+  /v1/bearings:
+    get:
+      operationId: listBearings
+      summary: Each sensor's last 16 bearings of the last two minutes
+      responses:
+        '200':
+          description: The newest first.
+          content:
+            application/json:
+              schema: {type: object, properties: {bearings: {type: array, items: {$ref: '#/components/schemas/Observation'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/late-positions:
+    post:
+      operationId: sendLatePositions
+      summary: Stores positions that are up to a day old, and moves no track
+      requestBody:
+        required: true
+        description: Up to 1 MiB of lines, each with an identity.
+        content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/Observation'}}}
+      responses:
+        '200': {description: As for observations., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/last-known:
+    get:
+      operationId: listLastKnown
+      summary: The newest late position of each craft that has no fresher track nearby
+      parameters:
+        - {name: bbox, in: query, description: 'west,south,east,north', schema: {type: string}}
+      responses:
+        '200':
+          description: By identity.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  positions:
+                    type: array
+                    items:
+                      type: object
+                      required: [identity, time, lat, lon]
+                      properties:
+                        identity: {type: string}
+                        name: {type: string}
+                        time: {type: integer, format: int64}
+                        lat: {type: number}
+                        lon: {type: number}
+                        speed_mps: {type: number}
+                        course_deg: {type: number}
+        default: {$ref: '#/components/responses/Error'}
