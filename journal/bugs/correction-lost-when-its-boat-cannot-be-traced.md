@@ -13,4 +13,4 @@ It can be on the screen for a few scans until then. This was not run on real pro
 If a neighbour has turned too, no rule can be right. `neitherOfTwoBoatsIsHiddenIfBothHaveTurned` has two boats, each of which can have gone to either of two places, so two worlds give those reports.
 A guess would hide a real boat in one of them. Both are shown, and the supervisor can give the order again. The same goes for a boat that has changed its speed, which gives the reports of one that has gone and a newcomer.
 
-The boat is also shown again if over 12 ships could have met it, or if it has turned into another shard while a ship was near. A newcomer is then too likely an explanation, since another shard's ships are not known.
+Crowds and other shards came [later](correction-lost-in-a-crowd.md).

@@ -156,6 +156,7 @@ public final class Tracker implements Tracking {
         snapshotOutage = snapshot.outage();
         Long2ObjectMap<Patch> watched = sensors.radarPatches();
         edges.awaitGhosts();
+        tracks.losses.forgetUntil(stoppedMs);
         var codec = new RowCodec(tracks);
         clock.resume(stoppedMs, snapshot.outage());
         return row -> {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction.Action;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -17,19 +16,17 @@ class PowerCutTest {
     private static final int CUT_S = 50;
     private static final double APART_M = 300;
     /** Its track had 3.1 m/s for 4.6 when the nodes stopped. */
-    private static final int UNTRACEABLE_SEED = 26;
+    private static final int MISJUDGED_SEED = 26;
 
     @ParameterizedTest(name = "{0}, named: {1}")
     @CsvSource({"END,false", "END,true", "MERGE,false", "MERGE,true"})
     void aRemovedShipIsOffTheScreenSoonAfterBothShardsAreBack(Action action, boolean isNamed) {
-        assertThat(IntStream.range(0, 60).filter(seed -> isNamed || seed != UNTRACEABLE_SEED))
-                .allMatch(seed -> holds(seed, action, isNamed));
+        assertThat(IntStream.range(0, 60)).allMatch(seed -> holds(seed, action, isNamed));
     }
 
-    @KnownBug("correction-lost-in-a-crowd")
     @Test
     void soIsANamelessOneWhoseLastVelocityWasWrong() {
-        assertThat(holds(UNTRACEABLE_SEED, Action.END, false)).isTrue();
+        assertThat(holds(MISJUDGED_SEED, Action.END, false)).isTrue();
     }
 
     /** True if in the end only the other ship is on the screen. */

@@ -93,6 +93,15 @@ public final class Borders {
         return found.toIntArray();
     }
 
+    /** Those within a distance of where a track was last seen. */
+    int[] neighboursAround(Track track, double distanceM) {
+        forgetIfRevised();
+        found.clear();
+        box.around(track.latE7, track.lonE7, distanceM, distanceM);
+        addNeighbours(1, found);
+        return found.toIntArray();
+    }
+
     int ownerAt(Track track, long timeMs) {
         track.positionAt(timeMs, position);
         return territory.ownerAt(position.latE7, position.lonE7);

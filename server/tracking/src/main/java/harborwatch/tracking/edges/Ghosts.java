@@ -62,6 +62,7 @@ public final class Ghosts {
     private final RowCodec codec;
     private final Counterparts counterparts;
     private final Inquiries inquiries;
+    private final RollCalls rollCalls;
     private final SortedMap<Integer, Message> messages = new TreeMap<>();
     private final List<Track> announced = new ArrayList<>();
     private final Position place = new Position();
@@ -77,6 +78,7 @@ public final class Ghosts {
         final LongArrayList asked = new LongArrayList();
         final TrackRows rows = new TrackRows();
         final ByteWriter renewals = new ByteWriter();
+        final ByteWriter rollCalls = new ByteWriter(0);
         long radarsToldAwakeMs;
     }
 
@@ -91,6 +93,7 @@ public final class Ghosts {
         codec = new RowCodec(tracks);
         counterparts = new Counterparts(tracks);
         inquiries = new Inquiries(tracks);
+        rollCalls = new RollCalls(tracks);
     }
 
     /** Has the track's ghosts sent at the end of this step, and not only at its next review. */
@@ -106,6 +109,15 @@ public final class Ghosts {
         inquiries.consider(track);
         send(track, audienceOf(track), REVIEW_MS);
         return track.shownTo.length > 0;
+    }
+
+    /** Asks the shards around the place of a dormant track which of their ships can have met its boat, and returns them. */
+    public int[] callRoll(Track dormant, double withinM) {
+        int[] shards = borders.neighboursAround(dormant, withinM);
+        for (int shard : shards) {
+            RollCalls.ask(dormant, messageFor(shard).rollCalls);
+        }
+        return shards;
     }
 
     /** Call it after each review of one of our tracks, with the longest time to the next. */
@@ -164,7 +176,11 @@ public final class Ghosts {
             }
         }
         sensors.adoptRadars(in.getLastBlob());
-        var _ = messageFor(neighbour);
+        rollCalls.accept(
+                neighbour,
+                new ByteReader(in.getLastBlob()),
+                messageFor(neighbour).rollCalls,
+                track -> write(track, neighbour, HIDDEN_RENEWAL_MS));
     }
 
     /** By neighbour. */
@@ -186,6 +202,7 @@ public final class Ghosts {
         var taken = new TreeMap<Integer, byte[]>();
         messages.forEach((neighbour, message) -> {
             if (message.rows.size() + message.withdrawn.size() + message.redirections.size() + message.asked.size() > 0
+                    || message.rollCalls.size() > 0
                     // A neighbour can get a misaligned radar's plots of ships that are far from its edge.
                     || (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS && sensors.isAnyTurned())) {
                 taken.put(neighbour, seal(message));
@@ -352,10 +369,13 @@ public final class Ghosts {
         message.asked.forEach(out::putLong);
         message.rows.writeWhole(out);
         out.putBytes(message.renewals.view());
+        byte[] radars = {};
         if (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS) {
             message.radarsToldAwakeMs = clock.awakeMs();
-            out.putLastBlob(sensors.writeRadars());
+            radars = sensors.writeRadars();
         }
+        out.putBlob(radars).putLastBlob(message.rollCalls.toBytes());
+        message.rollCalls.clear();
         message.withdrawn.clear();
         message.redirections.clear();
         message.asked.clear();

@@ -15,7 +15,6 @@ import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ public final class Corrections {
         this.clock = clock;
         pair = new Pair(tracks);
         counterparts = new Counterparts(tracks);
-        muster = new Muster(tracks);
+        muster = new Muster(tracks, changes, edges);
         relics = new Relics(tracks, changes, clock);
     }
 
@@ -76,19 +75,12 @@ public final class Corrections {
             seekHeir(track, removal);
         } else if (removal.survivorId != 0 && !track.isOverdue(clock.awakeMs())) {
             watchSurvivor(track, removal);
-        } else if (!removal.rivals.isEmpty()) {
-            seekBoat(track, removal);
         }
-    }
-
-    private void seekBoat(Track track, Removal removal) {
-        Track heir = Dormancy.holds(track) ? muster.heirOf(track, removal.rivals) : null;
-        if (heir != null) {
-            track.wasGivenUp = false;
-            changes.mergeInto(heir, track, true);
-        }
-        if (!Dormancy.holds(track)) {
-            removal.rivals = List.of();
+        if (removal.roll != null
+                && tracks.holds(track)
+                && !track.isGhost()
+                && !(Dormancy.holds(track) && muster.seeks(track, removal.roll))) {
+            removal.roll = null;
         }
     }
 

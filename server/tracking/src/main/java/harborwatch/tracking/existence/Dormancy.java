@@ -24,9 +24,9 @@ public final class Dormancy {
     private static final double APART_M = 26;
 
     /** From a boat's last plot before an outage to its first after, less the outage. */
-    private static final long SOON_AFTER_MS = 15_000;
+    static final long SOON_AFTER_MS = 15_000;
 
-    private static final long NEW_MS = 90_000;
+    static final long NEW_MS = 90_000;
     /** Fewer plots do not tell an echo from a boat that happens to be passing its place. */
     static final int HITS_TO_RESUME = 7;
 
@@ -78,7 +78,7 @@ public final class Dormancy {
                         || (dormant.wasAloneInOutage && mayHaveTurned(track, dormant)));
     }
 
-    static boolean mayCarryOn(Track track, Track dormant) {
+    private static boolean mayCarryOn(Track track, Track dormant) {
         return (!track.wasEverLive || beganWhileDown(track, dormant))
                 && !track.hasIdentity()
                 && dormant.bars(track)
@@ -96,11 +96,17 @@ public final class Dormancy {
     }
 
     /** True for a boat that is there as an outage ends, where one at its speed can have got to by turning. */
-    static boolean mayHaveTurned(Track track, Track dormant) {
-        double slackMps = SAME_VELOCITY_MPS + VELOCITY_ERRORS * Math.hypot(track.errMps, dormant.errMps);
-        double runM = dormant.speedMps() * (track.timeMs - dormant.timeMs) * 1e-3;
-        return track.birthMs - dormant.timeMs < dormant.downtimeMs + SOON_AFTER_MS
-                && Math.abs(track.speedMps() - dormant.speedMps()) < slackMps
+    private static boolean mayHaveTurned(Track track, Track dormant) {
+        return track.birthMs - dormant.timeMs < dormant.downtimeMs + SOON_AFTER_MS && isWithinItsRun(track, dormant);
+    }
+
+    /** The two speeds must agree within their errors, and the higher may be the true one. */
+    static boolean isWithinItsRun(Track track, Track dormant) {
+        double slackMps = SAME_VELOCITY_MPS + Math.hypot(track.errMps, dormant.errMps);
+        double fasterMps = track.speedMps() - dormant.speedMps();
+        double speedMps = dormant.speedMps() + Math.max(fasterMps, 0);
+        double runM = speedMps * (track.timeMs - dormant.timeMs) * 1e-3;
+        return Math.abs(fasterMps) < slackMps
                 && Course.of(dormant).distanceTo(dormant.timeMs, track.latE7, track.lonE7) < runM + WIDEST_REACH_M;
     }
 

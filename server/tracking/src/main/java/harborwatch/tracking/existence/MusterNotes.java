@@ -2,45 +2,31 @@ package harborwatch.tracking.existence;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.tracking.existence.Rivals.Rival;
-import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.MemoPiece;
 import harborwatch.tracking.state.Track;
-import java.util.ArrayList;
 
-/** The ships that a {@link Muster} must account for, while an ended boat is being sought. */
+/** The {@link Roll} of an ended boat that is being sought. */
 public final class MusterNotes implements MemoPiece {
     @Override
     public void write(Track track, ByteWriter out) {
-        if (track.removal != null) {
-            for (Rival rival : track.removal.rivals) {
-                Course course = rival.course();
-                out.putVarint(rival.id())
-                        .putVarint(course.timeMs())
-                        .putInt(course.latE7())
-                        .putInt(course.lonE7());
-                out.putFloat(course.eastMps()).putFloat(course.northMps()).putFloat(course.errM());
-            }
+        Roll roll = track.removal == null ? null : track.removal.roll;
+        if (roll != null) {
+            out.putVarint(roll.backMs);
+            Rival.writeAll(roll.lost.values(), out);
+            roll.shards.forEach(out::putVarint);
         }
     }
 
     @Override
     public void read(Track track, ByteReader in) {
-        if (track.removal != null) {
-            var rivals = new ArrayList<Rival>();
+        if (track.removal != null && in.remaining() > 0) {
+            var roll = new Roll();
+            roll.backMs = in.getVarint();
+            Rival.readAll(in).forEach(ship -> roll.lost.put(ship.id(), ship));
             while (in.remaining() > 0) {
-                long id = in.getVarint();
-                rivals.add(new Rival(
-                        id,
-                        new Course(
-                                in.getVarint(),
-                                in.getInt(),
-                                in.getInt(),
-                                in.getFloat(),
-                                in.getFloat(),
-                                in.getFloat())));
+                roll.shards.add((int) in.getVarint());
             }
-            track.removal.rivals = rivals;
+            track.removal.roll = roll;
         }
     }
 }

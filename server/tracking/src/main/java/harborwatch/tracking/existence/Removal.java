@@ -1,7 +1,6 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.tracking.state.Track;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Why a track is suppressed; see {@link Corrections}. */
@@ -30,8 +29,8 @@ public final class Removal {
 
     public double northM;
 
-    /** The ships that could have met its boat in the last outage. None if that is not known, as after a takeover. */
-    List<Rivals.Rival> rivals = List.of();
+    /** Set while a {@link Muster} seeks its boat. */
+    public @Nullable Roll roll;
 
     public Removal(long removedId, long survivorId, int survivorShard, boolean isRelic) {
         this.removedId = removedId;

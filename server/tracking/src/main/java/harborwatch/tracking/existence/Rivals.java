@@ -20,28 +20,12 @@ final class Rivals {
     /** About 1.5 km. */
     private static final Tiling TILING = new Tiling(17);
 
-    /** A ship at rest gets under way, and one under way speeds up. */
-    private static final double GAINED_MPS = 2;
-
-    private static final double MOST_GAINED_M = 1_000;
-
-    private static final double ERRORS = 3;
-    /** Bounds the work. After a downtime that needs more, a ship's own doubt is as wide. */
-    private static final double FURTHEST_M = 6_000;
-
     private final Long2ObjectMap<List<Track>> shipsByTile = new Long2ObjectOpenHashMap<>();
     private final LongArrayList tiles = new LongArrayList();
     private final Position place = new Position();
     private final Offset gap = new Offset();
     private final long nowMs;
     private double widestM;
-
-    /** A ship's track, and how that was before the downtime. */
-    record Rival(long id, Course course) {
-        boolean reaches(long timeMs, Track place, double slackM) {
-            return course.distanceTo(course.timeMs(), place.latE7, place.lonE7) < reachM(course, timeMs) + slackM;
-        }
-    }
 
     Rivals(Tracks tracks, long nowMs) {
         this.nowMs = nowMs;
@@ -50,7 +34,7 @@ final class Rivals {
                 shipsByTile
                         .computeIfAbsent(TILING.tileAt(track.latE7, track.lonE7), _ -> new ArrayList<>())
                         .add(track);
-                widestM = Math.max(widestM, reachM(Course.of(track), nowMs));
+                widestM = Math.max(widestM, Rival.reachM(Course.of(track), nowMs));
             }
         });
     }
@@ -65,17 +49,15 @@ final class Rivals {
         return tiles.longStream().anyMatch(tile -> anyReaches(tile, track));
     }
 
-    /** The other ships that can have come to any place that a track's own can. */
-    List<Rival> meeting(Track track) {
-        double ownM = reachM(Course.of(track), nowMs);
-        TILING.cover(track.latE7, track.lonE7, widestM + ownM, widestM + ownM, tiles);
+    /** True if another ship can have come to any place that a track's own can. */
+    boolean mayMeet(Track track) {
+        Course own = Course.of(track);
+        double radiusM = widestM + Rival.reachM(own, nowMs);
+        TILING.cover(track.latE7, track.lonE7, radiusM, radiusM, tiles);
         return tiles.longStream()
                 .mapToObj(tile -> shipsByTile.getOrDefault(tile, List.of()))
                 .flatMap(List::stream)
-                .filter(other -> other != track)
-                .map(other -> new Rival(other.id, Course.of(other)))
-                .filter(rival -> rival.reaches(nowMs, track, ownM))
-                .toList();
+                .anyMatch(other -> other != track && Rival.of(other).mayMeet(own, nowMs));
     }
 
     private boolean anyReaches(long tile, Track track) {
@@ -83,16 +65,10 @@ final class Rivals {
             if (other != track
                     && gap.between(place.latE7, place.lonE7, other.latE7, other.lonE7)
                                     .length()
-                            < reachM(Course.of(other), nowMs)) {
+                            < Rival.reachM(Course.of(other), nowMs)) {
                 return true;
             }
         }
         return false;
-    }
-
-    private static double reachM(Course ship, long timeMs) {
-        double seconds = (timeMs - ship.timeMs()) * 1e-3;
-        double gainedM = Math.min(GAINED_MPS * seconds, MOST_GAINED_M);
-        return Math.min(FURTHEST_M, ERRORS * ship.errM() + ship.speedMps() * seconds + gainedM);
     }
 }

@@ -34,9 +34,6 @@ final class Tracing {
 
     private static final double FAST_SHIP_MPS = 15;
 
-    /** In busier water, a track that no known ship explains is as likely to be a newcomer's. */
-    private static final int MOST_RIVALS = 12;
-
     private final Tracks tracks;
     private final AwakeClock clock;
     private final Closures closures;
@@ -71,12 +68,11 @@ final class Tracing {
         return unseen;
     }
 
-    /** Notes which ships could be taken for each ended boat that may have turned unseen. Call it as {@link #inDoubt}. */
+    /** Begins a {@link Muster} for each removed boat that may have turned unseen. Call it as {@link #inDoubt}. */
     void noteRivalsOfTheEnded() {
         var ended = new ArrayList<Track>();
         tracks.forEach(track -> {
             if (track.removal != null
-                    && track.removal.survivorId == 0
                     && !track.isGhost()
                     && wasDown(track)
                     && goesByPlace(track)
@@ -89,9 +85,9 @@ final class Tracing {
         if (!ended.isEmpty()) {
             var rivals = new Rivals(tracks, clock.nowMs());
             for (Track track : ended) {
-                List<Rivals.Rival> near = rivals.meeting(track);
-                track.wasAloneInOutage = near.isEmpty();
-                Objects.requireNonNull(track.removal).rivals = near.size() <= MOST_RIVALS ? near : List.of();
+                Removal removal = Objects.requireNonNull(track.removal);
+                track.wasAloneInOutage = removal.survivorId == 0 && !rivals.mayMeet(track);
+                removal.roll = new Roll();
             }
         }
     }

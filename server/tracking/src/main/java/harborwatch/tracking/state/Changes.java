@@ -384,6 +384,9 @@ public final class Changes {
     }
 
     public void finish(Track track, Status status, long survivor) {
+        if (status == Status.ENDED) {
+            tracks.losses.note(track, tracks.clock.nowMs());
+        }
         closeId(track, status, survivor);
         track.status = status;
         tracks.remove(track);
