@@ -4,6 +4,7 @@ import { PALETTES } from './map/palette';
 import { bindAddress } from './state/address';
 import { watchAlerts } from './state/alerts';
 import { startEngine } from './state/engine';
+import { startSignIn } from './state/provider';
 import { startSound } from './state/sound';
 import { change, paletteName, selectedId } from './state/store';
 import { App } from './ui/app';
@@ -16,6 +17,7 @@ import './styles/alerts.css';
 import './styles/phone.css';
 
 bindAddress();
+startSignIn();
 startEngine();
 watchAlerts();
 startSound();

@@ -1,7 +1,7 @@
 import { computed, effect, signal, type ReadonlySignal } from '@preact/signals';
 import { token } from '../state/session';
 import { status } from '../state/store';
-import { explain, request } from './request';
+import { explain, Refusal, request } from './request';
 
 const TIMEOUT_MS = 8000;
 const RETRY_MS = 1000;
@@ -50,7 +50,7 @@ export function poll<T>(
       } catch (error) {
         if (stop.signal.aborted) return;
         answer.value = { ...answer.peek(), problem: explain(error) };
-        waitMs = RETRY_MS;
+        waitMs = error instanceof Refusal && error.status === 403 ? undefined : RETRY_MS;
       }
       if (waitMs !== undefined && !stop.signal.aborted) timer = setTimeout(() => void ask(), waitMs);
     };

@@ -5,6 +5,7 @@ import type { Feeds } from '../alerts/worker';
 import { explain, isRefused, Refusal } from '../server/request';
 import type { Alert } from '../server/shapes';
 import { askAny, nodesInOrder } from './ask';
+import { isPartner } from './remote';
 import { onChangeOfOfficer, token } from './session';
 
 /** Longer than a takeover, or a move to another node. */
@@ -64,8 +65,9 @@ async function follow(officer: string, signedOut: AbortSignal): Promise<void> {
 
 export function watchAlerts(): void {
   let session = new AbortController();
-  token.subscribe((officer) => {
+  computed(() => (isPartner.value ? '' : token.value)).subscribe((officer) => {
     session.abort();
+    unheard.value = '';
     session = new AbortController();
     if (officer !== '') void follow(officer, session.signal);
   });

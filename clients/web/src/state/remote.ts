@@ -10,6 +10,8 @@ export const correctionCount = signal(0);
 
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
 export const caller = poll<{ id: string; role: string }>(() => '/v1/whoami');
+/** A partner has the live picture of one area, and nothing else. */
+export const isPartner = computed(() => caller.value.reply?.role === 'partner');
 export const cluster = poll<Cluster>(() => '/v1/cluster', 2000);
 export const cells = poll<{ cells: Cell[] }>(() => page.value === 'health' && '/v1/cells', 3000);
 export const sensors = poll<Sensors>(() => page.value === 'health' && '/v1/sensors', 2000);

@@ -2,6 +2,7 @@ import { computed, useSignal } from '@preact/signals';
 import { useEffect, useRef } from 'preact/hooks';
 import { mountMap } from '../map/mount';
 import { loaded } from '../state/playback';
+import { isPartner } from '../state/remote';
 import { token } from '../state/session';
 import { following, page, ruler, selectedId, settings, sketch } from '../state/store';
 import { Alerts } from './alerts';
@@ -28,7 +29,7 @@ export function App() {
       <Contained name="The top bar">
         <TopBar />
       </Contained>
-      <Contained name="The list of alerts">{token.value !== '' && <Alerts />}</Contained>
+      <Contained name="The list of alerts">{token.value !== '' && !isPartner.value && <Alerts />}</Contained>
       <Contained name="The list of corrections">
         <CorrectionBar />
       </Contained>

@@ -1,4 +1,5 @@
 import { useRef } from 'preact/hooks';
+import { goToProvider, isFinishing, providerUrl } from '../state/provider';
 import { signIn, signInProblem } from '../state/session';
 import { Modal } from './modal';
 
@@ -8,9 +9,16 @@ export function SignIn() {
     event.preventDefault();
     signIn(field.current?.value.trim() ?? '');
   };
+  const url = providerUrl.value;
+  if (isFinishing.value) return <Modal title="Signing in…">{null}</Modal>;
   return (
     <Modal title="Sign in to Harbor Watch">
       <form class="sign-in" onSubmit={submit}>
+        {url && (
+          <button type="button" class="primary" onClick={() => void goToProvider(url)}>
+            Sign in at {new URL(url).hostname}
+          </button>
+        )}
         <label>
           Your token
           <input ref={field} type="password" autocomplete="current-password" required />
@@ -18,7 +26,7 @@ export function SignIn() {
         <p class="problem" role="alert">
           {signInProblem}
         </p>
-        <button class="primary">Sign in</button>
+        <button class={url ? '' : 'primary'}>Sign in</button>
       </form>
     </Modal>
   );

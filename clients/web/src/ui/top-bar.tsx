@@ -2,8 +2,8 @@ import { useSignal } from '@preact/signals';
 import { clockText } from '../geo/units';
 import icon from '../icon.svg';
 import { fragment } from '../state/address';
-import { cluster } from '../state/remote';
-import { signOut } from '../state/session';
+import { leave } from '../state/provider';
+import { cluster, isPartner } from '../state/remote';
 import { PAGES } from '../state/settings';
 import { change, helpOpen, page, paletteName, ruler, settings, status } from '../state/store';
 import { areasOpen } from './areas';
@@ -23,7 +23,7 @@ export function TopBar() {
         <img src={icon} alt="" /> <span>Harbor Watch</span>
       </h1>
       <nav>
-        {PAGES.map((name) => (
+        {PAGES.filter((name) => name === 'live' || !isPartner.value).map((name) => (
           <button aria-current={page.value === name} onClick={() => change({ page: name })}>
             {name}
           </button>
@@ -38,14 +38,14 @@ export function TopBar() {
       <button aria-pressed={ruler.value !== undefined} onClick={toggleRuler}>
         Range
       </button>
-      <button onClick={() => (areasOpen.value = true)}>Areas</button>
+      {!isPartner.value && <button onClick={() => (areasOpen.value = true)}>Areas</button>}
       <ShareLink />
       <button onClick={togglePalette}>{paletteName.value === 'day' ? 'Night' : 'Day'}</button>
       <button class="keys" onClick={() => (helpOpen.value = true)}>
         Keys
       </button>
       <OtherRelease />
-      <button onClick={() => signOut()}>Sign out</button>
+      <button onClick={leave}>Sign out</button>
       <LinkState />
     </header>
   );

@@ -48,7 +48,8 @@ final class TokenCommand {
 
     @Command(description = "Prints a new token. It cannot be shown again.")
     void issue(
-            @Parameters(paramLabel = "ROLE", description = "sensor, officer, supervisor, backup or admin.") Role role,
+            @Parameters(paramLabel = "ROLE", description = "sensor, partner, officer, supervisor, backup or admin.")
+                    Role role,
             @Parameters(paramLabel = "NAME", description = "Who holds it.") String name,
             @Option(
                             names = "--sensor",
@@ -63,12 +64,17 @@ final class TokenCommand {
                             description = "How long it works, as in 30m, 12h or 90d. Default: until it is revoked.")
                     @Nullable
                     String expires,
+            @Option(names = "--area", paramLabel = "W,S,E,N", description = "What a partner may see.") @Nullable
+                    String area,
             @Mixin ClientOptions cluster)
             throws IOException {
         List<String> names = Objects.requireNonNullElse(sensors, role == Role.SENSOR ? List.of(name) : List.of());
         var fields = new HashMap<String, Object>(Map.of("role", role.label(), "name", name, "sensors", names));
         if (expires != null) {
             fields.put("expires_in_s", lifetime(expires).toSeconds());
+        }
+        if (area != null) {
+            fields.put("area", area);
         }
         byte[] request = JsonMapper.shared().writeValueAsBytes(fields);
         try (HarborClient client = cluster.connect()) {
@@ -82,8 +88,9 @@ final class TokenCommand {
     void list(@Mixin ClientOptions cluster) throws IOException {
         try (HarborClient client = cluster.connect()) {
             JsonNode tokens = JsonMapper.shared().readTree(client.get(PATH)).path("tokens");
-            PrintWriter out =
-                    spec.commandLine().getOut().printf(ROW, "ID", "ROLE", "ISSUED", "EXPIRES", "NAME", "SENSORS");
+            PrintWriter out = spec.commandLine()
+                    .getOut()
+                    .printf(ROW, "ID", "ROLE", "ISSUED", "EXPIRES", "NAME", "SENSORS OR AREA");
             for (JsonNode token : tokens) {
                 out.printf(
                         ROW,
@@ -94,10 +101,11 @@ final class TokenCommand {
                                 ? "EXPIRED"
                                 : time(token.path("expires_at")),
                         token.path("name").asString(),
-                        token.path("sensors")
-                                .valueStream()
-                                .map(JsonNode::asString)
-                                .collect(Collectors.joining(" ")));
+                        token.path("area").asString("")
+                                + token.path("sensors")
+                                        .valueStream()
+                                        .map(JsonNode::asString)
+                                        .collect(Collectors.joining(" ")));
             }
         }
     }

@@ -81,7 +81,7 @@ final class TestServer implements AutoCloseable {
                         limits,
                         metrics),
                 routes -> List.of(more).forEach(group -> group.addTo(routes)),
-                new TokenEndpoints(tokens, InstantSource.system()),
+                new TokenEndpoints(tokens, () -> true, InstantSource.system()),
                 new MonitoringEndpoints(metrics, () -> whyNotReady, () -> Optional.of("its readers are behind")),
                 routes -> routes.subscription(
                         "/v1/stream",

@@ -39,6 +39,27 @@ public record Bbox(int westE7, int southE7, int eastE7, int northE7) {
                 Degrees.fromE7(northE7));
     }
 
+    /** The part in another box. If that is two parts, a box around both; and if none, a corner of the other. */
+    public Bbox within(Bbox limit) {
+        if (limit.equals(WORLD)) {
+            return this;
+        }
+        if (!intersects(limit)) {
+            return new Bbox(limit.westE7, limit.southE7, limit.westE7, limit.southE7);
+        }
+        int south = Math.max(southE7, limit.southE7);
+        int north = Math.min(northE7, limit.northE7);
+        int west = limit.contains(south, westE7) ? westE7 : limit.westE7;
+        int east = limit.contains(south, eastE7) ? eastE7 : limit.eastE7;
+        return limit.eastOfWestEdge(west) < limit.eastOfWestEdge(east) || west == east
+                ? new Bbox(west, south, east, north)
+                : new Bbox(limit.westE7, south, limit.eastE7, north);
+    }
+
+    private long eastOfWestEdge(int lonE7) {
+        return (long) lonE7 - westE7 + (lonE7 < westE7 ? 3_600_000_000L : 0);
+    }
+
     /** By so many degrees on each side. */
     public Bbox widenedBy(double degrees) {
         double west = Degrees.fromE7(westE7) - degrees;

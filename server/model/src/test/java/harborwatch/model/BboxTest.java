@@ -3,6 +3,8 @@ package harborwatch.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,5 +28,28 @@ class BboxTest {
         assertThatThrownBy(() -> Bbox.parse(text))
                 .isInstanceOf(FormatException.class)
                 .hasMessageContaining("bbox");
+    }
+
+    @Test
+    void thePartWithinAnotherBoxHasAllThatTheyShareAndNothingOutsideThatOne() {
+        var random = new Random(1);
+        Supplier<Bbox> any = () -> Bbox.ofDegrees(
+                random.nextInt(-6, 7) * 30,
+                random.nextInt(-3, 1) * 30,
+                random.nextInt(-6, 7) * 30,
+                random.nextInt(4) * 30);
+        for (int pair = 0; pair < 5_000; pair++) {
+            Bbox asked = any.get();
+            Bbox limit = any.get();
+            for (int place = 0; place < 20; place++) {
+                int lat = Degrees.toE7(random.nextDouble(-90, 90));
+                int lon = Degrees.toE7(random.nextDouble(-180, 180));
+                if (asked.contains(lat, lon) || !limit.contains(lat, lon)) {
+                    assertThat(asked.within(limit).contains(lat, lon))
+                            .as("%s within %s", asked, limit)
+                            .isEqualTo(limit.contains(lat, lon));
+                }
+            }
+        }
     }
 }

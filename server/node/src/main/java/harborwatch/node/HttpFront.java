@@ -28,6 +28,8 @@ import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.ingest.IngestRehearsal;
 import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.api.monitoring.MonitoringEndpoints;
+import harborwatch.api.people.Sessions;
+import harborwatch.api.people.SignInEndpoints;
 import harborwatch.api.picture.CorrectionEndpoint;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.picture.SearchEndpoint;
@@ -77,6 +79,7 @@ final class HttpFront implements AutoCloseable {
     private final ClusterView cluster;
     private final FoundingToken foundingToken;
     private final Tokens tokens;
+    private final Sessions sessions;
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
     private final WebhookSender webhooks;
@@ -101,10 +104,12 @@ final class HttpFront implements AutoCloseable {
         this.cluster = cluster;
         this.foundingToken = foundingToken;
         tokens = new Tokens(foundingToken, contact, clock);
+        BooleanSupplier isFinalized = data.rules()::areAllowed;
+        sessions = new Sessions(cluster.controller(), tokens, clock);
         var ledger = new SensorLedger(limits.sensors(), clock);
         Supplier<List<Integer>> nodeIds =
                 () -> List.copyOf(cluster.topology().members().keySet());
-        var bearings = new RecentBearings(cluster.peers(), nodeIds, data.rules()::areAllowed, clock);
+        var bearings = new RecentBearings(cluster.peers(), nodeIds, isFinalized, clock);
         var lastKnown = new LastKnown(cluster.controller(), clock);
         sensors = new SensorEndpoints(
                 ledger,
@@ -134,7 +139,7 @@ final class HttpFront implements AutoCloseable {
                         lastKnown,
                         desk,
                         ledger::isMuted,
-                        data.rules()::areAllowed,
+                        isFinalized,
                         clock),
                 new LastKnownEndpoint(lastKnown, data.picture()::tracksWithUnconfirmed, data.names()),
                 new PictureEndpoints(data.picture()),
@@ -152,7 +157,7 @@ final class HttpFront implements AutoCloseable {
                         ranBefore070,
                         data.backups(),
                         new AlertBackup(data.alerts(), desk),
-                        data.rules()::areAllowed,
+                        isFinalized,
                         cluster.controller(),
                         tokens,
                         clock),
@@ -173,7 +178,8 @@ final class HttpFront implements AutoCloseable {
                 new ClusterEndpoints(cluster, clock),
                 new AdminEndpoints(cluster),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
-                new TokenEndpoints(tokens, clock),
+                new TokenEndpoints(tokens, isFinalized, clock),
+                new SignInEndpoints(sessions, isFinalized),
                 new MonitoringEndpoints(
                         metrics,
                         () -> ClusterStatus.whyNotReady(cluster)
@@ -197,6 +203,11 @@ final class HttpFront implements AutoCloseable {
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());
         vertx.setPeriodic(WebhookSender.SEND_EVERY_MS, _ -> {
             var _ = webhooks.send(lowerNodesUp() == 0);
+        });
+        vertx.setPeriodic(Sessions.REVIEW_EVERY_MS, _ -> {
+            if (lowerNodesUp() == 0) {
+                var _ = sessions.review();
+            }
         });
         recordFoundingToken();
     }

@@ -7,9 +7,15 @@ public enum Access {
     ANY_TOKEN,
     /** For those who may read. It tells of the cluster and not of the picture. */
     STATUS,
+    /** The same, for what any console needs to start, a partner's too. */
+    SETTING,
     READ,
     /** For the same, to read the past. */
     HISTORY,
+    /** As {@link #READ}, and for partners. The endpoint must give nothing from outside {@link Grant#area}. */
+    READ_IN_AREA,
+    /** As {@link #HISTORY}, on the same terms. */
+    HISTORY_IN_AREA,
     BACKUP,
     WRITE,
     /** To acknowledge and close alerts, and to add notes. */
@@ -24,6 +30,7 @@ public enum Access {
             case PUBLIC, ANY_TOKEN -> true;
             case STATUS, READ, HISTORY, ACKNOWLEDGE ->
                 role == Role.OFFICER || role == Role.SUPERVISOR || role == Role.ADMIN;
+            case SETTING, READ_IN_AREA, HISTORY_IN_AREA -> role == Role.PARTNER || READ.allows(role);
             case BACKUP -> role == Role.BACKUP || role == Role.ADMIN;
             case WRITE -> role == Role.SENSOR || role == Role.ADMIN;
             case CORRECT -> role == Role.SUPERVISOR || role == Role.ADMIN;
@@ -33,7 +40,7 @@ public enum Access {
 
     /** A node that is cut off cannot know of revocations, but must still let people find out what is wrong. */
     public boolean needsFreshTokens() {
-        return this != PUBLIC && this != ANY_TOKEN && this != STATUS;
+        return this != PUBLIC && this != ANY_TOKEN && this != STATUS && this != SETTING;
     }
 
     /** Whether the controller must also have confirmed the node's list. */
@@ -43,6 +50,6 @@ public enum Access {
 
     /** Whether the node's log says who asked for what. */
     public boolean isAudited() {
-        return this == HISTORY || this == BACKUP;
+        return this == HISTORY || this == HISTORY_IN_AREA || this == BACKUP;
     }
 }

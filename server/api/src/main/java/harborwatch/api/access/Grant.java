@@ -1,5 +1,6 @@
 package harborwatch.api.access;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.ArrayList;
@@ -12,17 +13,44 @@ import java.util.List;
  * @param hash the token's SHA-256, in hex
  * @param sensors the names that a sensor token writes under; one that ends in {@code *} is a prefix
  * @param expiresAt the first moment at which it no longer works, or {@link #NEVER}
+ * @param area what it may see: all the world, unless it is a partner's
+ * @param sectors those that it may hold; any, if there are none
+ * @param isSession whether it was given to a person who signed in, and so lasts only while the provider vouches for them
  */
-public record Grant(String hash, String name, Role role, List<String> sensors, long issuedAt, long expiresAt) {
+public record Grant(
+        String hash,
+        String name,
+        Role role,
+        List<String> sensors,
+        long issuedAt,
+        long expiresAt,
+        Bbox area,
+        List<String> sectors,
+        boolean isSession) {
     public static final long NEVER = Long.MAX_VALUE;
 
     /** Version 1 has no expiry. */
-    private static final int VERSION = 2;
+    private static final int PLAIN = 2;
+
+    /** From level 2. */
+    private static final int LIMITED = 3;
 
     private static final int ID_LENGTH = 12;
 
     public Grant(String hash, String name, Role role, List<String> sensors, long issuedAt) {
         this(hash, name, role, sensors, issuedAt, NEVER);
+    }
+
+    public Grant(String hash, String name, Role role, List<String> sensors, long issuedAt, long expiresAt) {
+        this(hash, name, role, sensors, issuedAt, expiresAt, Bbox.WORLD, List.of(), false);
+    }
+
+    public Grant until(long newExpiry) {
+        return new Grant(hash, name, role, sensors, issuedAt, newExpiry, area, sectors, isSession);
+    }
+
+    public boolean mayHold(String sector) {
+        return sectors.isEmpty() || sectors.contains(sector);
     }
 
     /** Names the token in lists and logs, and is of no use as a credential. */
@@ -35,23 +63,40 @@ public record Grant(String hash, String name, Role role, List<String> sensors, l
     }
 
     public String encode() {
-        var out = new ByteWriter().putByte(VERSION).putString(name).putString(role.label());
+        int version = isSession || role == Role.PARTNER ? LIMITED : PLAIN;
+        var out = new ByteWriter().putByte(version).putString(name).putString(role.label());
         out.putLong(issuedAt).putVarint(sensors.size());
         sensors.forEach(out::putString);
-        return Base64.getEncoder().encodeToString(out.putLong(expiresAt).toBytes());
+        out.putLong(expiresAt);
+        if (version == LIMITED) {
+            area.write(out);
+            out.putVarint(sectors.size());
+            sectors.forEach(out::putString);
+            out.putByte(isSession ? 1 : 0);
+        }
+        return Base64.getEncoder().encodeToString(out.toBytes());
     }
 
     public static Grant decode(String hash, String encoded) {
         var in = new ByteReader(Base64.getDecoder().decode(encoded));
-        int version = in.getVersion("a token's grant", VERSION);
+        int version = in.getVersion("a token's grant", LIMITED);
         String name = in.getString();
         Role role = Role.parse(in.getString());
         long issuedAt = in.getLong();
-        var sensors = new ArrayList<String>();
+        List<String> sensors = texts(in);
+        long expiresAt = version < PLAIN ? NEVER : in.getLong();
+        return version < LIMITED
+                ? new Grant(hash, name, role, sensors, issuedAt, expiresAt)
+                : new Grant(
+                        hash, name, role, sensors, issuedAt, expiresAt, Bbox.read(in), texts(in), in.getByte() == 1);
+    }
+
+    private static List<String> texts(ByteReader in) {
+        var texts = new ArrayList<String>();
         for (int left = in.getCount(); left > 0; left--) {
-            sensors.add(in.getString());
+            texts.add(in.getString());
         }
-        return new Grant(hash, name, role, sensors, issuedAt, version == 1 ? NEVER : in.getLong());
+        return texts;
     }
 
     private static boolean matches(String pattern, String sensor) {

@@ -132,9 +132,9 @@ public final class Tokens {
         return registry.update(TOKENS, Map.of(grant.hash(), grant.encode()), Set.of(), stillValid(issuer));
     }
 
-    /** Every valid token's grant by its hash, the founding one's too, for a backup. */
+    /** Every valid token's grant by its hash, the founding one's too, for a backup. No provider would vouch for a restored session. */
     public Map<String, String> encodeAll() {
-        return all().stream().collect(Collectors.toMap(Grant::hash, Grant::encode));
+        return all().stream().filter(grant -> !grant.isSession()).collect(Collectors.toMap(Grant::hash, Grant::encode));
     }
 
     /**
@@ -167,6 +167,20 @@ public final class Tokens {
     /** Refused if the revoker's own token is revoked first, so two admins cannot lock each other out. */
     public CompletableFuture<Confirmation> revoke(Grant grant, Grant revoker) {
         return revoke(grant, stillValid(revoker));
+    }
+
+    /** Puts another grant for the same token in the place of one, unless that has changed or been revoked meanwhile. */
+    public CompletableFuture<Void> replace(Grant before, Grant after) {
+        return registry.update(
+                TOKENS,
+                Map.of(before.hash(), after.encode()),
+                Set.of(),
+                List.of(new Expected(TOKENS, before.hash(), before.encode())));
+    }
+
+    /** Sessions end too often for each to leave a mark. */
+    public CompletableFuture<Void> endSession(String hash) {
+        return registry.update(TOKENS, Map.of(), Set.of(hash));
     }
 
     /** Calls {@code listener}, which must not block, after each change. */

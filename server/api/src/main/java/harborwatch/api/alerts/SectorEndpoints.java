@@ -91,6 +91,9 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
         if (!registry.table(TABLE).containsKey(name)) {
             throw new ApiException(404, "no sector has that name");
         }
+        if (!caller.mayHold(name)) {
+            throw new ApiException(409, "your groups let you hold only " + String.join(", ", caller.sectors()));
+        }
         var holder = new Holder(caller.id(), caller.name(), clock.millis());
         return registry.update(HOLDERS, Map.of(name, Replies.JSON.writeValueAsString(holder)), Set.of());
     }

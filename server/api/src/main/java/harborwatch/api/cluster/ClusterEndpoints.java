@@ -37,7 +37,7 @@ public final class ClusterEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/cluster", Access.STATUS, request -> Replies.json(request, ClusterStatus.of(cluster)));
+        routes.get("/v1/cluster", Access.SETTING, request -> Replies.json(request, ClusterStatus.of(cluster)));
         routes.get("/v1/routes", Access.ANY_TOKEN, request -> Replies.json(request, clientRoutes()));
         routes.get(
                 "/v1/cells",

@@ -32,6 +32,6 @@ public final class MapEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/map", Access.STATUS, request -> Replies.bytes(request, "application/json", reply));
+        routes.get("/v1/map", Access.SETTING, request -> Replies.bytes(request, "application/json", reply));
     }
 }

@@ -44,7 +44,7 @@ public final class ObservationEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/observations", Access.HISTORY, this::read);
+        routes.get("/v1/observations", Access.HISTORY_IN_AREA, this::read);
     }
 
     private void read(RoutingContext request) {

@@ -5,6 +5,7 @@ import harborwatch.api.access.Tokens;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 
 /**
  * What an endless reply sends must pass here, on its event loop. The token is checked after the news has come, and
@@ -15,8 +16,8 @@ public final class Outlet {
 
     private final RoutingContext request;
     private final Tokens tokens;
-    private final Grant caller;
     private final Deque<Runnable> held = new ArrayDeque<>();
+    private Grant caller;
     private boolean isShut;
 
     Outlet(RoutingContext request, Tokens tokens) {
@@ -42,7 +43,7 @@ public final class Outlet {
         }
         // In this order, since a list that is current by now may not have been a moment ago.
         boolean isStale = !tokens.freshness().isCurrent();
-        if (!tokens.isValid(caller.hash()) || tokens.hasExpired(caller)) {
+        if (!tokens.isValid(caller.hash()) || hasExpired()) {
             fail(new ApiException(401, "the token has expired, or has been revoked"));
         } else if (!isStale) {
             try {
@@ -58,6 +59,14 @@ public final class Outlet {
         } else {
             request.vertx().setTimer(LOOK_EVERY_MS, _ -> release(waitedMs + LOOK_EVERY_MS));
         }
+    }
+
+    /** A session may have been renewed since the reply began. */
+    private boolean hasExpired() {
+        if (tokens.hasExpired(caller)) {
+            caller = Objects.requireNonNullElse(tokens.withHash(caller.hash()), caller);
+        }
+        return tokens.hasExpired(caller);
     }
 
     private void fail(RuntimeException reason) {

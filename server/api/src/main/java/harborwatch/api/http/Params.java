@@ -18,10 +18,11 @@ public final class Params {
 
     private Params() {}
 
-    /** The whole world if there is no {@code bbox}. */
+    /** The whole world if there is no {@code bbox}. It is cut to the caller's area. */
     public static Bbox bbox(RoutingContext request) {
         String text = request.queryParams().get("bbox");
-        return text == null ? Bbox.WORLD : Bbox.parse(text);
+        return (text == null ? Bbox.WORLD : Bbox.parse(text))
+                .within(Routes.caller(request).area());
     }
 
     /** False if absent. */
@@ -76,6 +77,12 @@ public final class Params {
     public static JsonNode order(RoutingContext request, String... keys) {
         byte[] bytes = request.get(Routes.BODY, new byte[0]);
         JsonNode body = keys.length == 0 && bytes.length == 0 ? Replies.JSON.createObjectNode() : jsonBody(request);
+        refuseOtherKeys(body, keys);
+        refuseParameters(request);
+        return body;
+    }
+
+    public static void refuseOtherKeys(JsonNode body, String... keys) {
         for (String key : body.propertyNames()) {
             if (!List.of(keys).contains(key)) {
                 throw new ApiException(
@@ -84,8 +91,6 @@ public final class Params {
                                 .formatted(key, keys.length == 0 ? "none" : String.join(", ", keys)));
             }
         }
-        refuseParameters(request);
-        return body;
     }
 
     public static void refuseParameters(RoutingContext request) {

@@ -58,8 +58,8 @@ public final class PictureEndpoints implements Endpoints {
     @Override
     public void addTo(Routes routes) {
         routes.subscription("/v1/updates", Access.READ, this::updates);
-        routes.subscription("/v1/view", Access.READ, this::view);
-        routes.get("/v1/tracks", Access.READ, this::tracks);
+        routes.subscription("/v1/view", Access.READ_IN_AREA, this::view);
+        routes.get("/v1/tracks", Access.READ_IN_AREA, this::tracks);
     }
 
     private void updates(RoutingContext request, Outlet outlet) {

@@ -3,6 +3,8 @@ package harborwatch.api.picture;
 import static harborwatch.model.JsonBytes.literal;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -74,7 +76,7 @@ public final class SearchEndpoint implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/search", Access.HISTORY, this::search);
+        routes.get("/v1/search", Access.HISTORY_IN_AREA, this::search);
     }
 
     private void search(RoutingContext request) {
@@ -86,6 +88,16 @@ public final class SearchEndpoint implements Endpoints {
         var text = new SearchText(query);
         Runnable release = searches.acquire(request);
         request.addEndHandler(_ -> release.run());
+        Grant caller = Routes.caller(request);
+        if (caller.role() == Role.PARTNER) {
+            TrackReplies.workOn(
+                    request,
+                    picture.tracksWithUnconfirmed(caller.area(), true),
+                    THREADS,
+                    tracks -> json(text, limit, tracks.search(text, limit), Optional.empty()),
+                    found -> Replies.bytes(request, "application/json", found));
+            return;
+        }
         var named = CompletableFuture.supplyAsync(() -> named(text), THREADS.of(request));
         request.addEndHandler(_ -> named.cancel(false));
         var past = named.thenCompose(matches -> past(new History.Search(query, matches, limit)));

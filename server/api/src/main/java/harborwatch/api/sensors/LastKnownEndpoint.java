@@ -32,7 +32,7 @@ public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names n
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/last-known", Access.READ, request -> {
+        routes.get("/v1/last-known", Access.READ_IN_AREA, request -> {
             Bbox box = Params.bbox(request);
             Replies.after(request, Replies.IN_TURN, () -> lastKnown.in(box), known -> {
                 if (known.isEmpty()) {
@@ -40,7 +40,11 @@ public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names n
                 } else {
                     Replies.when(
                             request,
-                            tracks.tracks(box.widenedBy(NEAR_DEG), true)
+                            tracks.tracks(
+                                            box.widenedBy(NEAR_DEG)
+                                                    .within(Routes.caller(request)
+                                                            .area()),
+                                            true)
                                     .thenAcceptAsync(live -> dropTracked(known, live.rows()), Replies.SPARE_TIME),
                             _ -> reply(request, known));
                 }

@@ -37,7 +37,7 @@ public final class CotEndpoints implements Endpoints {
     @Override
     public void addTo(Routes routes) {
         routes.subscription(
-                "/v1/cot", Access.READ, (request, outlet) -> new Subscription(request, outlet).beginRound());
+                "/v1/cot", Access.READ_IN_AREA, (request, outlet) -> new Subscription(request, outlet).beginRound());
     }
 
     private final class Subscription {

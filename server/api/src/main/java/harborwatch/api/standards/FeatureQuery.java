@@ -3,6 +3,7 @@ package harborwatch.api.standards;
 import com.google.common.primitives.Doubles;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Routes;
 import harborwatch.model.Bbox;
 import harborwatch.model.Kind;
 import harborwatch.model.Rfc3339;
@@ -49,7 +50,8 @@ record FeatureQuery(
             throw new ApiException(
                     400, "the third and sixth numbers of bbox must be the lowest and the highest altitude");
         }
-        Bbox box = Bbox.parse(String.join(",", edges[0], edges[1], edges[3], edges[4]));
+        Bbox box = Bbox.parse(String.join(",", edges[0], edges[1], edges[3], edges[4]))
+                .within(Routes.caller(request).area());
         return new FeatureQuery(box, lowest, highest, fromMs, toMs, unconfirmed);
     }
 

@@ -9,7 +9,6 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.picture.TrackReplies;
-import harborwatch.model.Bbox;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import io.vertx.core.Handler;
@@ -76,7 +75,7 @@ public final class OgcEndpoints implements Endpoints {
     private static void add(Routes routes, String path, Handler<RoutingContext> handler, String... parameters) {
         List<String> known =
                 Stream.concat(Stream.of(parameters), Stream.of("f")).toList();
-        routes.getOrHead(path, Access.READ, request -> {
+        routes.getOrHead(path, Access.READ_IN_AREA, request -> {
             request.queryParams().forEach((name, value) -> {
                 if (!known.contains(name)) {
                     throw new ApiException(
@@ -94,7 +93,7 @@ public final class OgcEndpoints implements Endpoints {
         OgcDocuments documents = documents(request);
         fromTracks(
                 request,
-                picture.tracks(Bbox.WORLD, true),
+                picture.tracks(Routes.caller(request).area(), true),
                 tracks -> documents.collection(tracks.rows()),
                 collection -> Replies.json(request, asList ? documents.collections(collection) : collection));
     }
@@ -131,7 +130,7 @@ public final class OgcEndpoints implements Endpoints {
         OgcDocuments documents = documents(request);
         fromTracks(
                 request,
-                picture.tracks(Bbox.WORLD, false),
+                picture.tracks(Routes.caller(request).area(), false),
                 tracks -> {
                     int row = IntStream.range(0, tracks.size())
                             .filter(candidate -> tracks.rows().id(candidate) == id)

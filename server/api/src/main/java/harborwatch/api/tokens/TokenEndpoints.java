@@ -16,6 +16,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,12 +34,24 @@ public final class TokenEndpoints implements Endpoints {
             List<String> sensors,
             @Nullable Long issuedAt,
             @Nullable Long expiresAt,
+            @Nullable String area,
+            @Nullable List<String> sectors,
+            @Nullable Boolean session,
             @Nullable String token) {
         static Shown of(Grant grant, @Nullable String token) {
             Long issuedAt = grant.issuedAt() == 0 ? null : grant.issuedAt();
             Long expiresAt = grant.expiresAt() == Grant.NEVER ? null : grant.expiresAt();
             return new Shown(
-                    grant.id(), grant.name(), grant.role().label(), grant.sensors(), issuedAt, expiresAt, token);
+                    grant.id(),
+                    grant.name(),
+                    grant.role().label(),
+                    grant.sensors(),
+                    issuedAt,
+                    expiresAt,
+                    grant.role() == Role.PARTNER ? grant.area().text() : null,
+                    grant.sectors().isEmpty() ? null : grant.sectors(),
+                    grant.isSession() ? true : null,
+                    token);
         }
     }
 
@@ -48,9 +61,12 @@ public final class TokenEndpoints implements Endpoints {
             @JsonUnwrapped Shown token, @JsonUnwrapped Confirmation confirmation) {}
 
     private final Tokens tokens;
+    private final BooleanSupplier hasPartners;
     private final InstantSource clock;
 
-    public TokenEndpoints(Tokens tokens, InstantSource clock) {
+    /** {@code hasPartners} is whether all nodes know that role. */
+    public TokenEndpoints(Tokens tokens, BooleanSupplier hasPartners, InstantSource clock) {
+        this.hasPartners = hasPartners;
         this.tokens = tokens;
         this.clock = clock;
     }
@@ -83,8 +99,11 @@ public final class TokenEndpoints implements Endpoints {
     }
 
     private void issue(RoutingContext request) {
-        JsonNode body = Params.order(request, "name", "role", "sensors", "expires_in_s");
+        JsonNode body = Params.order(request, "name", "role", "sensors", "area", "expires_in_s");
         Role role = Role.parse(text(body.path("role"), "role"));
+        if (role == Role.PARTNER && !hasPartners.getAsBoolean()) {
+            throw new ApiException(409, "a partner's token needs the upgrade to be finalized");
+        }
         String token = Tokens.mint();
         var grant = new Grant(
                 Tokens.hash(token),
@@ -92,7 +111,10 @@ public final class TokenEndpoints implements Endpoints {
                 role,
                 sensors(body.path("sensors"), role),
                 clock.millis(),
-                expiry(body.path("expires_in_s")));
+                expiry(body.path("expires_in_s")),
+                role.areaIn(body.path("area")),
+                List.of(),
+                false);
         Replies.when(request, tokens.add(grant, Routes.caller(request)), added -> {
             LOG.info(
                     "token-issued id={} role={} by={}",

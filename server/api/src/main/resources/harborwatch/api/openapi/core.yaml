@@ -271,8 +271,9 @@ paths:
               required: [name, role]
               properties:
                 name: {type: string, minLength: 1, maxLength: 128}
-                role: {type: string, enum: [sensor, officer, supervisor, backup, admin]}
+                role: {type: string, enum: [sensor, partner, officer, supervisor, backup, admin]}
                 sensors: {type: array, items: {type: string}, description: 'Names, or prefixes that end in `*`.'}
+                area: {type: string, description: 'For a partner: west,south,east,north.'}
                 expires_in_s: {type: integer, minimum: 1, maximum: 2147483647, description: Without it the token works until it is revoked.}
       responses:
         '201': {$ref: '#/components/responses/Token'}
@@ -407,9 +408,12 @@ components:
       properties:
         id: {type: string}
         name: {type: string}
-        role: {type: string, enum: [sensor, officer, supervisor, backup, admin]}
+        role: {type: string, enum: [sensor, partner, officer, supervisor, backup, admin]}
         sensors: {type: array, items: {type: string}}
         issued_at: {type: integer, format: int64}
+        area: {type: string, description: A partner's.}
+        sectors: {type: array, items: {type: string}, description: Absent if it may hold any.}
+        session: {type: boolean, description: Present if a person got it by signing in.}
         expires_at: {type: integer, format: int64, description: Absent if it never does.}
         token: {type: string, description: Only in the reply that issues it.}
         now: {type: integer, format: int64, description: 'Only from `/v1/whoami`. The time by the cluster''s clock, or by the node''s own if that is earlier.'}

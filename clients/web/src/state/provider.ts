@@ -1,0 +1,76 @@
+/** Sign-in through the cluster's OpenID Connect provider, which ends in a token like any other. */
+import { signal } from '@preact/signals';
+import { explain, request } from '../server/request';
+import { tellAny } from './ask';
+import { signIn, signInProblem, signOut, token } from './session';
+
+const KEY = 'harbor-watch-sign-in';
+const TIMEOUT_MS = 20_000;
+const RENEW_EVERY_MS = 600_000;
+const PAGE = `${location.origin}/`;
+
+/** What the tab keeps while it is at the provider's. */
+interface Attempt {
+  state: string;
+  verifier: string;
+  view: string;
+}
+
+export const providerUrl = signal<string>();
+export const isFinishing = signal(false);
+
+const base64Url = (bytes: Uint8Array) =>
+  btoa(String.fromCharCode(...bytes))
+    .replaceAll('+', '-')
+    .replaceAll('/', '_')
+    .replaceAll('=', '');
+const secret = () => base64Url(crypto.getRandomValues(new Uint8Array(32)));
+
+async function ask<T>(posted?: object): Promise<T> {
+  return (await (await request('/v1/sign-in', '', AbortSignal.timeout(TIMEOUT_MS), posted)).json()) as T;
+}
+
+export async function goToProvider(url: string): Promise<void> {
+  const attempt: Attempt = { state: secret(), verifier: secret(), view: location.hash };
+  const digest = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(attempt.verifier));
+  const challenge = base64Url(new Uint8Array(digest));
+  sessionStorage.setItem(KEY, JSON.stringify(attempt));
+  const fields = {
+    redirect_uri: PAGE,
+    state: attempt.state,
+    nonce: challenge,
+    code_challenge: challenge,
+    code_challenge_method: 'S256',
+  };
+  location.assign(`${url}&${new URLSearchParams(fields).toString()}`);
+}
+
+async function comeBack(answer: URLSearchParams): Promise<void> {
+  const attempt = JSON.parse(sessionStorage.getItem(KEY) ?? 'null') as Attempt | null;
+  sessionStorage.removeItem(KEY);
+  history.replaceState(null, '', '/');
+  if (attempt?.state !== answer.get('state')) throw new Error('That sign-in was not begun in this tab. Try again.');
+  location.hash = attempt.view;
+  const code = answer.get('code');
+  if (code === null) throw new Error(`The provider said: ${answer.get('error_description') ?? answer.get('error')}`);
+  signIn((await ask<{ token: string }>({ code, verifier: attempt.verifier, redirect_uri: PAGE })).token);
+}
+
+export function startSignIn(): void {
+  const answer = new URLSearchParams(location.search);
+  if (answer.has('state')) {
+    isFinishing.value = true;
+    comeBack(answer)
+      .catch((error: unknown) => (signInProblem.value = explain(error)))
+      .finally(() => (isFinishing.value = false));
+  }
+  // Without an answer, the last offer stands, and so does the field for a token.
+  token.subscribe(() => void ask<{ url?: string }>().then(({ url }) => (providerUrl.value = url), console.warn));
+  // A session outlasts seventy of these that fail.
+  setInterval(() => void (token.peek() && tellAny('POST', '/v1/session').catch(console.warn)), RENEW_EVERY_MS);
+}
+
+export function leave(): void {
+  tellAny('DELETE', '/v1/session').catch(console.warn);
+  signOut();
+}

@@ -1,0 +1,120 @@
+/** Sign-in at a real provider, and a partner's area, on three nodes. */
+import { setTimeout as delay } from 'node:timers/promises';
+import type { Page } from 'playwright-core';
+import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import { NODES } from '../rig/cluster';
+import { click, Desk, LAPTOP, levelOf, soon, textOf } from '../rig/desk';
+import { CLIENT, Keycloak, PASSWORD } from '../rig/keycloak';
+
+const desk = new Desk(3);
+const provider = new Keycloak();
+const INSIDE = { identity: 'mmsi:240000701', lat: 39, lon: 23.0099 };
+const OUTSIDE = { identity: 'mmsi:240000702', lat: 39.005, lon: 23.0101 };
+
+const tokenOf = (page: Page) => page.evaluate(() => sessionStorage.getItem('harbor-watch-token') ?? '');
+const send = (token: string, path: string, method = 'GET', body?: object, signal?: AbortSignal) =>
+  fetch(desk.cluster.url(1) + path, {
+    method,
+    signal,
+    headers: { Authorization: `Bearer ${token}` },
+    body: JSON.stringify(body),
+  });
+const statusOf = (token: string, path: string, method?: string, body?: object) => async () =>
+  (await send(token, path, method, body)).status;
+
+async function signInAs(name: string, node = 1): Promise<Page> {
+  const page = await (await desk.profile(LAPTOP)).newPage();
+  page.setDefaultTimeout(90_000);
+  await page.goto(`${desk.cluster.url(node)}/#at=39,23,12`);
+  await click(page, 'Sign in at 127.0.0.1');
+  await page.locator('#username').fill(name);
+  await page.locator('#password').fill(PASSWORD);
+  await page.locator('#kc-login').click();
+  await page.locator('.top').waitFor();
+  return page;
+}
+
+beforeAll(async () => {
+  await provider.start(
+    Number(new URL(desk.cluster.url(8)).port),
+    NODES.map((node) => `${desk.cluster.url(node)}/`),
+    { watcher: ['north'], relief: ['north'], visitor: ['canteen'], neighbour: ['customs'] },
+  );
+  const groups = [
+    { group: 'north', role: 'officer', sectors: ['North'] },
+    { group: 'customs', role: 'partner', area: '22.9,38.9,23.01,39.1' },
+  ];
+  const setting = { issuer: provider.issuer, ...CLIENT, check_every_s: 2, groups };
+  const name = statusOf(desk.cluster.token, '/v1/sign-in/provider', 'PUT', setting);
+  await vi.waitUntil(async () => (await name()) === 200, { timeout: 60_000, interval: 500 });
+}, 600_000);
+
+afterAll(() => provider.stop(), 60_000);
+
+test("a person's groups give a role and sectors, and signing out ends the session", async () => {
+  await soon(textOf(await signInAs('visitor'), '.sign-in .problem')).toBe('None of your groups has a role here.');
+
+  const page = await signInAs('relief');
+  await soon(levelOf(page)).toBe('live');
+  expect(page.url()).toMatch(/\/#.*at=39/);
+  const token = await tokenOf(page);
+  expect(await (await send(token, '/v1/whoami')).json()).toMatchObject({ name: 'relief', role: 'officer' });
+  for (const [sector, status] of Object.entries({ North: 200, South: 409 })) {
+    await desk.cluster.post(`/v1/sectors/${sector}`, '{"corners":[[1,1],[2,1],[2,2]]}');
+    await soon(statusOf(token, `/v1/sectors/${sector}/holder`, 'POST', { action: 'take' })).toBe(status);
+  }
+  await click(page, 'Sign out');
+  await soon(statusOf(token, '/v1/tracks')).toBe(401);
+});
+
+test('a partner gets nothing from outside its area, from any endpoint', async () => {
+  await desk.keepReporting(INSIDE, OUTSIDE);
+  const outside = await desk.trackOf(OUTSIDE.identity);
+  const page = await signInAs('neighbour');
+  await soon(textOf(page, '.tracks tbody')).toContain('240000701');
+  expect(await textOf(page, 'body')()).not.toMatch(/240000702|would be missed/);
+
+  const token = await tokenOf(page);
+  const { paths } = await desk.cluster.read<{ paths: Record<string, { get?: object }> }>('/v1/openapi.json');
+  const served = new Set<string>();
+  for (const path of Object.keys(paths).filter((each) => paths[each]?.get)) {
+    for (const query of [
+      '',
+      '?bbox=20,30,30,40',
+      '?bbox=23.01,38,22.95,40',
+      '?q=24000070',
+      `?from=0&to=${Date.now()}`,
+    ]) {
+      const enough = new AbortController();
+      const reply = await send(token, path.replace(/{\w+}/, outside) + query, 'GET', undefined, enough.signal);
+      let text = '';
+      for await (const piece of reply.body?.pipeThrough(new TextDecoderStream()) ?? []) {
+        text += piece;
+        if (/"frame":|<\/event>/.test(text) && text.includes('240000701')) break;
+      }
+      enough.abort();
+      expect(text, path + query).not.toContain('240000702');
+      if (text.includes('240000701')) served.add(path);
+    }
+  }
+  expect([...served]).toEqual(expect.arrayContaining(['/v1/tracks', '/v1/view', '/v1/search', '/v1/observations']));
+});
+
+test('a watch goes on without the provider and without its node, but a person who is disabled is out', async () => {
+  const page = await signInAs('watcher', 2);
+  await soon(levelOf(page)).toBe('live');
+  const token = await tokenOf(page);
+
+  provider.signal('SIGSTOP');
+  desk.cluster.signal(2, 'SIGKILL');
+  // Long enough for a check to time out.
+  await delay(10_000);
+  await soon(textOf(page, '.link .node')).toMatch(/node [13]/);
+  await soon(levelOf(page)).toBe('live');
+  expect(await tokenOf(page)).toBe(token);
+
+  provider.signal('SIGCONT');
+  await provider.order('PUT', '/users/watcher', { enabled: false });
+  await soon(() => tokenOf(page)).toBe('');
+  await soon(statusOf(token, '/v1/tracks')).toBe(401);
+});

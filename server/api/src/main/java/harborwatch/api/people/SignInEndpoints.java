@@ -1,0 +1,151 @@
+package harborwatch.api.people;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Limits;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import io.vertx.ext.web.RoutingContext;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/** Sign-in through OpenID Connect, with a code and PKCE. The page holds the verifier, so any node can finish a sign-in, with no cookie. */
+public final class SignInEndpoints implements Endpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(SignInEndpoints.class);
+    private static final String PROVIDER = "/v1/sign-in/provider";
+
+    /** Anyone may ask, and each costs the provider a request. */
+    private static final int SIGN_INS_AT_ONCE = 64;
+
+    private record Offer(@Nullable URI url) {}
+
+    private record ShownGroup(
+            String group,
+            String role,
+            @Nullable String area,
+            @Nullable List<String> sectors) {
+        static ShownGroup of(Group group) {
+            return new ShownGroup(
+                    group.group(),
+                    group.role().label(),
+                    group.role() == Role.PARTNER ? group.area().text() : null,
+                    group.sectors().isEmpty() ? null : group.sectors());
+        }
+    }
+
+    /** It has no secret. */
+    private record Shown(
+            String issuer,
+            String clientId,
+            String scope,
+            String groupsClaim,
+            int checkEveryS,
+            List<ShownGroup> groups) {
+        static Shown of(ProviderSetting setting) {
+            return new Shown(
+                    setting.issuer(),
+                    setting.clientId(),
+                    setting.scope(),
+                    setting.groupsClaim(),
+                    setting.checkEveryS(),
+                    setting.groups().stream().map(ShownGroup::of).toList());
+        }
+    }
+
+    private final Sessions sessions;
+    private final BooleanSupplier isAllowed;
+    private final Semaphore signIns = new Semaphore(SIGN_INS_AT_ONCE);
+
+    /** {@code isAllowed} is whether all nodes can read a session's token. */
+    public SignInEndpoints(Sessions sessions, BooleanSupplier isAllowed) {
+        this.sessions = sessions;
+        this.isAllowed = isAllowed;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get(PROVIDER, Access.MANAGE, this::showProvider);
+        routes.put(PROVIDER, Access.MANAGE, Limits.MAX_OTHER_BODY_BYTES, this::setProvider);
+        routes.delete(PROVIDER, Access.MANAGE, request -> replyAfter(request, sessions.removeProvider()));
+        routes.get(
+                "/v1/sign-in",
+                Access.PUBLIC,
+                request -> Replies.json(
+                        request,
+                        new Offer(sessions.provider().map(Provider::signInPage).orElse(null))));
+        routes.post("/v1/sign-in", Access.PUBLIC, this::signIn);
+        routes.post(
+                "/v1/session",
+                Access.ANY_TOKEN,
+                request -> replyAfter(request, sessions.renew(Routes.caller(request))));
+        routes.delete("/v1/session", Access.ANY_TOKEN, this::signOut);
+    }
+
+    private void showProvider(RoutingContext request) {
+        Replies.json(
+                request,
+                Shown.of(sessions.provider()
+                        .orElseThrow(() -> new ApiException(404, "no provider is set"))
+                        .setting()));
+    }
+
+    private void setProvider(RoutingContext request) {
+        if (!isAllowed.getAsBoolean()) {
+            throw new ApiException(409, "sign-in needs the upgrade to be finalized");
+        }
+        Replies.when(request, sessions.setProvider(ProviderSetting.of(request)), _ -> showProvider(request));
+    }
+
+    private void signIn(RoutingContext request) {
+        JsonNode body = Params.order(request, "code", "verifier", "redirect_uri");
+        String code = body.path("code").stringValue("");
+        String verifier = body.path("verifier").stringValue("");
+        String page = body.path("redirect_uri").stringValue("");
+        if (code.isBlank()
+                || !verifier.matches("[\\w.~-]{43,128}")
+                || !page.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d+)?/")) {
+            throw new ApiException(
+                    400,
+                    "this needs the provider's code, the verifier of 43 to 128 characters, and the page's redirect_uri");
+        }
+        if (!signIns.tryAcquire()) {
+            throw new ApiException(429, "too many are signing in at once");
+        }
+        CompletableFuture<Sessions.Opened> opened = CompletableFuture.completedFuture(page)
+                .thenCompose(address -> sessions.open(code, verifier, URI.create(address)))
+                .whenComplete((_, _) -> signIns.release());
+        Replies.when(request, opened, session -> {
+            Grant grant = session.grant();
+            LOG.info(
+                    "signed-in token={} role={} name={}",
+                    grant.id(),
+                    grant.role().label(),
+                    Replies.JSON.writeValueAsString(grant.name()));
+            Replies.json(request, Map.of("token", session.token()));
+        });
+    }
+
+    /** A token that an admin issued is not its holder's to end. */
+    private void signOut(RoutingContext request) {
+        Grant caller = Routes.caller(request);
+        replyAfter(
+                request,
+                caller.isSession() ? sessions.end(caller, "its person signed out") : CompletableFuture.allOf());
+    }
+
+    private static void replyAfter(RoutingContext request, CompletableFuture<Void> done) {
+        Replies.when(request, done, _ -> Replies.json(request, Map.of()));
+    }
+}

@@ -1,0 +1,83 @@
+paths:
+  /v1/sign-in/provider:
+    get:
+      operationId: getProvider
+      summary: The OpenID Connect provider that people sign in with
+      responses:
+        '200': {description: Without its secret., content: {application/json: {schema: {$ref: '#/components/schemas/Provider'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: setProvider
+      summary: Names the provider, and gives its groups roles
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Provider'}}}
+      responses:
+        '200': {description: Without its secret., content: {application/json: {schema: {$ref: '#/components/schemas/Provider'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: removeProvider
+      summary: Ends sign-in, and all sessions
+      responses:
+        '200': {description: Done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/sign-in:
+    get:
+      operationId: beginSignIn
+      summary: Where the console sends a person to sign in
+      responses:
+        '200': {description: It has no url if there is no provider., content: {application/json: {schema: {type: object, properties: {url: {type: string}}}}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: finishSignIn
+      summary: Gives a token for the provider's code
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [code, verifier, redirect_uri]
+              properties:
+                code: {type: string}
+                verifier: {type: string, description: Its S256 challenge must also have been the nonce.}
+                redirect_uri: {type: string}
+      responses:
+        '200': {description: The session., content: {application/json: {schema: {type: object, properties: {token: {type: string}}}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/session:
+    post:
+      operationId: renewSession
+      summary: Keeps the caller's session for another 12 hours
+      responses:
+        '200': {description: Done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: signOut
+      summary: Ends the caller's session. Any other token stays valid.
+      responses:
+        '200': {description: Done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  schemas:
+    Provider:
+      type: object
+      required: [issuer, client_id, groups]
+      properties:
+        issuer: {type: string}
+        client_id: {type: string}
+        client_secret: {type: string, writeOnly: true}
+        ca_pem: {type: string, writeOnly: true}
+        scope: {type: string, default: openid profile offline_access}
+        groups_claim: {type: string, default: groups}
+        check_every_s: {type: integer, minimum: 1, maximum: 3600, default: 60}
+        groups:
+          type: array
+          items:
+            type: object
+            required: [group, role]
+            properties:
+              group: {type: string}
+              role: {type: string, enum: [partner, officer, supervisor, admin]}
+              area: {type: string, description: 'For a partner: west,south,east,north.'}
+              sectors: {type: array, items: {type: string}}
