@@ -158,6 +158,9 @@ public final class IngestEndpoints implements Endpoints {
         queuesOf(request).add(laneOf(request).of(Senders.idOf(request)), bytes * weightOf(request), isOver, turn -> {
             request.put(TURN, turn).put(TURN_AT_MS, windows.nowMs());
             request.addEndHandler(_ -> turn.release());
+            if (turn.pass() != null) {
+                turn.pass().awaitUpload();
+            }
             receive.run();
         });
     }

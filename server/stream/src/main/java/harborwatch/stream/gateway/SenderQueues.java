@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * nothing. The loop begins only so many bytes in each round, and shares them equally, so that it always has time for its streams.
  *
  * <p>A body is read if its sender's {@link Windows window} has room for it by the deadline, and else it is shed. As in CoDel, a burst
- * may wait, but once a body has been shed, the next ones do not. None is dropped, since any may hold distress. For that loop's thread.
+ * may wait, and longer if no more comes. But once a body has been shed, the next ones do not.
+ * None is dropped, since any may hold distress. For that loop's thread.
  */
 public final class SenderQueues {
     private static final long BYTES_A_ROUND = 512 << 10;
@@ -24,6 +25,8 @@ public final class SenderQueues {
     private static final long BYTES_A_REQUEST = 8 << 10;
 
     private static final long LOOK_FOR_ROOM_MS = 5;
+    /** A burst that has ended holds nobody up, so it may use most of the 3 s that are promised. */
+    private static final long LONGEST_BURST_MS = 2_500;
 
     /**
      * Behind an overdue body the newest go first, but one in so many is still the oldest. With more, a loop that is behind would
@@ -118,7 +121,11 @@ public final class SenderQueues {
     }
 
     private boolean isBehind(Queue queue) {
-        return waitOf(queue.bodies.getFirst()) > Windows.DEADLINE_MS;
+        long waitMs = waitOf(queue.bodies.getFirst());
+        return waitMs > Windows.DEADLINE_MS
+                && (waitMs - waitOf(queue.bodies.getLast()) > Windows.DEADLINE_MS
+                        || waitMs > LONGEST_BURST_MS
+                        || windows.isFlooding(queue.sender));
     }
 
     private void beginNext(Queue queue) {
@@ -135,8 +142,10 @@ public final class SenderQueues {
         bytesLeft -= body.bytes() + BYTES_A_REQUEST;
         queue.begunBehind += isBehind ? 1 : 0;
         // A loop that is behind catches up by shedding. It still reads one body at a time.
-        boolean isRead = waitOf(body) <= Windows.DEADLINE_MS
-                && (isBehind ? windows.isEmpty(queue.sender) : windows.hasRoom(queue.sender));
+        // A body that found room is read even if another loop has taken that since.
+        boolean isRead = isBehind
+                ? waitOf(body) <= Windows.DEADLINE_MS && windows.isEmpty(queue.sender)
+                : windows.hasRoom(queue.sender) || !windows.isFlooding(queue.sender);
         if (!isRead) {
             windows.onShed(queue.sender);
         }

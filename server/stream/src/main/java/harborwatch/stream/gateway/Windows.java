@@ -25,6 +25,9 @@ public final class Windows {
     /** No body waits longer to be read, none holds its place in a window longer, and a flood is over when none was shed for so long. */
     public static final long DEADLINE_MS = 600;
 
+    /** A slower upload is no load on the workers yet, and leaves the window until it has come, unless its sender floods. */
+    private static final long QUICK_UPLOAD_MS = 50;
+
     private static final double MEMORY_MS = 1_000;
     /** A slower answer leaves too little of the 3 s for publishing, so it opens no window. */
     private static final long SLOWEST_ANSWER_MS = 2_000;
@@ -62,6 +65,15 @@ public final class Windows {
             this.sender = sender;
             window = windowOf(sender);
             givenAtMs = nowMs();
+        }
+
+        /** For a body that is still in its socket. */
+        public void awaitUpload() {
+            synchronized (Windows.this) {
+                if (!isFlooding(sender)) {
+                    uploads.add(this);
+                }
+            }
         }
 
         /** For when the body has come, since the time of its upload is its sender's, and its size may not have been stated. */
@@ -109,6 +121,7 @@ public final class Windows {
     private final Map<Long, Window> bySender = new HashMap<>();
     private final Window all = new Window();
     private final Deque<Pass> passes = new ArrayDeque<>();
+    private final Deque<Pass> uploads = new ArrayDeque<>();
     private int busyWindows;
     private long forgotAtMs;
 
@@ -157,12 +170,17 @@ public final class Windows {
                 window.lastDelayMs, window.unanswered.isEmpty() ? 0 : nowMs() - window.unanswered.getFirst().givenAtMs);
     }
 
-    private Window windowOf(long sender) {
-        long nowMs = nowMs();
-        while (!passes.isEmpty() && nowMs - passes.element().givenAtMs >= DEADLINE_MS) {
-            Pass overdue = passes.remove();
+    private static void expire(Deque<Pass> oldestFirst, long givenByMs) {
+        while (!oldestFirst.isEmpty() && oldestFirst.element().givenAtMs <= givenByMs) {
+            Pass overdue = oldestFirst.remove();
             overdue.hold(-overdue.heldBytes);
         }
+    }
+
+    private Window windowOf(long sender) {
+        long nowMs = nowMs();
+        expire(passes, nowMs - DEADLINE_MS);
+        expire(uploads, nowMs - QUICK_UPLOAD_MS);
         if (nowMs - forgotAtMs > FORGET_AFTER_MS) {
             bySender.values().removeIf(window -> window.usedAtMs < forgotAtMs);
             forgotAtMs = nowMs;

@@ -1,5 +1,7 @@
 package harborwatch.stream.gateway;
 
+import java.util.function.BooleanSupplier;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.AwakeTime;
@@ -149,6 +151,48 @@ class SenderQueuesTest {
         run(1_000);
 
         assertThat(flush.read).isEqualTo(200);
+    }
+
+    /** As on a busy machine, whose code is not compiled yet. */
+    @Test
+    void aBurstThatHasEndedIsAbsorbedThoughItTakesSeconds() {
+        answerMs = 700;
+        Sender flush = sender(0);
+        LongStream.range(0, 16).forEach(_ -> flush.send());
+        run(3_000);
+        assertThat(flush.read).isEqualTo(16);
+
+        answerMs = 60_000;
+        LongStream.range(0, 200).forEach(_ -> flush.send());
+        run(3_000);
+        assertThat(flush.waitsMs).hasSize(216).allMatch(ms -> ms < 2_700);
+    }
+
+    @Test
+    void slowUploadsLeaveTheWindowToOthers() {
+        var turns = new ArrayList<Turn>();
+        for (int upload = 0; upload < 40; upload++) {
+            queues.add(0, BODY_BYTES, () -> false, turn -> {
+                turns.add(turn);
+                Objects.requireNonNull(turn.pass()).awaitUpload();
+            });
+        }
+        run(Windows.DEADLINE_MS);
+
+        assertThat(turns).hasSize(40);
+    }
+
+    @Test
+    void aBodyIsNotShedBecauseAnotherLoopHasJustTakenItsRoom() {
+        var windows = new Windows(FIXED_BYTES, awake::nowMs);
+        var turns = new ArrayList<Turn>();
+        BooleanSupplier isOver = () -> {
+            var _ = windows.take(0, 2 * FIXED_BYTES);
+            return false;
+        };
+        new SenderQueues(windows, this::after).add(0, BODY_BYTES, isOver, turns::add);
+
+        assertThat(turns).singleElement().matches(turn -> turn.pass() != null);
     }
 
     /** Each body has rows for that shard, so none is answered. */
