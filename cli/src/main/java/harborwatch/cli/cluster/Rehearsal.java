@@ -2,6 +2,8 @@ package harborwatch.cli.cluster;
 
 import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
+import harborwatch.model.Identity;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
@@ -88,6 +90,9 @@ final class Rehearsal implements Network {
                 replicas.forEach(replica -> replica.onLeader(epoch));
             }
             coast.advanceTo(nowMs, packet -> submit(packet.rows()), _ -> {});
+            if (nowMs % 1_000 == 0) {
+                callForHelpInAFlood();
+            }
             router.poll();
             do {
                 for (Runnable event; (event = events.poll()) != null; ) {
@@ -113,6 +118,17 @@ final class Rehearsal implements Network {
 
     private void submit(Observations rows) {
         var _ = router.submit(SENDER, packets++ % JSON_EVERY == 0 ? wires.throughJson(rows) : rows);
+    }
+
+    /** On a full core, loading the code for these would hold up a step for seconds. */
+    private void callForHelpInAFlood() {
+        var beacon = new Observations(1);
+        beacon.add("beacon", nowMs, nowMs, 0, 0);
+        beacon.identity[0] = Identity.mmsi(970_000_001);
+        submit(beacon);
+        var ids = new ObservationIds();
+        ids.add("beacon", nowMs - 1_000);
+        var _ = router.savedAmong(ids);
     }
 
     private Leader leader() {

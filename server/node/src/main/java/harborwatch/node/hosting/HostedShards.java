@@ -142,7 +142,11 @@ public final class HostedShards implements Backups.Workers, LocalShards {
     /** False if the shard is not here, or has too many waiting. */
     boolean deliver(Message.ToShard message) {
         Hosted hosted = shards.get(message.shard());
-        return hosted != null && hosted.replica.post(_ -> hosted.shard.receive(message), hosted.shard.patienceMs());
+        if (hosted == null) {
+            return false;
+        }
+        Runnable receive = hosted.shard.onArrival(message);
+        return hosted.replica.post(_ -> receive.run(), hosted.shard.patienceMs());
     }
 
     <T> CompletableFuture<T> ask(int shard, Function<ShardReplica, T> question) {

@@ -32,6 +32,8 @@ final class Intake {
     private static final int USEFUL_STEP_ROWS = 1_000;
 
     private static final int FEWEST_STEP_ROWS = 64;
+    /** Distress and refusals wait for a step, so the usual load gives way too before a starved worker's takes longer. */
+    private static final double LONGEST_STEP_MS = 350;
     /** About 3 MB of record, and within the log's limit even if every row has the longest names. */
     private static final int MOST_STEP_ROWS = 16_000;
 
@@ -51,6 +53,8 @@ final class Intake {
     private static final long SLOW_MS = 2_000;
     /** It ends this long after the last plan that refused anything, or the last delay as long. */
     private static final long CALM_MS = 1_000;
+    /** With no question for repeats. */
+    private static final long FLOOD_OVER_AFTER_MS = 500;
     // The longest delays over the whole path. A burst that ends by itself may use most of the 3 s that are promised.
     private static final long LONGEST_MS = 2_600;
     private static final long LONGEST_STRAINED_MS = 1_200;
@@ -109,6 +113,7 @@ final class Intake {
     private long firstLongestMs;
 
     private long refusedAtMs;
+    private long questionedAtMs = Long.MIN_VALUE / 2;
     private long slowMs;
     private long plannedWaitMs;
     /** By how much the longest wait has lately grown in each millisecond. */
@@ -141,6 +146,8 @@ final class Intake {
     private double servedRows;
     private double births;
     private double workedMs;
+    private double steppedWork;
+    private double steppedMs;
     private double bestCapacity;
     private double sharedCapacity;
 
@@ -169,6 +176,11 @@ final class Intake {
         warmAtMs = batch.rows() > 0 ? Math.min(warmAtMs, nowMs + COLD_FOR_MS) : warmAtMs;
         count(batch, 1);
         return batch;
+    }
+
+    /** Only those who are about to refuse reports ask for repeats. */
+    void onAskedForRepeats(long nowMs) {
+        questionedAtMs = nowMs;
     }
 
     boolean isEmpty() {
@@ -216,7 +228,9 @@ final class Intake {
         long sparedMs = plan.spared().isEmpty() ? 0 : LONGEST_GAP_MS;
         // What piled up while the worker was away is no overload, unless it stays.
         long longestMs = isStrained
-                ? Math.max(LONGEST_STRAINED_MS, firstLongestMs - (nowMs - strainedAtMs) / 4)
+                ? Math.max(
+                        LONGEST_STRAINED_MS - Math.min(slowStepMs / 2, LONGEST_GAP_MS),
+                        firstLongestMs - (nowMs - strainedAtMs) / 4)
                 : backloggedMs > SLOW_MS ? LONGEST_MS - sparedMs : Long.MAX_VALUE;
         var slices = new ArrayList<Slice>();
         stepSlices = slices;
@@ -243,7 +257,8 @@ final class Intake {
             }
         });
         // The others fill the step up. They always get some of it, since their refusals and distress wait in line.
-        int fullWork = Math.min(Math.max(stepRows, stepWork + stepRows / 4), MOST_STEP_ROWS);
+        int rows = Math.clamp(Math.round(LONGEST_STEP_MS * steppedWork / (steppedMs + 1)), FEWEST_STEP_ROWS, stepRows);
+        int fullWork = Math.min(Math.max(rows, stepWork + rows / 4), MOST_STEP_ROWS);
         for (int before = -1; slices.size() > before && batches > urgent.size() && stepWork < fullWork; ) {
             before = slices.size();
             var turns = senders.entrySet().stream()
@@ -274,6 +289,8 @@ final class Intake {
         double fading = StrictMath.exp(-gapMs / CAPACITY_MEMORY_MS);
         ration.onStepDone(tracksBorn, tookMs, gapMs, sharedCapacity);
         servedRows = servedRows * fading + takenRows;
+        steppedWork = steppedWork * fading + stepWork;
+        steppedMs = steppedMs * fading + Math.min(tookMs, 2 * LONGEST_GAP_MS);
         births = births * fading + Math.clamp(tracksBorn, 0, takenRows);
         workedMs = workedMs * fading + (backloggedMs > 0 ? gapMs : Math.min(tookMs, LONGEST_GAP_MS));
         // A slow log takes fewer records, so a step may be as long as half a commit.
@@ -310,7 +327,12 @@ final class Intake {
         senders.values().removeIf(queue -> queue.batches.isEmpty() && nowMs - queue.addedAtMs > FORGET_SENDER_AFTER_MS);
         long waitMs =
                 waiting().mapToLong(batch -> nowMs - batch.arrivedAtMs).max().orElse(0);
-        long harmlessMs = backloggedMs > STANDING_AFTER_MS ? STANDING_MS : BURST_MS;
+        // Once gateways refuse, a queue is no burst that will end by itself.
+        boolean isFlood = nowMs - questionedAtMs < FLOOD_OVER_AFTER_MS;
+        if (!isFlood && plannedAtMs - questionedAtMs < FLOOD_OVER_AFTER_MS) {
+            demand.forgetFloods(nowMs);
+        }
+        long harmlessMs = isFlood || backloggedMs > STANDING_AFTER_MS ? STANDING_MS : BURST_MS;
         // Until the queue has stood for a while, the births so far may be all that there are.
         double queuedMs = liveRows
                 * (workedMs + 1)
@@ -330,6 +352,7 @@ final class Intake {
         if (!isStrained && ((isGrowing && !isExcused) || isStarved || slowMs > STANDING_AFTER_MS)) {
             beginStrain(waitMs + aheadMs, nowMs);
         }
+        firstLongestMs = isFlood ? 0 : firstLongestMs;
         double perSecond = 1_000 / (workedMs + 1);
         double steadyCapacity = perSecond * (servedRows + BIRTH_ROWS * births + 1);
         bestCapacity = Math.max(

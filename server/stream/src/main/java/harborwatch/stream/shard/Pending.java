@@ -60,6 +60,10 @@ final class Pending {
     Doubt doubt;
 
     long cutAtMs;
+    /** Just before the log got it. */
+    long appendedAtNanos;
+
+    boolean mayAdmit;
     boolean overlaps;
     boolean isOwnershipChecked;
     /** What can wait, or be left out, should. */

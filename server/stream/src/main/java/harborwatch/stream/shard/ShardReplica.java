@@ -114,8 +114,18 @@ public final class ShardReplica implements LogMachine {
     }
 
     public void receive(Message.ToShard message) {
+        receive(message, context.nanoTime().getAsLong());
+    }
+
+    /** On any thread, as the message comes. Returns the task that receives it. */
+    public Runnable onArrival(Message.ToShard message) {
+        long arrivedAtNanos = context.nanoTime().getAsLong();
+        return () -> receive(message, arrivedAtNanos);
+    }
+
+    private void receive(Message.ToShard message, long arrivedAtNanos) {
         if (worker != null && !(message instanceof Submit stale && stale.epoch() < worker.epoch)) {
-            worker.receive(message);
+            worker.receive(message, arrivedAtNanos);
         } else if (message instanceof Submit submit) {
             context.network().send(submit.replyNode(), submit.declined());
         }

@@ -4,6 +4,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.StrainedAreas;
+import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Summary;
@@ -23,6 +24,7 @@ import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.SharedIds;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.tracking.SensorEstimate;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -110,10 +112,14 @@ final class Worker {
         startedAtMs = context.monotonicMs();
     }
 
-    void receive(Message.ToShard message) {
+    void receive(Message.ToShard message, long arrivedAtNanos) {
         lastMessageAtMs = context.monotonicMs();
         switch (message) {
-            case Submit submit -> accept(submit);
+            case Submit submit -> {
+                if (!joinRecordInFlight(submit, arrivedAtNanos)) {
+                    accept(submit);
+                }
+            }
             case Ask ask -> asks.add(ask);
             case Inquiry inquiry -> reportLost(inquiry);
             case Delivery delivery -> stepper.incoming().add(delivery);
@@ -248,6 +254,30 @@ final class Worker {
         return stepper.composer().sensorEstimates();
     }
 
+    /**
+     * A question for repeats that came during a step need not wait for another. Any record that was appended after it came proves,
+     * once committed, that no later worker had saved anything by then.
+     */
+    private boolean joinRecordInFlight(Submit question, long arrivedAtNanos) {
+        if (question.sought().isEmpty() || question.leaves().length > 0 || !recovery.mayAdmit(context.monotonicMs())) {
+            return false;
+        }
+        for (Pending record : pending) {
+            if (record.mayAdmit && record.appendedAtNanos - arrivedAtNanos > 0) {
+                var batch = new Batch(
+                        question,
+                        savedAmong(question.sought()),
+                        context.monotonicMs(),
+                        context.time().nowMs());
+                batch.referToOwners(state.ownership);
+                record.replies.add(
+                        new Pending.Reply(new Slice(batch, 0, 0, Verdict.SAVED), IntList.of(), IntList.of()));
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void accept(Submit submit) {
         if (recovery.isWaiting() && !(submit.leaves().length == 0 && recovery.isEmptyForAllItKnows())) {
             held.add(new Held(submit, context.monotonicMs()));
@@ -273,7 +303,11 @@ final class Worker {
 
     /** It leaves with the next commit, which shows that no other worker had saved more by now. */
     private ObservationIds savedAmong(ObservationIds sought) {
-        return sought.isEmpty() ? sought : state.savedIds().among(sought);
+        if (sought.isEmpty()) {
+            return sought;
+        }
+        queue.onAskedForRepeats(context.monotonicMs());
+        return state.savedIds().among(sought);
     }
 
     /** A request that is not here never came, or its answer was lost. The worker cannot tell which. */
@@ -354,7 +388,8 @@ final class Worker {
         record.summaryPiece = summaries.next();
         record.cutAtMs = lastRecordAtMs;
         record.overlaps = !pending.isEmpty();
-        if (recovery.mayAdmit(lastRecordAtMs)) {
+        record.mayAdmit = recovery.mayAdmit(lastRecordAtMs);
+        if (record.mayAdmit) {
             asks.offerTo(record);
         }
         if (queue.isStrained()) {
@@ -373,6 +408,7 @@ final class Worker {
         record.announced = outgoing.onAppend();
         pending.add(record);
         room.onAppended(entry.remaining(), queue.takenRows());
+        record.appendedAtNanos = context.nanoTime().getAsLong();
         log.append(epoch, entry);
 
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;

@@ -1,7 +1,5 @@
 package harborwatch.stream.gateway;
 
-import java.util.function.BooleanSupplier;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.AwakeTime;
@@ -10,8 +8,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -5,6 +5,7 @@ import static harborwatch.model.ObservationFormat.NO_DEADLINE;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Identity;
+import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.TrackRows;
@@ -18,6 +19,8 @@ import harborwatch.stream.message.Message;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracker;
 import harborwatch.tracking.Tracking;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
@@ -57,28 +60,37 @@ final class LoadRig {
     /** What a birth costs over the next seconds, in which it is associated and reviewed. */
     double laterRowsPerBirth;
 
+    /** For each row, from its own time until its commit left the worker. */
+    final IntArrayList committedAgesMs = new IntArrayList();
+
+    private final LongArrayList appendedTimes = new LongArrayList();
     long upkeepMsPerStep;
     private double owedForBirths;
     private long logStalledUntilMs;
     private final List<Feed> feeds = new ArrayList<>();
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atMs));
-    private final Deque<Message.ToShard> toWorker = new ArrayDeque<>();
+    private final Deque<Runnable> toWorker = new ArrayDeque<>();
     final ShardRig shard = new ShardRig((territory, ids) -> timed(new Tracker(territory, ids)));
     private final Router router;
     private long nowMs = shard.nowMs;
-    private final SenderQueues gateway = new SenderQueues(
-            new Windows(CAPACITY / 2 * BYTES_PER_ROW, () -> nowMs),
-            (task, delayMs) -> events.add(new Event(nowMs + 1 + delayMs, task)));
+    private final SenderQueues gateway;
     private long term = 1;
     private final LongOpenHashSet tracks = new LongOpenHashSet();
     private long chargedUntilMs = nowMs;
 
     LoadRig(long seed) {
+        this(seed, CAPACITY / 2);
+    }
+
+    LoadRig(long seed, int firstWindowRows) {
+        gateway = new SenderQueues(
+                new Windows(firstWindowRows * BYTES_PER_ROW, () -> nowMs),
+                (task, delayMs) -> events.add(new Event(nowMs + 1 + delayMs, task)));
         random = new SplittableRandom(seed);
         router = new Router(
                 1,
                 new SoleNodeDirectory(new CellMap(9, 1), 1, () -> new Directory.Leader(1, term)),
-                (_, message) -> toWorker.add((Message.ToShard) message),
+                (_, message) -> arrive((Message.ToShard) message),
                 () -> nowMs * 1_000_000,
                 0);
         shard.replica.onLeader(term);
@@ -99,6 +111,9 @@ final class LoadRig {
         boolean heedsThinning;
         /** Whether its gateway may shed it, as it does a sensor that has no usual rate. */
         boolean mayBeShed;
+
+        /** Whether its gateway then asks the worker for the repeats, as a real one does before it refuses. */
+        boolean asksWhenShed;
 
         long saved;
         /** Of those, how many took over 3 s. */
@@ -186,11 +201,21 @@ final class LoadRig {
             gateway.add(sender, (long) batch.size() * BYTES_PER_ROW, () -> false, turn -> {
                 Windows.Pass pass = turn.pass();
                 if (pass == null) {
-                    refusedUnsent += batch.size();
+                    shed(batch, nowMs - turn.waitedMs());
                 } else {
                     submit(batch, isResent, turn.waitedMs(), pass::onAnswer);
                 }
             });
+        }
+
+        private void shed(Observations batch, long sentAtMs) {
+            refusedUnsent += batch.size();
+            if (asksWhenShed) {
+                var ids = new ObservationIds();
+                ids.addRun(sensor, batch.seq[0], batch.size());
+                var _ = router.savedAmong(ids)
+                        .whenComplete((_, _) -> longestWaitMs = Math.max(longestWaitMs, nowMs - sentAtMs));
+            }
         }
 
         private void submit(Observations batch, boolean isResent, long waitedMs, DoubleConsumer onServedShare) {
@@ -231,8 +256,10 @@ final class LoadRig {
     }
 
     void resetCounts() {
+        committedAgesMs.clear();
         for (Feed feed : feeds) {
             feed.saved = 0;
+
             feed.refusedUnsent = 0;
             feed.refusedByWorker = 0;
             feed.longestWaitMs = 0;
@@ -280,14 +307,23 @@ final class LoadRig {
         shard.replica.onLeader(++term);
     }
 
+    private void arrive(Message.ToShard message) {
+        long busyUntilMs = shard.nowMs;
+        shard.nowMs = nowMs;
+        toWorker.add(shard.replica.onArrival(message));
+        shard.nowMs = busyUntilMs;
+    }
+
     private void runWorker() {
         shard.nowMs = nowMs;
         while (!toWorker.isEmpty()) {
-            shard.replica.receive(toWorker.remove());
+            toWorker.remove().run();
         }
         if (nowMs >= logStalledUntilMs && (nowMs % COMMIT_MS == 0 || shard.appended.size() > 1)) {
             shard.commitAppended(term);
             shard.commits.clear();
+            appendedTimes.forEach((long time) -> committedAgesMs.add((int) (nowMs - time)));
+            appendedTimes.clear();
         }
         shard.sent.forEach(reply -> router.receive((Message.ToRouter) reply));
         shard.sent.clear();
@@ -306,6 +342,11 @@ final class LoadRig {
     }
 
     private void charge(Step step) {
+        appendedTimes.addElements(
+                appendedTimes.size(),
+                step.observations().rows().time,
+                0,
+                step.observations().size());
         double rows = step.lineage().size()
                 + ROWS_PER_TRACK_SECOND * tracks.size() * Math.min(shard.nowMs - chargedUntilMs, 1_000) / 1e3;
         double due = owedForBirths * -Math.expm1((chargedUntilMs - shard.nowMs) / 3_000.0);

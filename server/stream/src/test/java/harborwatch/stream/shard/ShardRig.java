@@ -137,7 +137,11 @@ final class ShardRig implements ReplicatedLog {
     }
 
     void ask(long requestId, ObservationIds sought) {
-        replica.receive(new Submit(
+        replica.receive(question(requestId, sought));
+    }
+
+    Submit question(long requestId, ObservationIds sought) {
+        return new Submit(
                 0,
                 1,
                 requestId,
@@ -149,7 +153,7 @@ final class ShardRig implements ReplicatedLog {
                 nowMs,
                 new Observations(),
                 new long[0],
-                sought));
+                sought);
     }
 
     void tick() {

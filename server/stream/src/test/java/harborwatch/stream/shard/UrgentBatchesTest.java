@@ -50,6 +50,24 @@ class UrgentBatchesTest {
     }
 
     @Test
+    void aCommitProvesTheWorkerOnlyForQuestionsThatCameBeforeItsAppend() {
+        var sought = new ObservationIds();
+        sought.add("radar", 100);
+        rig.submit(2, rig.reports("radar", 1_000, 1, 0));
+        Runnable early = rig.replica.onArrival(rig.question(3, sought));
+        rig.tick();
+        Runnable late = rig.replica.onArrival(rig.question(4, sought));
+        early.run();
+        late.run();
+        assertThat(answers()).isEmpty();
+
+        rig.commitAppended(TERM);
+
+        assertThat(answers()).map(Answered::requestId).containsExactly(2L, 3L);
+        assertThat(answers().getLast().found().contains("radar", 100)).isTrue();
+    }
+
+    @Test
     void distressAndQuestionsOvertakeTheirSendersFlood() {
         rig.submit(2, rig.reports("radar", 1_000, 10_000, 0));
         rig.submit(3, rig.reports("radar", 11_000, 10_000, 0));
