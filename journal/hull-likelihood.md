@@ -1,7 +1,5 @@
 # One likelihood for a hull's ends
 
-**This is built and measured, but not yet in the tracker.** It is in [a patch](hull-likelihood.patch), which still needs a run of `ClusterSimulationTest`, and [its costs](#what-it-costs) traced.
-
 ## The problem
 
 Half of the long doubles on `real-coast`, with unconfirmed tracks counted in, were hulls of over 100 m. Traces of each report and its track showed one story. A scan gave a plot at each end, and the rules for
@@ -65,7 +63,7 @@ Each cell is before, then after. Counts are summed over the runs. The full coast
 
 ## What it costs
 
-- **Boats in company are hidden more often**: 43 worlds for 35. Plots under 48 m apart are no longer fused, which was the commonest cause, but the worlds were not counted again.
+- Boats in company were at first hidden more often: in 43 worlds for 35. Plots under 48 m apart are no longer fused, and a craft is now absent in 30 worlds, for 34 just before.
 - On the seeds that were tuned on, wrong names rose: from 0.088 to 0.137% on the hull-heavy sea, and from 0.022 to 0.029% in `harbor`. In one run of `outage` they rose from 0.04 to 0.08%. None was traced.
 - The tracker grew by some 1,100 lines, and a track by 800 bytes. Only tracks in question need their plots, and that was not tried.
 - `Twins` took 18% of a profile before it rested between trials. It has not been timed on a quiet machine.

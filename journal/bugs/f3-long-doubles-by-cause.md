@@ -3,7 +3,7 @@
 - State: open
 - Kind: picture
 - Found by: the `real-coast` scenario, and sorted by an independent test of the tracker
-- Test: `BrokenWorldsTest.aLongShipWhoseScansAreMostlySplitIsLiveOnce`
+- Test: `BrokenWorldsTest.soIsOneThatWasMostlySplitWhenItWasFirstSeen`
 
 It happened to about two objects of 60,000 in a run, and 570 were on the screen twice with unconfirmed tracks counted in. Most of both are gone; see [the figures](../doubles-of-0.8.0.md).
 
@@ -76,10 +76,8 @@ Each unclaimed plot costs one more search of the index, and each rough plot a fe
 
 ## With one likelihood for the ends
 
-[That](../hull-likelihood.md) is still a patch. It replaces `Turns` and the rules for ends above, and cuts long hulls' doubles with unconfirmed tracks by two thirds. Long live doubles have not measurably fallen. These are left:
+[That](../hull-likelihood.md) replaces `Turns` and the rules for ends above, and cuts long hulls' doubles with unconfirmed tracks by two thirds. Long live doubles have not measurably fallen. These are left:
 
-- A named ship that states no size, under one radar, can take an end for its echo. The other end's track is then live for 10 s before the two are tried, as in the test. Why they are tried so late is not traced. An earlier form of `Twins`, with no rests and every
-  unproven track's plots in the pool, passed it.
 - A hull of 80 to 140 m that over half of its first scans split is taken for two boats, as in `worlds --seed 737 --only craft-1,radar-0,split-plots`. A convoy gives nearly the same plots, but that is not shown to be undecidable.
 - A named ship at rest with a track at each end, beside its own.
 - At a cold start, a hull of 398 m was live twice for 11 s, in `real-coast` with seed 101. The second track had a neighbour's name. It is not traced.

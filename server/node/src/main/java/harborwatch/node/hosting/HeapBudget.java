@@ -15,8 +15,11 @@ import java.util.function.IntPredicate;
  * new objects while any of its nodes says that it is full. Thread-safe.
  */
 public final class HeapBudget {
-    /** Measured with moving ships, on a worker, with its history and picture: see journal/bugs/default-heap-cannot-take-over.md. */
-    private static final long BYTES_A_TRACK = 4000;
+    /**
+     * 4,000 as measured with moving ships, on a worker, with its history and picture (journal/bugs/default-heap-cannot-take-over.md),
+     * and 800 for a track's last plots.
+     */
+    private static final long BYTES_A_TRACK = 4800;
 
     private static final int GHOSTS_TO_A_TRACK = 3;
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class HeapBudgetTest {
     private final Map<Integer, GroupReport> reports = new HashMap<>();
     private final HeapBudget heap =
-            new HeapBudget(1, 4_000_100, shard -> Optional.ofNullable(reports.get(shard)), _ -> isFull());
+            new HeapBudget(1, 4_800_100, shard -> Optional.ofNullable(reports.get(shard)), _ -> isFull());
     private final Tracker tracker =
             new Tracker(Territory.EVERYWHERE, new AtomicLong()::incrementAndGet, heap.forWorker(0));
     private List<Integer> copies = List.of(0, 1);

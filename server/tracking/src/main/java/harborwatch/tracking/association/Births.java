@@ -6,6 +6,7 @@ import harborwatch.model.Status;
 import harborwatch.tracking.Tracking;
 import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Lifecycle;
+import harborwatch.tracking.existence.Looks;
 import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Score;
 import harborwatch.tracking.existence.Steadiness;
@@ -103,6 +104,7 @@ public final class Births {
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
             tracks.detections.recordHit(track, report);
+            Looks.note(track, report);
         }
         return track;
     }

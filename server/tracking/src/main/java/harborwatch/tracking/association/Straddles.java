@@ -3,14 +3,18 @@ package harborwatch.tracking.association;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.existence.Blindness;
 import harborwatch.tracking.existence.Casualties;
+import harborwatch.tracking.existence.Ends;
 import harborwatch.tracking.existence.Hull;
+import harborwatch.tracking.existence.Keel;
+import harborwatch.tracking.existence.Looks;
 import harborwatch.tracking.existence.Room;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -20,40 +24,60 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the scans in which a long hull gave a plot at each end, and none in the middle. Either plot would throw the track
- * off its course, and the other would start a second. Together they are one plot, halfway between them.
+ * Finds the scans in which a long hull gave a plot at each end, by the likelihood in {@link Ends}. Either plot would throw
+ * the track off its course, and the other would start a second. Together they are one plot, halfway between them.
  */
 final class Straddles {
     static final double EVIDENCE = 4;
 
     /** In the first turn of a radar with more plots than this, every one is unclaimed. */
     private static final int BUSY_PLOTS = 24;
-    /** With more tracks than this around a plot, no long hull has room there. */
+
+    /** With more tracks than the first around a plot, a long hull is less likely there, and with the second has no room. */
+    private static final double USUAL_NEAR = 3;
+
     private static final int MOST_NEAR = 12;
+    private static final int LEAST_HITS = 3;
 
-    private static final double SHORTEST_M = 35;
-    private static final double LONGEST_M = 1.6 * Hull.HALF_LONGEST_M;
-    private static final double FITTING_SQUARED = 8;
-    private static final double BETTER_SQUARED = 1.5;
-    /** In a crowd, a plot beside a track's own is more often a newcomer's. */
-    private static final double BETTER_IN_A_CROWD_SQUARED = 6;
+    /** Nearer plots do a hull's track little harm, and are how two boats in company are found. */
+    private static final double SHORTEST_M = 48;
 
-    private static final double SLID_SHARE = 0.5;
-    private static final double EVEN_SHARE = 0.35;
-    private static final double BLURRED_ERRORS = 8;
+    private static final double SLID_SHARE = 0.1;
+    private static final double REAL_IF_SHOWN = 0.8;
+    private static final double REAL_PER_HIT = 0.1;
+    private static final double REACH_M = 0.8 * Hull.HALF_LONGEST_M;
+    private static final double MISSED = 0.12;
 
-    /** The two plots of one hull. The first has been moved to the middle, or is missing. */
+    /** The density of the plots of objects that have no track yet. */
+    private static final double NEWCOMERS_PER_M2 = 3e-7;
+
+    /** The plots of one hull. The first has been moved to the middle, or is missing. */
     record Straddle(Track track, @Nullable Report middle, Report spare) {}
+
+    /** A plot as an end of a hull. The other end is a plot of this batch, one that the track already has, or missing. */
+    private record Reading(
+            double odds,
+            Track track,
+            @Nullable Report mate,
+            @Nullable Measurement span) {}
 
     private final Tracks tracks;
     private final Assignment assignment;
     private final Columns columns;
     private final Gate gate;
     private final Room room;
-    private final Offset apart = new Offset();
-    private final Measurement span = new Measurement();
-    private final Measurement reach = new Measurement().spread(square(LONGEST_M / 2), 0, square(LONGEST_M / 2));
-    private final Position end = new Position();
+    private final Offset offset = new Offset();
+    private final Measurement reach = new Measurement().spread(square(REACH_M), 0, square(REACH_M));
+
+    // Measured from the plot in hand.
+    private final Measurement end = new Measurement();
+    private final Measurement otherEnd = new Measurement();
+    private final Measurement expected = new Measurement();
+
+    private final Measurement middle = new Measurement();
+    private final Measurement way = new Measurement();
+    private List<Report> plots = List.of();
+    private @Nullable Reading best;
 
     Straddles(Tracks tracks, Assignment assignment, Columns columns) {
         this.tracks = tracks;
@@ -64,10 +88,10 @@ final class Straddles {
     }
 
     /** Call it once the scan is assigned. The plots that it returns are marked as fused, and their winners go without. */
-    List<Straddle> find(List<Report> plots) {
-        List<Straddle> found = List.of();
-        if (plots.size() < 2
-                || (plots.size() > BUSY_PLOTS && plots.getFirst().sensor.rhythm.periodMs() == 0)) {
+    List<Straddle> find(List<Report> scan) {
+        plots = scan;
+        var found = new ArrayList<Straddle>();
+        if (plots.size() > BUSY_PLOTS && plots.getFirst().sensor.rhythm.periodMs() == 0) {
             return found;
         }
         for (int row = 0; row < plots.size(); row++) {
@@ -75,147 +99,151 @@ final class Straddles {
             if (plot.isFused || isClaimed(row) || plot.clutter != null || plot.isCoarse()) {
                 continue;
             }
+            best = null;
             IntArrayList slots = tracks.index.near(plot.position, plot.timeMs, reach, 1);
-            for (int i = 0; i < slots.size() && slots.size() <= MOST_NEAR && !plot.isFused; i++) {
+            for (int i = 0; i < slots.size() && slots.size() <= MOST_NEAR; i++) {
                 Track track = tracks.at(slots.getInt(i));
-                if (track != null && mayHaveEndAt(track, plot, winner(row))) {
-                    Straddle straddle = take(plots, row, track, found);
-                    if (straddle != null) {
-                        found = found.isEmpty() ? new ArrayList<>() : found;
-                        found.add(straddle);
-                    }
+                if (track != null
+                        && track != winner(row)
+                        && !hasSenior(row, track)
+                        && mayHaveEnds(track)
+                        && found.stream().noneMatch(one -> one.track == track)) {
+                    weigh(row, track, Room.forLongHull(track, slots, USUAL_NEAR, tracks));
                 }
+            }
+            if (best != null
+                    && (Hull.hasAxis(best.track) || best.track.isInDistress() || room.allowsLong(best.track))) {
+                found.add(fuse(plot, best));
             }
         }
         return found;
     }
 
-    /** Call it with the way from the track to the row's plot in the gate. */
-    private @Nullable Straddle take(List<Report> plots, int row, Track track, List<Straddle> found) {
-        if (found.stream().anyMatch(one -> one.track == track)) {
-            return null;
-        }
-        Report plot = plots.get(row);
-        // The other end may come in another packet, or fall in a neighbour's cell.
-        boolean isAnEnd = !hasPlot(track)
-                && Hull.hasEndsApart(track, 2 * gate.residual.length(), plot.timeMs)
-                && Hull.liesAlong(track, gate.residual)
-                && !plot.signals();
-        int mate = otherEnd(plots, row, track);
-        if (mate >= 0 && fuse(track, plot, plots.get(mate))) {
-            return new Straddle(track, plot, plots.get(mate));
-        }
-        plot.isFused = isAnEnd;
-        return isAnEnd ? new Straddle(track, null, plot) : null;
+    private boolean mayHaveEnds(Track track) {
+        return (track.hits >= LEAST_HITS || track.hasIdentity() || track.isInDistress())
+                && track.part == null
+                && Room.mayBeLong(track)
+                && Hull.mayBeShip(track)
+                && !track.isBeacon()
+                && (!room.isAfterAnOutage() || Hull.isKnownLong(track) || track.isInDistress());
     }
 
-    private boolean hasPlot(Track track) {
-        return track.column >= 0 && assignment.isTaken(track.column);
+    /** Tries a plot as an end of a track's hull, with each plot that may be the other. */
+    private void weigh(int row, Track track, double space) {
+        Report plot = plots.get(row);
+        Keel keel = Keel.of(track);
+        double longShare = Casualties.isAlone(track) && !plot.signals() ? 1 : track.ends.longShare(keel, space);
+        if (longShare == 0 || Blindness.isLongUnseen(track, plot)) {
+            return;
+        }
+        gate.compare(track, plot);
+        Measurement residual = gate.residual;
+        end.at(0, 0).spread(plot.error.ee, plot.error.en, plot.error.nn);
+        expected.at(-residual.east, -residual.north)
+                .spread(residual.ee - end.ee, residual.en - end.en, residual.nn - end.nn);
+        // A scan that was not fused has drawn the track towards one end.
+        expected.widenAlong(track.ends.east(), track.ends.north(), square(SLID_SHARE));
+        double scale = longShare / otherwise(row);
+        if (tracks.detections.isTaken(track, plot)) {
+            int mate = track.looks == null ? Track.NONE : track.looks.mateOf(plot);
+            if (track.looks != null && mate != Track.NONE) {
+                track.looks.place(mate, plot.position.latE7, plot.position.lonE7, offset, otherEnd);
+                weighBoth(track, keel, plot, null, scale / asMiddle(longShare));
+            }
+            return;
+        }
+        boolean hasPlot = track.column >= 0 && assignment.isTaken(track.column);
+        if (!hasPlot && !plot.signals() && track.ends.arePlain()) {
+            offer(new Reading(scale * track.ends.ofOne(keel, residual, plot.timeMs) / MISSED, track, null, null));
+        }
+        int reachE7 = (int) (2 * REACH_M / Earth.metresPerLatE7(plot.position.latE7));
+        for (int other = 0; other < plots.size(); other++) {
+            Report mate = plots.get(other);
+            if (Math.abs(mate.position.latE7 - plot.position.latE7) < reachE7
+                    && other != row
+                    && !mate.isFused
+                    && (hasPlot ? winner(other) == track : !isClaimed(other) && !hasSenior(other, track))
+                    && offset.between(
+                                            plot.position.latE7,
+                                            plot.position.lonE7,
+                                            mate.position.latE7,
+                                            mate.position.lonE7)
+                                    .length()
+                            < 2 * REACH_M) {
+                otherEnd.at(offset.east, offset.north).spread(mate.error.ee, mate.error.en, mate.error.nn);
+                weighBoth(track, keel, plot, mate, scale / (hasPlot ? asMiddle(longShare) : MISSED * otherwise(other)));
+            }
+        }
+    }
+
+    private void weighBoth(Track track, Keel keel, Report plot, @Nullable Report mate, double scale) {
+        double odds = scale * way.from(expected, middle.between(end, otherEnd)).density();
+        Measurement span = new Measurement().from(end, otherEnd);
+        if (span.length() > SHORTEST_M || track.isInDistress()) {
+            offer(new Reading(odds * track.ends.ofBoth(keel, span, plot.timeMs), track, mate, span));
+        }
+    }
+
+    private void offer(Reading reading) {
+        if (reading.odds > (best == null ? 1 : best.odds)) {
+            best = reading;
+        }
+    }
+
+    /** The density of the other plot, if it is the track's only one. */
+    private double asMiddle(double longShare) {
+        return Ends.ofMiddle(longShare) * way.from(expected, otherEnd).density() + MISSED * NEWCOMERS_PER_M2;
+    }
+
+    /** The density of a plot, if it is no end. Its winner, if that is real, was otherwise missed. */
+    private double otherwise(int row) {
+        Track winner = winner(row);
+        double chance = plots.get(row).clutterPerM2() + NEWCOMERS_PER_M2;
+        if (winner == null) {
+            return chance;
+        }
+        double real = winner.hasIdentity() || winner.isInDistress()
+                ? 1
+                : winner.wasEverLive ? REAL_IF_SHOWN : REAL_PER_HIT * Math.min(winner.hits, Tuning.CONVERGED_HITS);
+        return chance
+                + Numbers.roughExp(-assignment.cost(assignment.chosenEdge(row))) * real / (1 - real + real * MISSED);
+    }
+
+    private Straddle fuse(Report plot, Reading reading) {
+        Track track = reading.track;
+        plot.isFused = true;
+        Looks.note(track, plot);
+        if (!plot.isLate()) {
+            track.ends = reading.span == null
+                    ? track.ends.lopsided()
+                    : track.ends.split(Keel.of(track), reading.span, plot.timeMs, reading.odds);
+        }
+        if (reading.mate == null || reading.span == null) {
+            return new Straddle(track, null, plot);
+        }
+        Looks.note(track, reading.mate);
+        reading.mate.isFused = true;
+        plot.position.move(reading.span.east / 2, reading.span.north / 2);
+        plot.fit.slot = Track.NONE;
+        return new Straddle(track, plot, reading.mate);
     }
 
     /** A track that scans often miss may itself be living on a hull's end. */
     private boolean isClaimed(int row) {
         Track winner = winner(row);
-        return winner != null && isWellKnown(winner);
+        return winner != null
+                && winner.isLive()
+                && ((winner.hits >= Tuning.SETTLED_HITS && !winner.isLean) || winner.mooring != null);
     }
 
-    private static boolean isWellKnown(Track track) {
-        return track.isLive() && ((track.hits >= Tuning.SETTLED_HITS && !track.isLean) || track.mooring != null);
+    /** A newcomer between two tracks does not starve them. {@code Twins} judges the three. */
+    private boolean hasSenior(int row, Track track) {
+        Track winner = winner(row);
+        return winner != null && winner.wasEverLive && winner.outranks(track) && !Hull.isKnownLong(track);
     }
 
     private @Nullable Track winner(int row) {
         int chosen = assignment.chosenEdge(row);
         return chosen == Assignment.NONE ? null : columns.track(assignment.column(chosen));
-    }
-
-    /** Leaves the way from the track to the plot in the gate. */
-    private boolean mayHaveEndAt(Track track, Report plot, @Nullable Track winner) {
-        if (track == winner
-                || !Room.mayBeLong(track)
-                || !Hull.mayBeShip(track)
-                || track.isBeacon()
-                || !isBetterKnown(track, winner)
-                || (track.hits < Tuning.CONVERGED_HITS && !room.mayAllowLong(track))
-                || tracks.detections.isTaken(track, plot)) {
-            return false;
-        }
-        gate.compare(track, plot);
-        return gate.residual.length() < Math.max(LONGEST_M / 2, track.endsApartM) + 2 * track.errM;
-    }
-
-    /** The row of the plot that lies most nearly opposite, if it is the track's own or nobody better has it. */
-    private int otherEnd(List<Report> plots, int row, Track track) {
-        Position at = plots.get(row).position;
-        end.set(at.latE7, at.lonE7).move(-2 * gate.residual.east, -2 * gate.residual.north);
-        double nearestM = gate.residual.length() + SHORTEST_M;
-        int latE7 = (int) (nearestM / Earth.metresPerLatE7(at.latE7));
-        boolean hasPlot = hasPlot(track);
-        int nearest = -1;
-        for (int other = 0; other < plots.size(); other++) {
-            Position there = plots.get(other).position;
-            if (Math.abs(there.latE7 - end.latE7) < latE7
-                    && other != row
-                    && apart.between(end.latE7, end.lonE7, there.latE7, there.lonE7)
-                                    .length()
-                            < nearestM
-                    && !plots.get(other).isFused
-                    && (hasPlot ? winner(other) == track : isBetterKnown(track, winner(other)))) {
-                nearestM = apart.length();
-                nearest = other;
-            }
-        }
-        return nearest;
-    }
-
-    /** If the track lies between two plots, moves the first there. */
-    private boolean fuse(Track track, Report plot, Report mate) {
-        apart.between(plot.position.latE7, plot.position.lonE7, mate.position.latE7, mate.position.lonE7);
-        span.at(apart.east, apart.north);
-        boolean isLoneCasualty = Casualties.isAlone(track) && !plot.signals() && !mate.signals();
-        // Noise hides the length and the lie of a short hull.
-        boolean isBlurred = isLoneCasualty && span.length() < BLURRED_ERRORS * Math.min(plot.errorM, SHORTEST_M / 2);
-        if (span.length() > Math.min(LONGEST_M, Hull.longestM(track) + 2 * plot.errorM)
-                || (!isBlurred && (span.length() < SHORTEST_M || !(isLoneCasualty || Hull.liesAlong(track, span))))) {
-            return false;
-        }
-        end.set(plot.position.latE7, plot.position.lonE7);
-        plot.position.move(span.east / 2, span.north / 2);
-        gate.compare(track, plot);
-        Measurement residual = gate.residual;
-        double pull = residual.weigh(residual.east, residual.north, span.east, span.north);
-        // How much worse the nearer end fits than the middle does.
-        double gain = residual.weigh(span.east, span.north, span.east, span.north) / 4 - Math.abs(pull);
-        boolean isPlain = gain > BETTER_IN_A_CROWD_SQUARED
-                && track.hits >= Tuning.CONVERGED_HITS
-                && (Hull.hasAxis(track) || Hull.isKnownLong(track));
-        boolean liesBetween =
-                gate.distanceSquared < FITTING_SQUARED && gain > BETTER_SQUARED && (isPlain || room.allowsLong(track));
-        // A few unfused scans draw a track towards one end.
-        boolean hasSlid =
-                Hull.hasEndsApart(track, span.length(), plot.timeMs) && residual.length() < SLID_SHARE * span.length();
-        boolean liesEvenly = isLoneCasualty && residual.length() < EVEN_SHARE * span.length();
-        if (!(liesBetween || hasSlid || isBlurred || liesEvenly)
-                || Casualties.excludes(track, plot)
-                || !Hull.mayBeSplitAgain(track)) {
-            plot.position.set(end.latE7, end.lonE7);
-            return false;
-        }
-        plot.isFused = mate.isFused = true;
-        plot.fit.slot = Track.NONE;
-        track.splitsInARow++;
-        if (liesBetween && (isPlain || !room.wasCrowded(track))) {
-            Hull.noteEnds(track, span.length(), plot.timeMs);
-        }
-        return true;
-    }
-
-    private static boolean isBetterKnown(Track track, @Nullable Track rival) {
-        return rival == null
-                || (!rival.wasEverLive && rival.hits <= track.hits)
-                || (Hull.isKnownLong(track)
-                        && isWellKnown(track)
-                        && !isWellKnown(rival)
-                        && !rival.hasIdentity()
-                        && !rival.isInDistress());
     }
 }

@@ -155,7 +155,7 @@ public final class Antennas {
     private boolean reachesTheAntenna(Track other, Track ship, Track echo, long timeMs) {
         return isSteadilySeen(other)
                 && !other.hasIdentity()
-                && other.straddledMs > echo.straddledMs
+                && other.ends.timeMs() > echo.ends.timeMs()
                 && Hull.isSeenToReach(other, toOther.length(), timeMs - Hull.ENDS_HOLD_MS)
                 && Hull.mayLieAlong(ship, toOther);
     }

@@ -58,6 +58,7 @@ public final class Detections {
     record Overlap(int either, int both, int alone, int resolved, boolean telling) {}
 
     public void clear(Track track) {
+        track.looks = null;
         int start = track.slot * STRIDE;
         if (start >= entries.length) {
             entries = Arrays.copyOf(entries, 2 * start);

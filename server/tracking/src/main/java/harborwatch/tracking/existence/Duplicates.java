@@ -49,8 +49,7 @@ final class Duplicates {
     private final Sightings sightings;
     private final Successions successions;
     private final Parts parts;
-    private final Ends ends;
-    private final Turns turns;
+    private final Twins twins;
     private final Pair pair;
     private final Pasts pasts;
     private final Measurement reach = new Measurement();
@@ -66,8 +65,7 @@ final class Duplicates {
         sightings = new Sightings(tracks, sensors);
         successions = new Successions(tracks, sensors);
         parts = new Parts(tracks, sensors, changes, edges, clock);
-        ends = new Ends(tracks, sensors, changes);
-        turns = new Turns(tracks, sensors, changes, parts);
+        twins = new Twins(tracks, changes);
         pair = new Pair(tracks);
         pasts = new Pasts(tracks);
     }
@@ -82,9 +80,9 @@ final class Duplicates {
         return track.part != null;
     }
 
-    /** Call it when a hidden track has had a report. True if it has shown two others to be a hull's ends, and is gone. */
-    boolean joinsEnds(Track track) {
-        return !track.wasEverLive && ends.join(track);
+    /** Call it when a hidden track has had a report. True if it has been merged with a shown one on its hull. */
+    boolean joinsTwin(Track track) {
+        return twins.join(track);
     }
 
     /** True if a track may be shown. If it carries on a track that lost its object, the two are merged instead. */
@@ -194,7 +192,7 @@ final class Duplicates {
         boolean inQuestion = false;
         boolean waiting = false;
         IntArrayList around = overdue ? neighbours(track, LOST_SEARCH_M / 2) : within(track, aroundNow, reachM(track));
-        if (resumesDormant(track, aroundNow) || parts.joinsEcho(track, around) || turns.join(track, around)) {
+        if (resumesDormant(track, aroundNow) || parts.joinsEcho(track, around) || twins.join(track)) {
             return true;
         }
         for (int i = 0; i < around.size(); i++) {
@@ -246,8 +244,8 @@ final class Duplicates {
         IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
         if (resumesDormant(track, around)
                 || parts.joinsEcho(track, around)
-                || track.mooring != null
-                || turns.join(track, around)) {
+                || twins.join(track)
+                || track.mooring != null) {
             return;
         }
         for (int i = 0; i < around.size(); i++) {

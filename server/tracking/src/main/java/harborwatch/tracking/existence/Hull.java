@@ -23,12 +23,8 @@ public final class Hull {
 
     static final long ENDS_PLAIN_MS = 25_000;
 
-    private static final int STRADDLES_TO_BE_LONG = 2;
     private static final double MIDDLE_M = 20;
     private static final double MIDDLE_SHARE = 0.1;
-    private static final int STRADDLES_REMEMBERED = 6;
-    private static final double ENDS_SLACK = 0.2;
-    private static final int MOST_SPLITS_IN_A_ROW = 8;
     private static final int FIELD_BITS = 11;
     private static final double KEEL_M = 10;
     /** A shorter hull lies within the errors of its plots. */
@@ -65,56 +61,21 @@ public final class Hull {
 
     /** True if it has said so, or its reports have shown it. */
     public static boolean isKnownLong(Track ship) {
-        return isStatedLong(ship) || ship.hasEcho() || ship.straddles >= STRADDLES_TO_BE_LONG;
-    }
-
-    /** Notes that a scan has plainly seen both ends of a hull. */
-    public static void noteEnds(Track ship, double apartM, long timeMs) {
-        if (!areAsFarApart(ship, apartM)) {
-            ship.straddles /= 2;
-        }
-        ship.straddles = Math.min(ship.straddles + 1, STRADDLES_REMEMBERED);
-        ship.endsApartM += (float) ((apartM - ship.endsApartM) / ship.straddles);
-        ship.straddledMs = timeMs;
-    }
-
-    /** Notes that a hull has given plots far apart, though no one scan has measured it. */
-    static void noteLong(Track ship) {
-        ship.straddles = Math.max(ship.straddles, STRADDLES_TO_BE_LONG);
-    }
-
-    /** True if scans have lately seen a ship's ends about this far apart. */
-    public static boolean hasEndsApart(Track ship, double apartM, long timeMs) {
-        return ship.straddles >= STRADDLES_TO_BE_LONG
-                && timeMs - ship.straddledMs < ENDS_HOLD_MS
-                && areAsFarApart(ship, apartM);
+        return isStatedLong(ship) || ship.hasEcho() || ship.ends.arePlain();
     }
 
     /** True if a scan has shown a hull's ends since a time, and the hull reaches this far from its middle. */
     static boolean isSeenToReach(Track ship, double distanceM, long sinceMs) {
-        return ship.straddles > 0 && ship.straddledMs > sinceMs && distanceM < ship.endsApartM;
-    }
-
-    private static boolean areAsFarApart(Track ship, double apartM) {
-        return Math.abs(apartM - ship.endsApartM) < ENDS_SLACK * ship.endsApartM + 2 * ship.lastErrorM;
-    }
-
-    /** Two boats give two plots in scan after scan, and never one between them. So do not take them for a hull again. */
-    public static boolean mayBeSplitAgain(Track ship) {
-        // A casualty that was let go would leave its alarm behind.
-        if (ship.splitsInARow < MOST_SPLITS_IN_A_ROW || isStatedLong(ship) || ship.isInDistress()) {
-            return true;
-        }
-        ship.straddles = 0;
-        return false;
+        return ship.ends.timeMs() > sinceMs && distanceM < ship.ends.apartM();
     }
 
     /** Call it for each plot that a track wins. */
     public static void notePlot(Track ship, Report plot) {
-        if (ship.splitsInARow > 0
-                && plot.fit.slot == ship.slot
-                && Math.hypot(plot.fit.east, plot.fit.north) < Math.max(ship.endsApartM / 4, plot.errorM)) {
-            ship.splitsInARow = 0;
+        if (!plot.isFused) {
+            Looks.note(ship, plot);
+            if (ship.ends.wereSeen() && plot.fit.slot == ship.slot) {
+                ship.ends = ship.ends.whole(plot.fit.east, plot.fit.north);
+            }
         }
     }
 
@@ -150,12 +111,13 @@ public final class Hull {
         return isStatedLong(ship) ? Outline.lengthM(ship.outline) : 0;
     }
 
-    /** A quick test of whether a track may be on a ship's hull, going by a peer that is on it. */
+    /** A quick test of whether a track may be on a ship's hull, going by the echo of a peer that is on it. */
     static boolean mayReach(Track ship, Track peer, Track track, Offset scratch) {
         double seconds = (track.timeMs - peer.timeMs) * 1e-3;
         scratch.between(peer.latE7, peer.lonE7, track.latE7, track.lonE7);
         double reachM = reachM(ship) + ERRORS * LARGEST_ERROR_M;
-        return square(scratch.east - seconds * peer.eastMps) + square(scratch.north - seconds * peer.northMps)
+        return square(scratch.east - peer.echoEastM - seconds * peer.eastMps)
+                        + square(scratch.north - peer.echoNorthM - seconds * peer.northMps)
                 < square(reachM);
     }
 
@@ -259,30 +221,22 @@ public final class Hull {
             survivor.turnedRad = merged.turnedRad;
             survivor.slewRad = merged.slewRad;
         }
-        if (merged.straddles > survivor.straddles) {
-            survivor.straddles = merged.straddles;
-            survivor.endsApartM = merged.endsApartM;
-            survivor.straddledMs = merged.straddledMs;
+        if (merged.ends.proof() > survivor.ends.proof()) {
+            survivor.ends = merged.ends;
         }
+        Looks.merge(merged, survivor);
     }
 
     /** All that is known of a hull: its outline, and above that in whole metres the way to its echo and its ends' gap. */
     public static long pack(Track ship) {
-        float apartM = hasEndsApart(ship, ship.endsApartM, ship.timeMs) ? ship.endsApartM : 0;
+        float apartM = ship.ends.arePlain() ? (float) ship.ends.apartM() : 0;
         return ship.outline | inField(ship.echoEastM, 0) | inField(ship.echoNorthM, 1) | inField(apartM, 2);
     }
 
     public static void unpack(Track ship, long packed) {
         ship.outline = (int) packed & ((1 << Outline.BITS) - 1);
         ship.setEcho(field(packed, 0), field(packed, 1));
-        knowEnds(ship, field(packed, 2));
-    }
-
-    /** Sets how far apart a ship's ends are, or with zero that they have not been seen. */
-    static void knowEnds(Track ship, double apartM) {
-        ship.endsApartM = (float) apartM;
-        ship.straddles = apartM > 0 ? STRADDLES_TO_BE_LONG : 0;
-        ship.straddledMs = ship.timeMs;
+        ship.ends = field(packed, 2) > 0 ? Ends.along(Keel.of(ship), field(packed, 2), ship.timeMs) : Ends.UNSEEN;
     }
 
     private static long inField(float metres, int place) {

@@ -165,7 +165,7 @@ public final class Lifecycle {
             if (tracks.holds(track)
                     && !track.isGhost()
                     && !track.isLive()
-                    && !duplicates.joinsEnds(track)
+                    && !duplicates.joinsTwin(track)
                     && !duplicates.staysAPart(track)
                     && tracks.holds(track)
                     && LateReports.isOfThePresent(track)

@@ -15,6 +15,16 @@ public final class Room {
     private static final double RADIUS_M = 300;
     private static final long CROWD_LASTS_MS = 10_000;
     private static final int MOST_NEAR = 2;
+    private static final long AFTER_OUTAGE_MS = 40_000;
+
+    /** The neighbours of a track this young may have no tracks yet. */
+    private static final long YOUNG_MS = 15_000;
+
+    private static final double ROOM_IF_YOUNG = 0.3;
+    private static final double ROOM_IN_COMPANY = 0.03;
+
+    /** As a share of the squared speed. */
+    private static final double SAME_COURSE_SQUARED = 0.15;
 
     private final Tracks tracks;
     private final AwakeClock clock;
@@ -29,13 +39,31 @@ public final class Room {
         this.tracks = tracks;
     }
 
-    /** A quick test, which rules out most ships in a crowd. */
-    public boolean mayAllowLong(Track ship) {
-        return Hull.isKnownLong(ship) || (mayBeLong(ship) && !wasCrowded(ship));
-    }
-
     public static boolean mayBeLong(Track ship) {
         return Hull.reachM(ship) > 0 && ship.mooring == null;
+    }
+
+    /** From 1 down to 0: how far a crowd of more than so many, or company on the same course, speaks against a long hull. */
+    public static double forLongHull(Track ship, IntArrayList around, double usual, Tracks tracks) {
+        double room = Math.min(1, square(usual / around.size())) * (ship.spanMs() < YOUNG_MS ? ROOM_IF_YOUNG : 1);
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null
+                    && other != ship
+                    && other.isLive()
+                    && other.hits >= Pair.YOUNG_HITS
+                    && !other.isLean
+                    && square(other.eastMps - ship.eastMps) + square(other.northMps - ship.northMps)
+                            < SAME_COURSE_SQUARED * ship.speedSquared()) {
+                return room * ROOM_IN_COMPANY;
+            }
+        }
+        return room;
+    }
+
+    /** While ships are being found again, old and new tracks take turns at the plots of several. */
+    public boolean isAfterAnOutage() {
+        return clock.downtimeSince(clock.awakeMs() - AFTER_OUTAGE_MS) > Lifecycle.OUTAGE_MS || clock.areScansMissing();
     }
 
     /** It leaves the result of the index's last search as it is. */

@@ -108,7 +108,7 @@ public final class Gaussian {
     }
 
     /** Moves on, or back, by {@code seconds}; {@code noise} is the acceleration's density in m2/s3. */
-    Gaussian predict(double seconds, double noise) {
+    public Gaussian predict(double seconds, double noise) {
         distanceSquared = 0;
         determinant = 1;
         double added = noise * Math.abs(seconds);

@@ -29,6 +29,28 @@ public final class Measurement {
                 nn + factor * northward * northward);
     }
 
+    /** Becomes the way from one uncertain place to another. */
+    public Measurement from(Measurement one, Measurement other) {
+        return at(other.east - one.east, other.north - one.north)
+                .spread(one.ee + other.ee, one.en + other.en, one.nn + other.nn);
+    }
+
+    /** Becomes the place halfway between two. */
+    public Measurement between(Measurement one, Measurement other) {
+        return at((one.east + other.east) / 2, (one.north + other.north) / 2)
+                .spread((one.ee + other.ee) / 4, (one.en + other.en) / 4, (one.nn + other.nn) / 4);
+    }
+
+    /** For a unit vector. */
+    public double varianceAlong(double eastward, double northward) {
+        return ee * eastward * eastward + 2 * en * eastward * northward + nn * northward * northward;
+    }
+
+    /** The density of the vector, if its mean is zero. */
+    public double density() {
+        return Numbers.roughExp(-distanceSquared() / 2) / (2 * Math.PI * Math.sqrt(determinant()));
+    }
+
     public double length() {
         return Math.sqrt(east * east + north * north);
     }

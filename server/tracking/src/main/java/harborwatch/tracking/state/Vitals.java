@@ -2,8 +2,10 @@ package harborwatch.tracking.state;
 
 import harborwatch.model.Condition;
 import harborwatch.tracking.anchorage.Mooring;
+import harborwatch.tracking.existence.Ends;
 import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Hull;
+import harborwatch.tracking.existence.Looks;
 import harborwatch.tracking.existence.Passage;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.filtering.Leap;
@@ -66,13 +68,11 @@ public abstract sealed class Vitals extends Estimate permits Track {
     boolean isIdInDoubt;
 
     public int missesInARow;
-    /** The scans that have seen both ends of its hull since one last saw the middle. */
-    public int splitsInARow;
-    /** How many scans have plainly seen both ends, how far apart those were, and when; see {@code Straddles}. */
-    public int straddles;
+    /** What scans have shown of its hull's ends. */
+    public Ends ends = Ends.UNSEEN;
 
-    public float endsApartM;
-    public long straddledMs;
+    /** Not in its row, so a takeover puts off a merge that rests on them by a few scans. */
+    public @Nullable Looks looks;
 
     /** How far its fixes' course has lately turned, and how far off that its hull may point; see {@code Hull}. */
     public float turnedRad;

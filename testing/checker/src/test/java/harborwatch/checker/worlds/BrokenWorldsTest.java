@@ -22,10 +22,15 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
-    @KnownBug("f3-long-doubles-by-cause")
     @Test
     void aLongShipWhoseScansAreMostlySplitIsLiveOnce() {
         assertFreeOf(Symptom.TWICE, 204, "antenna-offset craft-1 no-dimensions radar-1 receiver-0 split-plots");
+    }
+
+    @KnownBug("f3-long-doubles-by-cause")
+    @Test
+    void soIsOneThatWasMostlySplitWhenItWasFirstSeen() {
+        assertFreeOf(Symptom.TWICE, 737, "craft-1 radar-0 split-plots");
     }
 
     @KnownBug("f4-small-worlds-break")
@@ -163,6 +168,7 @@ class BrokenWorldsTest {
         "541105,craft-0 late-relay receiver-0 relay spoofed-fixes",
         "880151,craft-0 late-relay lost-fixes receiver-0 relay spoofed-fixes",
         "880048,craft-3 drifting-fixes no-dimensions no-heading radar-0 receiver-0 stragglers",
+        "880055,antenna-offset craft-4 drifting-fixes radar-0 receiver-0",
         "880067,antenna-offset craft-3 drifting-fixes radar-0 receiver-0",
         "770117,clutter craft-2 drifting-fixes radar-0 receiver-0 split-plots",
         "541125,craft-0 radar-0 receiver-0 spoofed-fixes",
@@ -176,10 +182,7 @@ class BrokenWorldsTest {
 
     @KnownBug("false-fixes-still-double-some-craft")
     @ParameterizedTest
-    @CsvSource({
-        "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
-        "880055,antenna-offset craft-4 drifting-fixes radar-0 receiver-0"
-    })
+    @CsvSource({"770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots"})
     void soIsOneWithASecondFault(long seed, String names) {
         assertFreeOf(Symptom.TWICE, seed, names);
     }

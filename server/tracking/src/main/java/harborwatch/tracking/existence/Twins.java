@@ -1,0 +1,347 @@
+package harborwatch.tracking.existence;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.existence.Pool.Scan;
+import harborwatch.tracking.filtering.Filters;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges two tracks that share one hull. Their filters cannot tell, since a hull's ends give them false places and speeds.
+ * So their last plots are followed afresh, as one ship's and as two ships', and the likelier {@link Account} wins.
+ * See journal/hull-likelihood.md.
+ */
+final class Twins {
+    // The log odds for one ship that a merge needs: of a track that was never shown, of a newcomer, and of two old
+    // ones.
+    private static final double TO_MERGE_UNSHOWN = 3;
+    private static final double TO_MERGE = 6;
+    private static final double TO_MERGE_OLD = 12;
+    private static final long OLD_MS = 30_000;
+
+    /** And of a hull that more scans split than most hulls. */
+    private static final double TO_MERGE_DOUBTED = 15;
+
+    /** This far short of a merge, only one of the two is live. */
+    private static final double DOUBT_MARGIN = 4;
+
+    // The log odds that a hull is a named ship's own: to give it the name, and to let it keep that.
+    private static final double TO_NAME = 3;
+    private static final double TO_KEEP_NAME = -2;
+
+    /** The share of each track's plots that one ship must account for. */
+    private static final double EXPLAINED = 0.6;
+
+    private static final int LEAST_SCANS = 3;
+    private static final double REACH_M = 300;
+
+    /** A track lies at its antenna, so the far end is further off by this much of the way to the middle. */
+    private static final double ECHO_SHARE = 0.5;
+
+    private static final int CLEAR_WATER = 3;
+    private static final int USUAL_NEAR = 6;
+    private static final int MOST_NEAR = 10;
+    private static final double MOST_CROWDING = 0.7;
+
+    // Shares of the last scans that saw both: of a pair worth judging, and of a third track that may be on its hull.
+    private static final double MOST_TOGETHER = 0.72;
+    private static final double THIRD_TOGETHER = 0.3;
+    private static final int WINDOW_MS = 12_000;
+    private static final int WINDOW_SCANS = 12;
+
+    /** A track that is this far from any merge is not judged again for a few plots. */
+    private static final double FAR_SHORT = 12;
+
+    /** A shorter way from the antenna lies within the errors of plots. */
+    private static final double LEAST_ECHO_M = 18;
+
+    private static final double NEAR_ANTENNA_M = 50;
+    private static final double AGREEING_SQUARED = 3;
+
+    private final Tracks tracks;
+    private final Changes changes;
+    private final Room room;
+    private final Pair pair;
+    private final Pasts pasts;
+    private final Antennas antennas;
+    private final Offset offset = new Offset();
+
+    // Around the track in hand.
+    private final List<Track> near = new ArrayList<>();
+    private int shown;
+    private boolean isInQuestion;
+
+    Twins(Tracks tracks, Changes changes) {
+        this.tracks = tracks;
+        this.changes = changes;
+        room = new Room(tracks);
+        pair = new Pair(tracks);
+        pasts = new Pasts(tracks);
+        antennas = new Antennas(tracks);
+    }
+
+    /** Makes one of a track and a shown one that shares its hull, and then returns true. */
+    boolean join(Track track) {
+        if (!isDue(track)) {
+            return false;
+        }
+        survey(track);
+        for (Track other : near) {
+            Track ship = track.hasIdentity() || (!other.hasIdentity() && track.outranks(other)) ? track : other;
+            Track nameless = ship == track ? other : track;
+            if (other.isOnScreen() && mayBeOnHull(other) && mayShareAHull(ship, nameless) && judge(ship, nameless)) {
+                return true;
+            }
+        }
+        if (track.looks != null) {
+            track.looks.noteJudged(isInQuestion || !track.wasEverShown, track.timeMs);
+        }
+        return false;
+    }
+
+    private boolean isDue(Track track) {
+        return (track.hits >= LEAST_SCANS || track.hasIdentity())
+                && (Hull.isStatedLong(track) || (track.mooring == null && track.crowding <= MOST_CROWDING))
+                && mayBeOnHull(track)
+                && (track.looks == null || track.looks.hasNews() || track.missesInARow > 1)
+                && !room.isAfterAnOutage();
+    }
+
+    private void survey(Track track) {
+        IntArrayList around = room.around(track, REACH_M + ECHO_SHARE * track.echoM());
+        near.clear();
+        shown = 0;
+        isInQuestion = false;
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null
+                    && other != track
+                    && Course.of(other).distanceTo(track) < REACH_M + ECHO_SHARE * (track.echoM() + other.echoM())) {
+                near.add(other);
+                shown += other.isOnScreen() ? 1 : 0;
+            }
+        }
+    }
+
+    private static boolean mayBeOnHull(Track track) {
+        return Parts.mayJoin(track) && Hull.mayBeShip(track) && track.transponder.isRoutine();
+    }
+
+    /** Scans see a hull's two ends together, as they do two ships, but miss them together too. */
+    private boolean mayShareAHull(Track ship, Track other) {
+        return !other.hasIdentity()
+                && other.looks != null
+                && (shown <= MOST_NEAR || Hull.isStatedLong(ship))
+                && !(ship.isAtEase && other.isAtEase && !ship.hasIdentity())
+                && !(ship.mooring != null && other.mooring != null && ship.looks != null)
+                && Hull.mayReach(ship, ship, other, offset)
+                && (ship.hasIdentity()
+                        || Math.max(ship.birthMs, other.birthMs) - Math.min(ship.timeMs, other.timeMs)
+                                < Sightings.WINDOW_MS)
+                && (!other.wasEverLive
+                        || takeTurns(ship, other, MOST_TOGETHER)
+                        || Math.max(ship.score, other.score) < Score.TOP - 1)
+                && !Pair.areKnownApart(ship, other)
+                && !pasts.areTwo(ship, other);
+    }
+
+    private boolean takeTurns(Track one, Track other, double mostTogether) {
+        Detections.Overlap overlap = overlap(one, other);
+        return overlap.both() <= mostTogether * overlap.either();
+    }
+
+    private Detections.Overlap overlap(Track one, Track other) {
+        return tracks.detections.overlap(one, other, tracks.sensors, WINDOW_MS, WINDOW_SCANS);
+    }
+
+    private boolean judge(Track ship, Track other) {
+        List<Scan> scans = scansOf(ship, other);
+        var water = new Account.Water(
+                Math.max(1, shown) / (Math.PI * square(REACH_M)), Math.min(1, square((double) USUAL_NEAR / shown)));
+        var trial = new Trial(scans, ship, other, water, pair.of(ship, other).gap);
+        Trial.Finding one = trial.asOne();
+        if (one.explained() < EXPLAINED || one.account().hits < Math.max(LEAST_SCANS, one.account().misses)) {
+            return false;
+        }
+        Trial.Finding two = trial.asTwo();
+        double logOdds = one.logOdds() - two.logOdds();
+        // A ship that has had most of the plots takes no new object with the merge.
+        boolean keepsItsEcho = 2 * two.account().hits > one.account().hits;
+        Course fix = ship.transponder.fix;
+        Claim claim =
+                fix != null && Identities.isFresh(ship, tracks.clock.nowMs()) ? new Claim(ship, fix, water) : null;
+        if (claim != null) {
+            if (logOddsOfName(claim, other, one.account(), scans.size()) < (keepsItsEcho ? TO_KEEP_NAME : TO_NAME)
+                    || !mayBeItsEcho(claim, other, one.account(), keepsItsEcho)) {
+                isInQuestion = true;
+                return false;
+            }
+            logOdds += claim.favours(one.account(), two.account());
+        } else if (two.account().hits == 0 || (ship.hasIdentity() && !keepsItsEcho)) {
+            return false;
+        }
+        double lead = logOdds - bar(ship, other, one.account());
+        if ((lead > 0 && !wereResolved(ship, other)) || glints(ship, other, one)) {
+            merge(ship, other, one.account(), claim);
+            return true;
+        }
+        if (lead > -DOUBT_MARGIN && logOdds > 0) {
+            other.doubtedAwakeMs = Math.max(other.doubtedAwakeMs, tracks.clock.awakeMs());
+            tracks.timers.alert(other);
+        }
+        isInQuestion |= lead > -FAR_SHORT || logOdds > 0 || one.account().lopsided > 0;
+        return false;
+    }
+
+    /** With two tracks at a hull's ends, a third has the plots of its middle. */
+    private List<Scan> scansOf(Track ship, Track other) {
+        var pool = new Pool(ship, other, tracks.clock.nowMs());
+        for (Track third : near) {
+            if (third != ship
+                    && third != other
+                    && third.hits >= LEAST_SCANS
+                    && (other.wasEverShown || !Pool.isUnproven(third))
+                    && third.looks != null
+                    && (Pool.isUnproven(third)
+                            || takeTurns(third, ship, THIRD_TOGETHER)
+                            || takeTurns(third, other, THIRD_TOGETHER))) {
+                pool.addThird(third);
+            }
+        }
+        return pool.scans(tracks.sensors);
+    }
+
+    private double bar(Track ship, Track other, Account hull) {
+        int middles = hull.hits - hull.splits;
+        // Any three things that lie still can be in line, and blink by turns, as echoes of the shore do.
+        if (hull.splits > 0 && !hull.keel().isKnown() && !ship.hasIdentity() && hull.turns < LEAST_SCANS) {
+            return Double.MAX_VALUE;
+        }
+        if (hull.doubt > 1 && !Hull.isStatedLong(ship) && !(hull.ends.areWellApart() && middles >= LEAST_SCANS)) {
+            return shown <= CLEAR_WATER && middles > 1 ? TO_MERGE_DOUBTED : Double.MAX_VALUE;
+        }
+        if (ship.wasEverLive && other.wasEverLive && Math.min(ship.spanMs(), other.spanMs()) > OLD_MS) {
+            return TO_MERGE_OLD;
+        }
+        return ship.wasEverShown && other.wasEverShown ? TO_MERGE : TO_MERGE_UNSHOWN;
+    }
+
+    /** Two boats side by side can give one plot for longer than plots are kept. */
+    private boolean wereResolved(Track ship, Track other) {
+        Measurement gap = pair.of(ship, other).gap;
+        return other.wasEverLive
+                && Math.hypot(gap.east - ship.echoEastM, gap.north - ship.echoNorthM) < NEAR_ANTENNA_M
+                && 2
+                                * tracks.detections
+                                        .overlap(ship, other, tracks.sensors, WINDOW_MS, Integer.SIZE)
+                                        .resolved()
+                        >= WINDOW_SCANS;
+    }
+
+    /** True for a hull that mostly shows now one end and now the other. One sensor does not miss two ships so often. */
+    private boolean glints(Track ship, Track other, Trial.Finding one) {
+        Account hull = one.account();
+        if (hull.lopsided < 2
+                || hull.splits < LEAST_SCANS
+                || one.explained() < 1
+                || !other.wasEverLive
+                || !pair.of(ship, other).moveAsOne()
+                || ship.hasIdentity()
+                || !hull.keel().isKnown()
+                || !hull.ends.lieAlong(hull.keel())) {
+            return false;
+        }
+        Detections.Overlap overlap = overlap(ship, other);
+        return overlap.alone() >= 2 * overlap.both()
+                && Math.min(plotsOf(ship), plotsOf(other)) > Math.max(plotsOf(ship), plotsOf(other)) / 2;
+    }
+
+    /** Otherwise radars miss the named ship, or it is one of the others around. */
+    private double logOddsOfName(Claim claim, Track other, Account hull, int scans) {
+        double otherwise = Claim.chanceUnseen(tracks.radarCover.seesNearlyAll(claim.ship()), scans);
+        for (Track third : near) {
+            if (third != claim.ship() && third != other && third.isOnScreen() && third.looks != null) {
+                otherwise += claim.oddsOn(third, tracks.filters.mixture(third, new Gaussian()));
+            }
+        }
+        return Math.log(claim.oddsOn(hull) / otherwise);
+    }
+
+    private boolean mayBeItsEcho(Claim claim, Track other, Account hull, boolean keepsItsEcho) {
+        Track ship = claim.ship();
+        Measurement way = claim.wayTo(hull);
+        boolean isAtTheAntenna = way.length() < LEAST_ECHO_M || way.distanceSquared() < 2 * AGREEING_SQUARED;
+        boolean isOnItsHull = Hull.covers(ship, way, 1, true)
+                && (way.length() < Math.max(NEAR_ANTENNA_M, hull.ends.apartM())
+                        || Antennas.mayLeadToEcho(ship, way, true));
+        return (isAtTheAntenna || isOnItsHull)
+                && (hull.splits > 1 || Passage.judge(other, ship, tracks, pair) == Passage.Finding.KEEPS_STATION)
+                && (keepsItsEcho || tracks.holders.namesake(ship) == null)
+                && (keepsItsEcho
+                        || isAtTheAntenna
+                        || hull.splits > 0
+                        || antennas.isOnlyEcho(
+                                ship.positionAt(other.timeMs, new Position()),
+                                other.timeMs,
+                                way.length(),
+                                ship,
+                                other));
+    }
+
+    /** The survivor goes on from the account, unless the ship's own filter agrees with that. A named one stays at its antenna. */
+    private void merge(Track ship, Track other, Account hull, @Nullable Claim claim) {
+        Measurement way = claim == null ? new Measurement().at(ship.echoEastM, ship.echoNorthM) : claim.wayTo(hull);
+        if (way.length() < LEAST_ECHO_M || Hull.reachM(ship) == 0) {
+            way.at(0, 0);
+        }
+        long timeMs = Math.max(ship.timeMs, other.timeMs);
+        Gaussian found = hull.at(timeMs);
+        Position at = new Position().set(ship.latE7, ship.lonE7).move(found.x - way.east, found.y - way.north);
+        Track fed = plotsOf(ship) >= plotsOf(other) ? ship : other;
+        boolean staysAsItIs = fed == ship && agrees(ship, found, timeMs);
+        double stillness = square(found.u) + square(found.v) < 1 ? tracks.filters.stillness(fed) : 0;
+        Track survivor = ship.outranks(other) ? ship : other;
+        other.part = null;
+        changes.mergeInto(survivor == ship ? other : ship, survivor, fed != survivor);
+        if (hull.splits > 0) {
+            survivor.ends = hull.ends.after(survivor.ends).withDoubt(hull.doubt);
+        }
+        if (!staysAsItIs) {
+            survivor.timeMs = timeMs;
+            survivor.latE7 = at.latE7;
+            survivor.lonE7 = at.lonE7;
+            survivor.setEcho(way.east, way.north);
+            survivor.leap = null;
+            found.x = found.y = 0;
+            tracks.filters.start(survivor, found, Filters.USUAL_AGILITY, stillness);
+            tracks.index.follow(survivor);
+        }
+    }
+
+    private boolean agrees(Track ship, Gaussian found, long timeMs) {
+        Gaussian own = tracks.filters.predict(ship, timeMs, new Gaussian());
+        double margin = square(Pair.MARGIN_M);
+        var place = new Measurement()
+                .at(found.x - own.x - ship.echoEastM, found.y - own.y - ship.echoNorthM)
+                .spread(found.xx + margin, found.xy, found.yy + margin);
+        var velocity =
+                new Measurement().at(found.u - own.u, found.v - own.v).spread(found.uu + 0.5, found.uv, found.vv + 0.5);
+        return place.distanceSquared() + velocity.distanceSquared() < AGREEING_SQUARED;
+    }
+
+    private double plotsOf(Track track) {
+        return Pace.recentPlots(track, tracks.clock.awakeMs());
+    }
+}
