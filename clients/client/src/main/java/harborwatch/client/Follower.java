@@ -15,6 +15,9 @@ public final class Follower implements AutoCloseable {
     /** A new reply waits for every shard, which can take an election. */
     private static final Duration OPENING_PATIENCE = Duration.ofSeconds(5);
 
+    /** The next node may have frozen with the last, so it is waited for only this long before a third is asked too. */
+    private static final Duration HEAD_START = Duration.ofMillis(300);
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final long MOST_PATIENCE_MS = 2_000;
     /** An interrupt would close any channel that the consumer is writing, so its last call gets this long to end. */
@@ -109,7 +112,8 @@ public final class Follower implements AutoCloseable {
 
     private void reconnect() throws RefusedException, InterruptedException {
         try {
-            follow(nodes.firstToAnswer(this::connect));
+            follow(nodes.soonestToAnswer(
+                    this::connect, HEAD_START, late -> late.reply.wire().close()));
         } catch (RefusedException e) {
             throw e;
         } catch (IOException e) {

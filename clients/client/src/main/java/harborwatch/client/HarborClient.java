@@ -142,7 +142,8 @@ public final class HarborClient implements AutoCloseable {
         return nodes.soonestToAnswer(
                 node -> nodes.call(
                         node, nodes.request(node, path).POST(BodyPublishers.ofByteArray(body)), CALL_TIMEOUT),
-                HEAD_START);
+                HEAD_START,
+                _ -> {});
     }
 
     /** Like {@link #post}. */

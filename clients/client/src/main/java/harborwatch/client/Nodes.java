@@ -26,8 +26,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -117,9 +119,10 @@ final class Nodes {
 
     /**
      * Like {@link #firstToAnswer}, but also asks the next node whenever so long passes in silence. Only the nodes that
-     * another has beaten count as failed, since a round that all turn down says nothing of any.
+     * another has beaten count as failed, since a round that all turn down says nothing of any. Later answers go to {@code discard}.
      */
-    <T> T soonestToAnswer(Call<T> call, Duration headStart) throws IOException {
+    <T> T soonestToAnswer(Call<T> call, Duration headStart, Consumer<T> discard) throws IOException {
+        var isWanted = new AtomicBoolean(true);
         List<URI> order = failedLast();
         var failures = new ArrayList<String>();
         var asked = new IdentityHashMap<Future<T>, Integer>();
@@ -128,7 +131,16 @@ final class Nodes {
             while (failures.size() < order.size()) {
                 if (asked.size() < order.size()) {
                     int next = asked.size();
-                    asked.put(answers.submit(() -> call.on(order.get(next))), next);
+                    asked.put(
+                            answers.submit(() -> {
+                                T answer = call.on(order.get(next));
+                                if (!isWanted.getAndSet(false)) {
+                                    discard.accept(answer);
+                                    throw new IOException("another node was quicker");
+                                }
+                                return answer;
+                            }),
+                            next);
                 }
                 Future<T> answer = answers.poll(headStart.toMillis(), TimeUnit.MILLISECONDS);
                 if (answer == null) {
@@ -151,6 +163,7 @@ final class Nodes {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while waiting for a node");
         } finally {
+            isWanted.set(false);
             asked.keySet().forEach(attempt -> attempt.cancel(true));
         }
     }

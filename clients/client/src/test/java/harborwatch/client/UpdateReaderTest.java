@@ -15,6 +15,7 @@ import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,24 @@ class UpdateReaderTest {
             assertThat(text(batches.take())).isEqualTo(new String(update(Format.JSON, 1), UTF_8));
             assertThat(text(batches.take()))
                     .isEqualTo(new String(update(Format.JSON, 2), UTF_8) + new String(update(Format.JSON, 3), UTF_8));
+        }
+    }
+
+    @Test
+    void aSecondFrozenNodeIsNotWaitedFor() throws Exception {
+        first.on(PATH, exchange -> stream(exchange, cursor(Format.BINARY, "a")));
+        var askedAtNanos = new CompletableFuture<Long>();
+        second.on(PATH, _ -> askedAtNanos.complete(System.nanoTime()));
+        var cursors = new LinkedBlockingQueue<String>();
+
+        try (var third = new FakeNode();
+                var ofThree = new HarborClient(List.of(first.url(), second.url(), third.url()), "t")) {
+            third.on(PATH, exchange -> stream(exchange, cursor(Format.BINARY, "b")));
+            try (var _ = ofThree.updates(UpdateQuery.FROM_NOW, batch -> cursors.add(batch.cursor()))) {
+                assertThat(List.of(cursors.take(), cursors.take())).containsExactly("a", "b");
+                assertThat(Duration.ofNanos(System.nanoTime() - askedAtNanos.getNow(System.nanoTime())))
+                        .isLessThan(Duration.ofSeconds(4));
+            }
         }
     }
 

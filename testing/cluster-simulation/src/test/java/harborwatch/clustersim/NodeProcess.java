@@ -244,6 +244,11 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     @Override
+    public String siteOf(int other) {
+        return gossip.directory().siteOf(other);
+    }
+
+    @Override
     public List<Integer> replicas(int shard) {
         return gossip.directory().replicas(shard);
     }

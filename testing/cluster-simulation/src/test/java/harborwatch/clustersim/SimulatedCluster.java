@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -79,7 +80,7 @@ final class SimulatedCluster {
     }
 
     private SimulatedCluster(long seed, int nodes, int shards, int objects, boolean hasController) {
-        this(seed, nodes, shards, objects, hasController, SCENARIOS, 12);
+        this(seed, nodes, shards, objects, hasController, SCENARIOS, 12, _ -> "");
     }
 
     private SimulatedCluster(
@@ -89,7 +90,8 @@ final class SimulatedCluster {
             int objects,
             boolean hasController,
             List<String> scenarios,
-            int cellLevel) {
+            int cellLevel,
+            IntFunction<String> siteOf) {
         this.hasController = hasController;
         this.nodes = nodes;
         this.shards = shards;
@@ -100,7 +102,7 @@ final class SimulatedCluster {
         replicas = nodes < 5 ? 3 : 5;
         // The last shard starts with no cells, as a new node's does.
         foundingCells = new CellMap(cellLevel, shards - 1);
-        topology = describe();
+        topology = describe(siteOf);
         hosts = IntStream.rangeClosed(1, nodes)
                 .mapToObj(node -> new Host(this, node))
                 .toList();
@@ -112,8 +114,8 @@ final class SimulatedCluster {
     }
 
     /** With a real coast's traffic, and few enough edges that its links carry mostly entries, as real ones do. */
-    static SimulatedCluster coast(long seed, int nodes, int objects) {
-        return new SimulatedCluster(seed, nodes, 2 * nodes + 1, objects, true, List.of("tessaly"), 11);
+    static SimulatedCluster coast(long seed, int nodes, int objects, IntFunction<String> siteOf) {
+        return new SimulatedCluster(seed, nodes, 2 * nodes + 1, objects, true, List.of("tessaly"), 11, siteOf);
     }
 
     /** A third of the seeds begin at the level before, and finalize amid the run. The nodes hear of that in turn. */
@@ -255,11 +257,11 @@ final class SimulatedCluster {
         scheduler.runFor(RECOVERY_MS / 2 - TAKEOVER_MS);
     }
 
-    private Topology describe() {
+    private Topology describe(IntFunction<String> siteOf) {
         Topology described = Topology.empty(foundingCells)
                 .with(Topology.CONTROLLER, Placement.on(hasController ? replicasOf(0) : List.of()));
         for (int node = 1; node <= nodes; node++) {
-            described = described.with(new Member(node, "", "", ""));
+            described = described.with(new Member(node, siteOf.apply(node), "", ""));
         }
         for (int shard = 0; shard < shards; shard++) {
             described = described.with(shard, Placement.on(replicasOf(shard)));

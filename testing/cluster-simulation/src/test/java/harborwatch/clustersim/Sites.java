@@ -21,7 +21,13 @@ final class Sites {
 
     /** {@code sites} has a letter for each node. */
     Sites(long seed, String sites, int roundTripMs, int objects) {
-        cluster = SimulatedCluster.coast(seed, sites.length(), objects);
+        this(seed, sites, roundTripMs, objects, false);
+    }
+
+    /** Unless the sites {@code areNamed}, the nodes know nothing of them. */
+    Sites(long seed, String sites, int roundTripMs, int objects, boolean areNamed) {
+        cluster = SimulatedCluster.coast(
+                seed, sites.length(), objects, node -> areNamed ? sites.substring(node - 1, node) : "");
         cluster.sensorsReachWorkers = true;
         cluster.relievesSlowNodes = true;
         // A checkpoint crosses the simulated links for nothing.
@@ -67,12 +73,21 @@ final class Sites {
         readers.get(node - 1).subscribe();
     }
 
+    /** It is still known by its first node. */
+    void moveReader(int from, int to) {
+        readers.get(from - 1).moveTo(cluster.host(to));
+    }
+
     void widen() {
         ways.forEach(way -> way.pipe.setBytesPerMs(Pipe.WIDE));
     }
 
     Timeliness.Figures seenAt(int node, long fromMs, long toMs) {
         return readers.get(node - 1).between(fromMs, toMs);
+    }
+
+    long longestSilenceAt(int node, long fromMs) {
+        return readers.get(node - 1).longestSilenceMs(fromMs);
     }
 
     long latenessAtMs(int node) {

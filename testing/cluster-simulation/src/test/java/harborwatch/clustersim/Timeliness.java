@@ -1,5 +1,7 @@
 package harborwatch.clustersim;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import harborwatch.clustersim.CommitRecord.ObservationId;
 import harborwatch.model.Lineage;
 import harborwatch.model.UpdateFrame;
@@ -14,8 +16,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** A prompt reader that stays with one node, and notes when it sees each report applied. */
-final class Timeliness implements Subscriber {
+/** A prompt reader that stays with one node until it is moved, and notes when it sees each report applied. */
+final class Timeliness {
     /** Of the reports that were first sent in a stretch of time. {@code p99Ms} counts those that were saved. */
     record Figures(long sent, long saved, long p99Ms) {
         double savedShare() {
@@ -26,8 +28,9 @@ final class Timeliness implements Subscriber {
     private static final long NEVER_SEEN_MS = 1_000_000;
 
     private final SimulatedCluster cluster;
-    private final Host host;
+    private final ListMultimap<Integer, Long> advancedAtMs = ArrayListMultimap.create();
     private final Map<ObservationId, Long> seenAtMs = new HashMap<>();
+    private Host host;
     private Cursor cursor = new Cursor(true, new TreeMap<>());
 
     Timeliness(SimulatedCluster cluster, Host host) {
@@ -49,18 +52,28 @@ final class Timeliness implements Subscriber {
         return new Figures(sent.size(), tookMs.length, tookMs.length == 0 ? 0 : tookMs[tookMs.length * 99 / 100]);
     }
 
-    void subscribe() {
-        host.run(process -> process.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(), cursor), this));
+    /** The longest time for which its cursor has stood still in any shard. */
+    long longestSilenceMs(long fromMs) {
+        long longestMs = 0;
+        for (int shard = 0; shard < cluster.shards; shard++) {
+            long lastMs = fromMs;
+            for (long atMs : advancedAtMs.get(shard)) {
+                longestMs = Math.max(longestMs, atMs - lastMs);
+                lastMs = Math.max(lastMs, atMs);
+            }
+            longestMs = Math.max(longestMs, cluster.scheduler.nowMs() - lastMs);
+        }
+        return longestMs;
     }
 
-    @Override
-    public void send(List<byte[]> frames) {
-        for (byte[] frame : frames) {
-            switch (UpdateFrame.decode(ByteBuffer.wrap(frame, Integer.BYTES, frame.length - Integer.BYTES))) {
-                case UpdateFrame.Cursor line -> cursor = Cursor.parse(line.text());
-                case UpdateFrame.Updates updates -> note(updates.lineage());
-            }
-        }
+    void moveTo(Host other) {
+        host = other;
+        subscribe();
+    }
+
+    void subscribe() {
+        var line = new Line(host);
+        host.run(process -> process.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(), cursor), line));
     }
 
     private void note(Lineage lineage) {
@@ -69,18 +82,45 @@ final class Timeliness implements Subscriber {
         }
     }
 
-    @Override
-    public long unsentBytes() {
-        return 0;
+    private void note(Cursor next) {
+        next.positions().forEach((shard, position) -> {
+            if (!position.equals(cursor.positions().get(shard))) {
+                advancedAtMs.put(shard, cluster.scheduler.nowMs());
+            }
+        });
+        cursor = next;
     }
 
-    @Override
-    public boolean isClosed() {
-        return false;
-    }
+    private final class Line implements Subscriber {
+        private final Host to;
 
-    @Override
-    public void end(PictureException reason) {
-        cluster.scheduler.after(100, this::subscribe);
+        Line(Host to) {
+            this.to = to;
+        }
+
+        @Override
+        public void send(List<byte[]> frames) {
+            for (byte[] frame : frames) {
+                switch (UpdateFrame.decode(ByteBuffer.wrap(frame, Integer.BYTES, frame.length - Integer.BYTES))) {
+                    case UpdateFrame.Cursor line -> note(Cursor.parse(line.text()));
+                    case UpdateFrame.Updates updates -> note(updates.lineage());
+                }
+            }
+        }
+
+        @Override
+        public long unsentBytes() {
+            return 0;
+        }
+
+        @Override
+        public boolean isClosed() {
+            return !to.equals(host);
+        }
+
+        @Override
+        public void end(PictureException reason) {
+            cluster.scheduler.after(100, Timeliness.this::subscribe);
+        }
     }
 }

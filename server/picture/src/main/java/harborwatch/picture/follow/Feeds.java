@@ -11,8 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps a {@link Tail} of each shard. A replica on this node fills it for free. While that is missing, silent or
@@ -43,9 +43,7 @@ public final class Feeds {
 
     private static final long WANTED_FOR_MS = 1_000;
     private static final long RETRY_MS = 50;
-    private static final long NEWS_TIMEOUT_MS = Relay.HOLD_MS + 400;
-    private static final long READ_TIMEOUT_MS = 2_000;
-    private static final long MEMORY_TIMEOUT_MS = 1_200;
+    private static final long PROBE_EVERY_MS = 1_000;
     private static final long ALONE_LIMIT_MS = 1_200;
     /** Longer than any election. Peers that answer but commit nothing are a minority too. */
     private static final long NO_COMMIT_LIMIT_MS = 4_000;
@@ -54,6 +52,7 @@ public final class Feeds {
 
     private static final class Feed {
         final Tail tail = new Tail();
+        final Informants informants;
         long localAtMs = LONG_AGO;
         long localLogTime;
         /** How old the replica's commits have lately been as they came. It fades. */
@@ -71,8 +70,12 @@ public final class Feeds {
         long fedAtMs = LONG_AGO;
         long nearestAgainAtMs = LONG_AGO;
         int fruitlessAsks;
-        /** Nodes whose last answer about this shard did not come. */
-        final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+        long probeAtMs = LONG_AGO;
+        int worker;
+
+        Feed(Informants informants) {
+            this.informants = informants;
+        }
     }
 
     private final Loop loop;
@@ -164,6 +167,7 @@ public final class Feeds {
                 feed.rouseAtMs = now + ROUSE_AGAIN_MS;
                 var _ = loop.context().barrier().apply(shard);
             }
+            followTakeover(shard, feed);
             if (now >= feed.askAtMs && !isLocalCurrent(feed)) {
                 askForNews(shard, feed);
             }
@@ -224,7 +228,7 @@ public final class Feeds {
         int self = loop.context().peers().self();
         return sources(shard).stream()
                 .sorted(Comparator.comparing(
-                        node -> node != self || feed(shard).silent.contains(self)))
+                        node -> node != self || feed(shard).informants.silent().contains(self)))
                 .toList();
     }
 
@@ -240,12 +244,25 @@ public final class Feeds {
         return replicas.isEmpty()
                 ? List.of(self)
                 : replicas.stream()
-                        .sorted(Comparator.<Integer, Boolean>comparing(Set.copyOf(feed(shard).silent)::contains)
+                        .sorted(Comparator.<Integer, Boolean>comparing(
+                                        feed(shard).informants.silent()::contains)
                                 .thenComparing(node -> node == self
                                         ? !isHere
                                         : !directory.siteOf(node).equals(directory.siteOf(self)))
                                 .thenComparing(node -> !node.equals(best)))
                         .toList();
+    }
+
+    /** A worker that fell silent and was replaced is probably frozen. The election has shown that sooner than any timeout will. */
+    private void followTakeover(int shard, Feed feed) {
+        int worker = loop.context().directory().leader(shard).node();
+        if (worker != feed.worker && worker != Directory.Leader.UNKNOWN.node()) {
+            if (feed.worker != Directory.Leader.UNKNOWN.node() && silenceMs(shard) >= LOCAL_SILENCE_MS) {
+                feed.informants.giveUpOn(feed.worker);
+                feed.nearestAgainAtMs = LONG_AGO;
+            }
+            feed.worker = worker;
+        }
     }
 
     private void askForNews(int shard, Feed feed) {
@@ -269,7 +286,9 @@ public final class Feeds {
             feed.fruitlessAsks = 0;
         }
         var question = new Question(Question.Type.NEWS, shard, waits ? NO_NEWS_WANTED : feed.tail.sequence());
+        passOverSilent(shard, feed, others);
         int node = others.get(Math.floorMod(feed.fruitlessAsks, others.size()));
+        boolean wasSilent = feed.informants.silent().contains(node);
         loop.when(
                 news.after(shard, question.after(), () -> ask(node, question).thenApply(Page::decode)),
                 page -> {
@@ -280,8 +299,33 @@ public final class Feeds {
                 },
                 _ -> {
                     feed.askAtMs = loop.nowMs() + RETRY_MS;
-                    feed.fruitlessAsks++;
+                    if (wasSilent) {
+                        feed.fruitlessAsks++;
+                    } else {
+                        // The next best takes its place in the list. Nodes fail together, and one wait must find them
+                        // all.
+                        probe(shard, others.stream().filter(other -> other != node));
+                    }
                 });
+    }
+
+    /** Unless none would be left. They are asked on the side whether they are back, so that no reader waits to find out. */
+    private void passOverSilent(int shard, Feed feed, List<Integer> nodes) {
+        Set<Integer> silent = feed.informants.silent();
+        if (silent.isEmpty() || silent.containsAll(nodes)) {
+            return;
+        }
+        if (loop.nowMs() >= feed.probeAtMs) {
+            feed.probeAtMs = loop.nowMs() + PROBE_EVERY_MS;
+            probe(shard, nodes.stream().filter(silent::contains));
+        }
+        nodes.removeAll(silent);
+    }
+
+    private void probe(int shard, Stream<Integer> nodes) {
+        for (int node : nodes.toList()) {
+            var _ = ask(node, new Question(Question.Type.NEWS, shard, NO_NEWS_WANTED));
+        }
     }
 
     /** As far as the logs that it leads can tell. The leader of one that lags here never has. */
@@ -294,17 +338,7 @@ public final class Feeds {
     }
 
     private CompletableFuture<ByteBuffer> ask(int node, Question question) {
-        long timeoutMs = switch (question.type()) {
-            case NEWS -> NEWS_TIMEOUT_MS;
-            case KEPT, NEWEST -> MEMORY_TIMEOUT_MS;
-            case LOG, SNAPSHOT -> READ_TIMEOUT_MS;
-        };
-        CompletableFuture<ByteBuffer> answer =
-                loop.context().peers().request(node, Question.CHANNEL, question.encode(), timeoutMs);
-        Set<Integer> silent = feed(question.shard()).silent;
-        return answer.whenComplete((_, failure) -> {
-            var _ = failure == null ? silent.remove(node) : silent.add(node);
-        });
+        return feed(question.shard()).informants.ask(node, question);
     }
 
     private void add(Commit commit) {
@@ -333,7 +367,7 @@ public final class Feeds {
 
     private Feed feed(int shard) {
         while (feeds.size() <= shard) {
-            feeds.add(new Feed());
+            feeds.add(new Feed(new Informants(loop.context().peers())));
         }
         return feeds.get(shard);
     }

@@ -4,10 +4,12 @@ import harborwatch.picture.follow.Barriers;
 import harborwatch.picture.follow.CommitReader;
 import harborwatch.picture.follow.CommitReader.Reach;
 import harborwatch.picture.follow.Feeds;
+import harborwatch.picture.follow.Tail;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,8 @@ final class UpdateStream {
     private static final long CURSOR_INTERVAL_MS = 100;
     /** How long the first line waits to learn whether the cursor can be served, which only a status can tell. */
     private static final long PROBE_MS = 1_000;
+    /** More than a worker has ever committed beyond what its followers know. */
+    private static final int UNKNOWN_COMMITS = 2 * Commit.MOST_IN_FLIGHT;
     /** No log is meant to reach this far back, so a replica that is away is not worth waiting for. */
     private static final long HOPELESS_AGE_MS = 15 * 60_000;
 
@@ -121,17 +125,34 @@ final class UpdateStream {
                 nowMs);
     }
 
-    /** True once every shard is known to go on from the cursor. */
+    /** True once every shard is known to go on from the cursor, or is not worth waiting for. */
     private boolean checkCursor(Merge merge) {
         boolean checked = true;
+        boolean mayBegin = true;
         for (CommitReader reader : merge.readers()) {
             if (reader.reach() != Reach.WITHIN) {
                 throw outOfReach(reader, merge.cursor());
             }
-            checked &= cursorIsChecked || goesOn(reader) || query.after() == null;
+            boolean goesOn = cursorIsChecked || goesOn(reader) || query.after() == null;
+            checked &= goesOn;
+            mayBegin &= goesOn || hasJustLostItsWorker(reader.shard());
         }
         cursorIsChecked = checked;
-        return checked;
+        return mayBegin;
+    }
+
+    /** A reader that comes from that worker's node has its last commits, which no other node knows of until the takeover. */
+    private boolean hasJustLostItsWorker(int shard) {
+        Cursor after = query.after();
+        Tail tail = feeds.tail(shard);
+        return after != null
+                && feeds.silenceMs(shard) > 2 * CURSOR_INTERVAL_MS
+                && Math.abs(after.logTime() - tail.logTime()) < PROBE_MS
+                && Math.abs(after.positions()
+                                        .getOrDefault(shard, LogPosition.START)
+                                        .sequence()
+                                - tail.sequence())
+                        <= UNKNOWN_COMMITS;
     }
 
     private PictureException outOfReach(CommitReader reader, Cursor cursor) {

@@ -40,7 +40,6 @@ public final class Load implements Callable<Integer> {
     private static final long LEAD_MS = 4_000;
     private static final long DRAIN_MS = 30_000;
     private static final long MOST_SENDER_LAG_MS = 1_000;
-    private static final int ROW_S = 10;
 
     @Mixin
     private Nodes.Options cluster = new Nodes.Options();
@@ -85,6 +84,9 @@ public final class Load implements Callable<Integer> {
 
     @Option(names = "--double-at", description = "The second in which as many nodes again are added.")
     private int doubleAtS = -1;
+
+    @Option(names = "--row", description = "Seconds in each row of the table. Default: ${DEFAULT-VALUE}.")
+    private int rowS = 10;
 
     @Option(names = "--logs", description = "A folder to keep the nodes' logs in.")
     private @Nullable Path logs;
@@ -199,8 +201,8 @@ public final class Load implements Callable<Integer> {
     private boolean report(Accounts accounts, Costs costs) {
         Latency screens = accounts.screens.local.latency();
         System.out.println("second   saved/s  unsaved %  cores  p99 ms  to a screen");
-        for (int from = 0; from < warmS + windowS; from += ROW_S) {
-            int length = Math.min(ROW_S, warmS + windowS - from);
+        for (int from = 0; from < warmS + windowS; from += rowS) {
+            int length = Math.min(rowS, warmS + windowS - from);
             IntPredicate seconds = between(from, from + length);
             Accounts.Totals totals = accounts.totals(seconds);
             System.out.printf(

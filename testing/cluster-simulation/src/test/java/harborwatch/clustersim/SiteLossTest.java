@@ -1,0 +1,37 @@
+package harborwatch.clustersim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In overload a report may wait for 2 s before it is saved, so frozen nodes must cost readers little more than the takeover. */
+class SiteLossTest {
+    private static final long SEED = Long.getLong("seed", 1);
+    private static final int OBJECTS = 150;
+    private static final long READERS_PATIENCE_MS = 300;
+
+    @ParameterizedTest(name = "nodes {1} and {2} of {0}")
+    @CsvSource({"abcabc,1,4", "abcabc,2,5", "aabbcc,1,2", "aabbcc,5,6", "abcabc,1,2", "aaaaaa,2,3"})
+    void everyReaderIsBackWithTheNewWorkers(String layout, int one, int other) {
+        var sites = new Sites(SEED, layout, 30, OBJECTS, true);
+        List<Integer> survivors = IntStream.rangeClosed(1, layout.length())
+                .filter(node -> node != one && node != other)
+                .boxed()
+                .toList();
+        long frozenAtMs = sites.nowMs();
+        sites.cluster.host(one).pause();
+        sites.cluster.host(other).pause();
+        sites.runFor(READERS_PATIENCE_MS);
+        sites.moveReader(one, survivors.getFirst());
+        sites.moveReader(other, survivors.getLast());
+        sites.runFor(6_000);
+
+        assertThat(IntStream.rangeClosed(1, layout.length())
+                        .mapToLong(node -> sites.longestSilenceAt(node, frozenAtMs)))
+                .as("each reader's longest wait for any shard")
+                .allMatch(ms -> ms < 1_300);
+    }
+}
