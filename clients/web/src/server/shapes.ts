@@ -65,6 +65,10 @@ export interface TrackUpdate {
   ship_type?: number;
   length_m?: number;
   beam_m?: number;
+  imo?: number;
+  draught_m?: number;
+  eta?: string;
+  destination?: string;
 }
 
 export interface Mark {

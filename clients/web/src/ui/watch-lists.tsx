@@ -35,7 +35,7 @@ export function WatchLists() {
     ) ?? [];
   const add = (form: HTMLFormElement) => {
     const { typed = '', reason = '' } = Object.fromEntries(new FormData(form)) as Record<string, string>;
-    const identity = typed.trim().replace(/^\d{9}$/, 'mmsi:$&');
+    const identity = typed.trim().replace(/^\d{9}$/, 'mmsi:$&').replace(/^\d{7}$/, 'imo:$&');
     edit(replace(OWN_LIST, identity, { identity, reason }), () => form.reset());
   };
   return (
@@ -67,7 +67,7 @@ export function WatchLists() {
             add(event.currentTarget);
           }}
         >
-          <input name="typed" size={14} aria-label="MMSI or identity" placeholder="MMSI or identity" required />{' '}
+          <input name="typed" size={14} aria-label="MMSI or identity" placeholder="MMSI, IMO or identity" required />{' '}
           <input name="reason" aria-label="Reason" placeholder="Reason" required /> <button>Add</button>
         </form>
       )}

@@ -1,5 +1,7 @@
 package harborwatch.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harborwatch.cli.UserError;
 import harborwatch.cli.feed.FeedRun;
 import harborwatch.cli.feed.FormatOptions;
@@ -75,6 +77,7 @@ final class DemoCommand implements Callable<Integer> {
         System.err.printf("Simulating %,d objects. Stop with Ctrl-C.%n", objects);
         try (HarborClient client = cluster.connect()) {
             Roster.announce(coast, client);
+            client.post("/v1/zones", Chart.zones(coast).getBytes(UTF_8));
         }
         try (HarborClient client = cluster.connect();
                 var sender = client.sender(Format.BINARY);

@@ -48,6 +48,11 @@ final class FeedCommand implements Callable<Integer> {
                     + " $XDG_STATE_HOME/harbor-watch or ~/.local/state/harbor-watch.")
     private @Nullable Path spool;
 
+    @Option(
+            names = "--late",
+            description = "For satellite AIS: store the positions and show them as last known, but move no track.")
+    private boolean areLate;
+
     @Mixin
     private FormatOptions options = new FormatOptions();
 
@@ -59,6 +64,10 @@ final class FeedCommand implements Callable<Integer> {
         boolean live = sources.stream().allMatch(source -> source.equals("-") || source.contains("://"));
         if (!live && sources.size() > 1) {
             throw new UserError("a file is replayed alone; run a feed for each");
+        }
+        if (!live && areLate) {
+            throw new UserError(
+                    "a file is shifted to the present; to send it as late positions, pipe it to the source -");
         }
         try (HarborClient client = cluster.connect()) {
             if (!(live ? relay(client) : replay(client, Path.of(sources.getFirst())))) {
@@ -77,7 +86,7 @@ final class FeedCommand implements Callable<Integer> {
                 .map(source -> source.equals("-") ? live.stream("stdin", System.in) : live.at(Endpoint.parse(source)))
                 .toList();
         String source = String.join(" ", sources);
-        return FeedRun.run(client, spoolFor(source), source, inputs);
+        return FeedRun.run(client, spoolFor(source), source, inputs, areLate);
     }
 
     private boolean replay(HarborClient client, Path file) throws IOException, InterruptedException {

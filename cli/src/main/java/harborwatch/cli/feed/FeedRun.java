@@ -18,7 +18,7 @@ public final class FeedRun {
     /** Plays a recording into a cluster, shifted to the present. See {@link #run} for the rest. */
     public static boolean replay(HarborClient client, Path spool, String source, Timeline timeline)
             throws IOException, InterruptedException {
-        return run(client, spool, source, List.of(new Replay(timeline)));
+        return run(client, spool, source, List.of(new Replay(timeline)), false);
     }
 
     /**
@@ -26,10 +26,13 @@ public final class FeedRun {
      *
      * @param source names the input; a replay resumes only where the same one stopped
      */
-    static boolean run(HarborClient client, Path spool, String source, List<Feed.Input> inputs)
+    static boolean run(HarborClient client, Path spool, String source, List<Feed.Input> inputs, boolean areLate)
             throws IOException, InterruptedException {
         try (var feed = new Feed(client, spool, source, InstantSource.system(), new SecureRandom())) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(feed)));
+            if (areLate) {
+                feed.sendAsLate();
+            }
             feed.run(inputs);
             return feed.saved() > 0 || feed.refused() == 0;
         }

@@ -1,6 +1,7 @@
 package harborwatch.client;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.Observations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -84,6 +85,11 @@ public final class HarborClient implements AutoCloseable {
     /** Follows the tracks in a box, as a screen does. Returns once the view has begun. Close it before this client. */
     public Follower view(Bbox box, ViewListener listener) throws IOException {
         return new Follower(nodes, new ViewSource(box, listener), ViewSource.PATIENCE);
+    }
+
+    /** Stores positions that are up to a day old, such as satellite AIS. If it throws, some may have been stored. */
+    public Receipt sendLate(Observations positions) throws IOException {
+        return LatePositions.send(this, positions);
     }
 
     public Alerts alerts() {

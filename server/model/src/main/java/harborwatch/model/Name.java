@@ -4,11 +4,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The static data of the object with an identity. Its parts are often heard separately; null means not heard. */
 public record Name(
-        String identity, @Nullable String name, @Nullable String callsign, Hull hull) {
+        String identity, @Nullable String name, @Nullable String callsign, Hull hull, Voyage voyage) {
     public static final int MAX_LENGTH = 64;
 
     public Name(String identity, @Nullable String name, @Nullable String callsign) {
         this(identity, name, callsign, Hull.UNKNOWN);
+    }
+
+    public Name(String identity, @Nullable String name, @Nullable String callsign, Hull hull) {
+        this(identity, name, callsign, hull, Voyage.UNKNOWN);
     }
 
     /** This, with the parts that it lacks taken from what was known before. */
@@ -19,10 +23,11 @@ public record Name(
                         identity,
                         name == null ? earlier.name : name,
                         callsign == null ? earlier.callsign : callsign,
-                        hull.isKnown() ? hull : earlier.hull);
+                        hull.isKnown() ? hull : earlier.hull,
+                        voyage.isKnown() ? voyage : earlier.voyage);
     }
 
     public boolean saysAnything() {
-        return name != null || callsign != null || hull.isKnown();
+        return name != null || callsign != null || hull.isKnown() || voyage.isKnown();
     }
 }

@@ -34,6 +34,9 @@ public final class SearchText {
     /** The text as an identity is written: "MMSI 240 000 327" is "mmsi:240000327". */
     private final String code;
 
+    /** The IMO number that it could be, or 0. */
+    private final int imo;
+
     public SearchText(String text) {
         typed = text.strip();
         wanted = plain(text).strip();
@@ -41,6 +44,7 @@ public final class SearchText {
         code = joined.matches("(?i)((mmsi|icao):[\\p{XDigit} ]+|[\\d ]+)")
                 ? joined.replace(" ", "").toLowerCase(Locale.ROOT)
                 : wanted;
+        imo = typed.matches("(?i)(imo[ :]?)?\\d{7}") ? Integer.parseInt(typed.substring(typed.length() - 7)) : 0;
     }
 
     public Match match(TrackRows rows, int row, @Nullable Name name) {
@@ -62,7 +66,8 @@ public final class SearchText {
     }
 
     public Match match(Name name) {
-        return match(name.name()).or(match(name.callsign()));
+        Match match = match(name.name()).or(match(name.callsign()));
+        return imo > 0 && imo == name.voyage().imo() ? Match.WHOLE : match;
     }
 
     /** The identities that the text could be, whole or without their scheme. */

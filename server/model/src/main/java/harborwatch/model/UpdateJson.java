@@ -1,5 +1,6 @@
 package harborwatch.model;
 
+import com.google.common.base.Strings;
 import harborwatch.model.JsonBytes.Words;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,10 @@ public final class UpdateJson {
     private static final Words SHIP_TYPE = key("ship_type");
     private static final Words LENGTH = key("length_m");
     private static final Words BEAM = key("beam_m");
+    private static final Words IMO = key("imo");
+    private static final Words DRAUGHT = key("draught_m");
+    private static final Words ETA = key("eta");
+    private static final Words DESTINATION = key("destination");
     private static final Words HEADING = key("heading_deg");
     private static final Words NAV_STATUS = key("nav_status");
     private static final Words EMERGENCY = key("emergency");
@@ -92,6 +97,7 @@ public final class UpdateJson {
             writeIfKnown(out, SHIP_TYPE, name.hull().shipType());
             writeIfKnown(out, LENGTH, name.hull().lengthM());
             writeIfKnown(out, BEAM, name.hull().beamM());
+            writeVoyage(out, name.voyage());
         }
         if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0) {
             out.put(CORRECTED);
@@ -200,5 +206,14 @@ public final class UpdateJson {
             }
             out.put('}');
         }
+    }
+
+    private static void writeVoyage(JsonBytes out, Voyage voyage) {
+        writeIfKnown(out, IMO, voyage.imo());
+        if (voyage.draughtDm() > 0) {
+            out.put(DRAUGHT).putFixed(voyage.draughtDm(), 1);
+        }
+        writeIfPresent(out, ETA, Strings.emptyToNull(voyage.eta()));
+        writeIfPresent(out, DESTINATION, Strings.emptyToNull(voyage.destination()));
     }
 }

@@ -20,7 +20,7 @@ public final class AisDecoder extends LineDecoder {
     private static final int FIELDS_OFFSET = "!AIVDM,".length();
     private static final int CHARS_IN_A_WORD = 10;
     private static final Skip COMMENT = Skip.noPosition("a comment");
-    private static final Skip OTHER_SENTENCE = Skip.noPosition("an NMEA sentence that is not AIS");
+    static final Skip OTHER_SENTENCE = Skip.noPosition("an NMEA sentence that is not AIS");
 
     private static final Skip NOT_NMEA = Skip.damaged("not an NMEA sentence");
     private static final Skip BAD_CHECKSUM = Skip.damaged("the checksum is wrong or missing");
@@ -32,6 +32,7 @@ public final class AisDecoder extends LineDecoder {
     private final Envelope envelope = new Envelope(out, place);
     private final Fragments fragments = new Fragments(this::skip);
     private final AisMessages messages = new AisMessages(out, place);
+    private final Map<String, RadarTargets> radars = new Recent<>(256);
     private final Bits bits = new Bits();
     /** By link, the alert that an expansion would belong to. */
     private final Map<String, @Nullable SelectiveCall> lastCalls = new Recent<>(1024);
@@ -114,10 +115,14 @@ public final class AisDecoder extends LineDecoder {
         } else {
             boolean isRmc = Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "RMC,");
             boolean isUntimed = envelope.timeMs() == NO_TIME && out.arrivalMs() == NO_TIME;
+            String source = envelope.source().isEmpty() ? out.link().replaceFirst(":\\d+$", "") : envelope.source();
+            RadarTargets radar = radars.computeIfAbsent(source, _ -> new RadarTargets(out, place, source));
             if (isUntimed && (isRmc || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "ZDA,"))) {
-                messages.onStatedTime(AisClock.OWN_RECEIVER, envelope.satelliteTime(bytes, start, star, isRmc));
+                long statedMs = envelope.satelliteTime(bytes, start, star, isRmc);
+                messages.onStatedTime(AisClock.OWN_RECEIVER, statedMs);
+                radar.onStatedTime(statedMs);
             }
-            skip(OTHER_SENTENCE);
+            radar.read(bytes, start, star, receivedMs());
         }
     }
 

@@ -17,6 +17,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import harborwatch.model.Voyage;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -112,7 +113,10 @@ final class AisMessages {
                 }
                 out.skip(AisValues.BASE_STATION, place);
             }
-            case 21 -> out.skip(AisValues.AID_TO_NAVIGATION, place);
+            case 21 -> {
+                StaticData.readAid(bits, sensor(source), out);
+                out.skip(AisValues.AID_TO_NAVIGATION, place);
+            }
             default -> out.skip(OTHER_TYPE, place);
         }
     }
@@ -398,7 +402,12 @@ final class AisMessages {
 
     private void name(Bits bits, String name, String callsign, Hull hull) {
         if (mmsi(bits) != 0) {
-            out.name(AisValues.identity(mmsi(bits)), name, callsign, hull);
+            out.name(
+                    AisValues.identity(mmsi(bits)),
+                    name,
+                    callsign,
+                    hull,
+                    type(bits) == 5 ? StaticData.voyageIn(bits) : Voyage.UNKNOWN);
         }
     }
 

@@ -5,6 +5,7 @@ import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.TargetNumbers;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class Source {
     final Sensor sensor;
     final Antenna antenna = new Antenna();
     final Skip siteUnknown;
+    final TargetNumbers numbers = new TargetNumbers();
 
     private final boolean siteIsGiven;
     private final long[] recentPlots = new long[REMEMBERED_PLOTS];

@@ -125,11 +125,35 @@ final class Targets {
             int quarterMetres = record.has(500) ? Math.max(record.unsigned(500, 0, 1), record.unsigned(500, 1, 1)) : 0;
             batch.errM[row] = quarterMetres > 0 ? quarterMetres / 4f : SURFACE_ERROR_M;
             batch.altM[row] = flightLevel(record);
+            surfaceTrack(record, radar, row);
             if (record.has(220)) {
                 identify(row, record.unsigned(220, 0, 3), record.has(245) ? record.callsign(245, 1) : "");
             }
             commit(record, row, place);
         }
+    }
+
+    private void surfaceTrack(DataRecord record, Source radar, int row) {
+        if (record.has(161)) {
+            batch.scan[row] = radar.numbers.scanOf(record.unsigned(161, 0, 2) & 0xfff);
+        }
+        // CNF marks a track that has only just begun.
+        if (record.hasFlag(170, 0, 0x80)) {
+            return;
+        }
+        if (record.has(200)) {
+            batch.speedMps[row] = (float) (record.unsigned(200, 0, 2) * SPEED_UNIT_MPS);
+            batch.courseDeg[row] = (float) (record.unsigned(200, 2, 2) * DEGREES_16);
+        } else if (record.has(202)) {
+            cartesianVelocity(record, 202, row);
+        }
+    }
+
+    private void cartesianVelocity(DataRecord record, int item, int row) {
+        double east = record.signed(item, 0, 2) / 4.0;
+        double north = record.signed(item, 2, 2) / 4.0;
+        batch.speedMps[row] = (float) Math.sqrt(east * east + north * north);
+        batch.courseDeg[row] = (float) Units.bearing(east, north);
     }
 
     /** CAT021. */
@@ -180,11 +204,8 @@ final class Targets {
         batch.errM[row] = systemErrorM(record, position);
         batch.altM[row] = altitude;
         if (record.has(185)) {
-            double east = record.signed(185, 0, 2) / 4.0;
-            double north = record.signed(185, 2, 2) / 4.0;
-            batch.speedMps[row] = (float) Math.sqrt(east * east + north * north);
             // Unlike the position's, this y axis points to true north at the target.
-            batch.courseDeg[row] = (float) Units.bearing(east, north);
+            cartesianVelocity(record, 185, row);
         }
         if (address >= 0) {
             identify(row, record.unsigned(380, address, 3), systemCallsign(record));

@@ -8,6 +8,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
+import harborwatch.model.Voyage;
 import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -237,9 +238,24 @@ public final class Decoding {
     }
 
     public void name(String identity, String name, String callsign, Hull hull) {
-        var heard = new Name(identity, printable(name, Name.MAX_LENGTH), printable(callsign, Name.MAX_LENGTH), hull);
+        name(identity, name, callsign, hull, Voyage.UNKNOWN);
+    }
+
+    public void name(String identity, String name, String callsign, Hull hull, Voyage voyage) {
+        var heard = new Name(
+                identity, printable(name, Name.MAX_LENGTH), printable(callsign, Name.MAX_LENGTH), hull, voyage);
         if (heard.saysAnything()) {
             sink.onName(heard);
+        }
+    }
+
+    public void aid(Sensor sensor, String identity, double lat, double lon, String name) {
+        if (isPlace(lat, lon)) {
+            sink.onAid(new Aid(
+                    sensor.name,
+                    Degrees.toE7(lat),
+                    Degrees.toE7(lon),
+                    new Name(identity, printable(name, Name.MAX_LENGTH), null)));
         }
     }
 

@@ -12,6 +12,8 @@ public interface Sink {
 
     void onName(Name name);
 
+    default void onAid(Aid aid) {}
+
     /** For word on distress that is no observation. False unless there is a cluster to take it. */
     default boolean onCall(Signal call) {
         return false;

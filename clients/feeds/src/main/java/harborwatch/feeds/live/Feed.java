@@ -5,6 +5,7 @@ import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.client.Sender;
+import harborwatch.feeds.decode.Aid;
 import harborwatch.feeds.decode.Calls;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.SkipTally;
@@ -37,6 +38,7 @@ public final class Feed implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(Feed.class);
     private static final long SPOOL_INTERVAL_MS = 20;
     private static final long NAME_INTERVAL_MS = 500;
+    private static final long AID_INTERVAL_MS = 10_000;
     private static final long CALL_INTERVAL_MS = 50;
     private static final int CALL_SENDERS = 3;
     private static final long TIME_INTERVAL_MS = 5_000;
@@ -71,6 +73,7 @@ public final class Feed implements AutoCloseable {
     private final RefusalLog refusals;
     private final Forwarder forwarder;
     private final NameForwarder names;
+    private final LateForwarder late;
     private final CallForwarder callForwarder;
     private final Resumption resumption;
     private final Calls calls = new Calls();
@@ -78,6 +81,7 @@ public final class Feed implements AutoCloseable {
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final List<Thread> readers = new CopyOnWriteArrayList<>();
     private volatile boolean stopping;
+    private volatile boolean isLate;
 
     /** {@code source} tells one input from another, so that only the same one is resumed. */
     public Feed(HarborClient client, Path spoolFolder, String source, InstantSource clock, RandomGenerator random)
@@ -102,15 +106,28 @@ public final class Feed implements AutoCloseable {
         sender = client.sender(Format.BINARY, clusterTime.correct(InstantSource.system()));
         refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), disk, clock);
         names = new NameForwarder(client, clock);
+        late = new LateForwarder(client, clock);
         callForwarder = new CallForwarder(client, spool, refusals, machine);
         var start = new Progress(source, resumption.reports, nextSeq);
         forwarder = new Forwarder(
-                spool, start, sender, refusals, callForwarder, clock, random, ended::completeExceptionally);
+                spool,
+                start,
+                rows -> isLate ? late.send(rows) : sender.send(rows),
+                refusals,
+                callForwarder,
+                clock,
+                random,
+                ended::completeExceptionally);
     }
 
     /** Whether an earlier run left reports in this spool. */
     public static boolean hasUnanswered(Path spoolFolder) throws IOException {
         return Files.isDirectory(spoolFolder) && Spool.hasUnanswered(spoolFolder);
+    }
+
+    /** Before {@link #run}: has all its reports sent as late positions, which move no track. */
+    public void sendAsLate() {
+        isLate = true;
     }
 
     /** Returns when every input has ended and every report has its answer, or when {@link #stop} is called. */
@@ -122,6 +139,8 @@ public final class Feed implements AutoCloseable {
             threads.add(start(this::checkToken));
             threads.add(repeat(TIME_INTERVAL_MS, this::followTime));
             threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
+            threads.add(repeat(SPOOL_INTERVAL_MS, late::flush));
+            threads.add(repeat(AID_INTERVAL_MS, late::flushAids));
             threads.add(repeat(NAME_INTERVAL_MS, names::flush));
             for (int i = 0; i < CALL_SENDERS; i++) {
                 threads.add(repeat(CALL_INTERVAL_MS, callForwarder::sendSome));
@@ -203,6 +222,13 @@ public final class Feed implements AutoCloseable {
         names.submit(name);
     }
 
+    void submit(Aid aid) {
+        late.submit(aid);
+        if (aid.name().saysAnything()) {
+            names.submit(aid.name());
+        }
+    }
+
     void submit(Signal call) {
         callForwarder.submit(call);
     }
@@ -274,6 +300,7 @@ public final class Feed implements AutoCloseable {
         }
         if (!ended.isDone() && !stopping) {
             names.flush();
+            late.flushAids();
             refusals.flush();
             callForwarder.save();
             forwarder.forgetPosition();

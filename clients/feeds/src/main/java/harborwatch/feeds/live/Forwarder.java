@@ -3,7 +3,6 @@ package harborwatch.feeds.live;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import harborwatch.client.Receipt;
-import harborwatch.client.Sender;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.live.Spool.Batch;
 import harborwatch.feeds.live.Spool.Progress;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +37,7 @@ final class Forwarder {
 
     private final Spool spool;
     private final RandomGenerator random;
-    private final Sender sender;
+    private final Function<Observations, CompletableFuture<Receipt>> sender;
     private final RefusalLog refusals;
     private final CallForwarder calls;
     private final InstantSource clock;
@@ -54,7 +54,7 @@ final class Forwarder {
     Forwarder(
             Spool spool,
             Progress start,
-            Sender sender,
+            Function<Observations, CompletableFuture<Receipt>> sender,
             RefusalLog refusals,
             CallForwarder calls,
             InstantSource clock,
@@ -153,7 +153,7 @@ final class Forwarder {
 
     /** {@code inDoubt} if an earlier run may have sent the rows. */
     private void send(Pending batch, Observations rows, boolean inDoubt) {
-        var _ = sender.send(rows)
+        var _ = sender.apply(rows)
                 .thenAccept(receipt -> onReceipt(batch, rows, receipt, inDoubt))
                 .exceptionally(failure -> {
                     onFailure.accept(failure.getCause());

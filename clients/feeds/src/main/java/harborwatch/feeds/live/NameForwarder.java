@@ -1,5 +1,6 @@
 package harborwatch.feeds.live;
 
+import com.google.common.base.Strings;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.feeds.decode.Recent;
@@ -18,7 +19,7 @@ final class NameForwarder {
     private static final Logger log = LoggerFactory.getLogger(NameForwarder.class);
     private static final int MAX_NAMES = 200_000;
     /** Even the longest names keep a request under the server's 64 KB. */
-    private static final int NAMES_PER_REQUEST = 70;
+    private static final int NAMES_PER_REQUEST = 60;
     /** Sending again now and then lets a cluster that has dropped a name learn it anew. */
     private static final long RESEND_AFTER_MS = 30 * 60_000;
 
@@ -78,7 +79,11 @@ final class NameForwarder {
                 .put("callsign", name.callsign())
                 .put("ship_type", name.hull().shipType())
                 .put("length_m", name.hull().lengthM())
-                .put("beam_m", name.hull().beamM());
+                .put("beam_m", name.hull().beamM())
+                .put("imo", name.voyage().imo())
+                .put("draught_m", name.voyage().draughtDm() / 10.0)
+                .put("eta", Strings.emptyToNull(name.voyage().eta()))
+                .put("destination", Strings.emptyToNull(name.voyage().destination()));
     }
 
     private synchronized List<Name> peek() {

@@ -3,6 +3,7 @@ package harborwatch.feeds.live;
 import harborwatch.feeds.AnyFormat;
 import harborwatch.feeds.Datagrams;
 import harborwatch.feeds.Format;
+import harborwatch.feeds.decode.Aid;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Sink;
@@ -147,6 +148,11 @@ final class Receiver implements Sink {
     @Override
     public void onName(Name name) {
         feed.submit(name);
+    }
+
+    @Override
+    public void onAid(Aid aid) {
+        feed.submit(aid);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package harborwatch.feeds.output;
 
 import harborwatch.feeds.ais.AisSentences;
+import harborwatch.feeds.ais.RadarTargets;
 import harborwatch.feeds.ais.RelayedAis;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.TrackRows;
@@ -77,8 +78,12 @@ final class TrackSentences {
         return "$" + AisSentences.withChecksum(body) + "\r\n";
     }
 
-    /** A target has no field for distress. */
     private static String label(Track track) {
+        return title(track) + RadarTargets.OWN_MARK;
+    }
+
+    /** A target has no field for distress. */
+    private static String title(Track track) {
         if (track.inDistress) {
             return "DISTRESS";
         }

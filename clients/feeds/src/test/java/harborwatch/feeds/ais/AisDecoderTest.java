@@ -14,6 +14,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.ViewReader;
+import harborwatch.model.Voyage;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -256,5 +257,27 @@ final class AisDecoderTest {
         return sentences(AisSentences.staticData(mmsi, name, "X"), channel, 4)
                 .lines()
                 .toList();
+    }
+
+    @Test
+    void readsAVoyageAndLeavesOutWhatIsNotAvailable() {
+        Bits stated = AisSentences.header(5, MMSI)
+                .append(0, 2)
+                .append(9_074_729, 30)
+                .appendText("SV1", 7)
+                .appendText("MARIA", 20)
+                .append(0, 42)
+                .append(3, 4)
+                .append(15, 5)
+                .append(14, 5)
+                .append(30, 6)
+                .append(122, 8)
+                .appendText("VOLOS, GR", 20)
+                .append(0, 2);
+        Heard heard = Heard.in(line(stated) + line(AisSentences.staticData(MMSI, "MARIA", "SV1")));
+
+        assertThat(heard.names)
+                .map(Name::voyage)
+                .containsExactly(new Voyage(9_074_729, 122, "03-15 14:30", "VOLOS, GR"), Voyage.UNKNOWN);
     }
 }

@@ -169,6 +169,32 @@ final class AsterixDecoderTest {
         assertThat(Heard.in(withSite, report).lon(0)).isCloseTo(10.01, within(1e-5));
     }
 
+    @Test
+    void aSurfaceRadarsTracksHaveVelocitiesAndTheirNumbersMakeScans() {
+        Heard heard = Heard.in(
+                surfaceTrack().put(200, 100 << 16 | 0x4000, 4).put(161, 7, 2).toBytes(),
+                surfaceTrack().put(202, -12, 2).put(202, 16, 2).put(161, 8, 2).toBytes(),
+                surfaceTrack()
+                        .put(200, 100 << 16, 4)
+                        .put(161, 7, 2)
+                        .put(170, 0x80, 1)
+                        .toBytes());
+
+        assertThat(heard.rows.speedMps[0]).isCloseTo(11.3f, within(0.01f));
+        assertThat(heard.rows.courseDeg[0]).isEqualTo(90);
+        assertThat(heard.rows.speedMps[1]).isEqualTo(5);
+        assertThat(heard.rows.speedMps[2]).isNaN();
+        assertThat(heard.rows.scan).startsWith(0, 0, 1);
+    }
+
+    private static Block surfaceTrack() {
+        return new Block(Category.CAT010)
+                .put(10, 1, 2)
+                .put(140, NOON_TICKS, 3)
+                .put(41, 1 << 28, 4)
+                .put(41, 1 << 28, 4);
+    }
+
     private byte[] eastPlot(long timeMs) {
         return radar.plot(timeMs, 43.5, 16.6, Double.NaN, 0);
     }

@@ -24,7 +24,7 @@ final class NmeaRelayTest {
         aircraft.kind = Kind.AIRCRAFT;
 
         assertThat(round(0, track(0x123456789L, ""), aircraft))
-                .containsExactly("$RATLL,00,3906.0000,N,02312.0000,E,#3456789,220007.25,T,");
+                .containsExactly("$RATLL,00,3906.0000,N,02312.0000,E,#3456789/HW,220007.25,T,");
     }
 
     @Test
@@ -41,7 +41,7 @@ final class NmeaRelayTest {
         relay = new NmeaRelay(NmeaRelay.Origin.parse("39.0, 23.2"));
 
         assertThat(round(0, track(1, "")).getFirst())
-                .isEqualTo("$RATTM,00,5.994,0.0,T,9.7,270.0,T,,,N,#1,T,,220007.25,A");
+                .isEqualTo("$RATTM,00,5.994,0.0,T,9.7,270.0,T,,,N,#1/HW,T,,220007.25,A");
         assertThatThrownBy(() -> NmeaRelay.Origin.parse("91,0")).hasMessageContaining("latitude");
     }
 
@@ -93,10 +93,10 @@ final class NmeaRelayTest {
     void aNameCannotBreakItsSentenceAndDistressTakesItsPlace() {
         Track track = track(1, "");
         track.name = "Zoë,*\r\n$GPGGA and so on";
-        assertThat(round(0, track)).singleElement().asString().contains(",E,ZOE     GPGG,220007.25,");
+        assertThat(round(0, track)).singleElement().asString().contains(",E,ZOE     GPGG/HW,220007.25,");
 
         track.inDistress = true;
-        assertThat(round(3, track).getFirst()).contains(",DISTRESS,");
+        assertThat(round(3, track).getFirst()).contains(",DISTRESS/HW,");
     }
 
     /** Without their checksums. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.index.strtree.STRtree;
@@ -77,7 +78,18 @@ public final class Rulebook {
     }
 
     public List<Rule> listing(long identity) {
-        return listings.getOrDefault(identity, List.of());
+        List<Rule> own = listings.getOrDefault(identity, List.of());
+        Name name = listings.isEmpty() || identity == Identity.NONE ? null : names.find(identity);
+        List<Rule> ofHull =
+                name == null ? null : listings.get(keyOfImo(name.voyage().imo()));
+        return ofHull == null
+                ? own
+                : Stream.concat(own.stream(), ofHull.stream()).toList();
+    }
+
+    /** What a list holds for an IMO number, which stays with a hull when its MMSI changes. No identity has such a key. */
+    public static long keyOfImo(int imo) {
+        return imo;
     }
 
     /** The zones with rules that may come within a distance, by id. */

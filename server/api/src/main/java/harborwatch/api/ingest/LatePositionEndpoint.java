@@ -78,13 +78,9 @@ public record LatePositionEndpoint(
         CompletableFuture<Outcome> stored =
                 rows.size() == 0 ? CompletableFuture.completedFuture(new Outcome(List.of())) : store.apply(rows);
         return stored.thenComposeAsync(outcome -> {
-                    outcome.refusals()
-                            .forEach(each -> lines.refuse(
-                                    each.row(),
-                                    each.row() + 1,
-                                    each.verdict(),
-                                    Refusal.explain(each.verdict(), nowMs, each.logTime())));
-                    lines.dropRefused();
+                    if (!outcome.refusals().isEmpty()) {
+                        throw new ApiException(503, "the cluster has no room for these now; send them again");
+                    }
                     return lastKnown.note(lines.batch());
                 })
                 .thenCombine(heard, (_, _) -> new Verdicts(lines.saved(), lines.refusals(), Map.of()));

@@ -73,7 +73,7 @@ public final class LostNames {
         StoredName was = StoredName.decode(held.get(key));
         StoredName is = StoredName.decode(current.get(key));
         return !current.containsKey(key)
-                || (key.startsWith(NameDirectory.HULL) && was != null && is != null && was.heardMs() > is.heardMs());
+                || (NameDirectory.hasNoPast(key) && was != null && is != null && was.heardMs() > is.heardMs());
     }
 
     private void keep(String key) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class NameChange {
     private static final Duration HOLD = Duration.ofDays(2);
-    // An aircraft's callsign changes with each flight, and the next may be heard by another receiver.
+    // An aircraft's callsign changes with each flight, as a ship's voyage does, and the next may be heard by another
+    // receiver.
     private static final Duration FLIGHT_HOLD = Duration.ofHours(1);
     private static final String FLIGHT_KEYS = NameDirectory.CALLSIGN + "icao:";
 
@@ -52,7 +53,9 @@ final class NameChange {
             boolean named = set(NameDirectory.NAME + name.identity(), name.name(), post.caller());
             boolean called = set(NameDirectory.CALLSIGN + name.identity(), name.callsign(), post.caller());
             boolean described = set(NameDirectory.HULL + name.identity(), hull, post.caller());
-            if (!named || !called || !described) {
+            String voyage = name.voyage().isKnown() ? NameDirectory.textOf(name.voyage()) : null;
+            boolean bound = set(NameDirectory.VOYAGE + name.identity(), voyage, post.caller());
+            if (!named || !called || !described || !bound) {
                 refused.add(name);
             }
         }
@@ -86,7 +89,7 @@ final class NameChange {
             }
         }
         puts.put(key, new StoredName(nowMs, holderOf(caller), text).encode());
-        if (old != null && !old.text().equals(text) && !key.startsWith(NameDirectory.HULL)) {
+        if (old != null && !old.text().equals(text) && !NameDirectory.hasNoPast(key)) {
             keepForPlayback(key, old.text());
         }
         return true;
@@ -139,7 +142,7 @@ final class NameChange {
     }
 
     private static Duration holdOf(String key) {
-        return key.startsWith(FLIGHT_KEYS) ? FLIGHT_HOLD : HOLD;
+        return key.startsWith(FLIGHT_KEYS) || key.startsWith(NameDirectory.VOYAGE) ? FLIGHT_HOLD : HOLD;
     }
 
     private static String holderOf(Grant grant) {

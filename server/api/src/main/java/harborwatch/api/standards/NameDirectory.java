@@ -11,6 +11,7 @@ import harborwatch.model.Name;
 import harborwatch.model.Names;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
+import harborwatch.model.Voyage;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names, callsigns and hulls by identity, replicated to every node. Each of the three is a key of its own, so that parts heard
+ * Names, callsigns, hulls and voyages by identity, replicated to every node. Each of the four is a key of its own, so that parts heard
  * by different nodes at once do not overwrite each other. Thread-safe.
  */
 public final class NameDirectory implements Names {
@@ -37,11 +38,12 @@ public final class NameDirectory implements Names {
     static final String NAME = "n";
     static final String CALLSIGN = "c";
     static final String HULL = "h";
+    static final String VOYAGE = "v";
     /** Holds an identity's {@link PastName}s. */
     static final String PAST = "p";
 
     /**
-     * In UTF-8. A ship with all three parts takes up to 150, so 100,000 are left after a tenth has been forgotten. The rest
+     * In UTF-8. A ship takes up to 150 without its voyage, so 100,000 such are left after a tenth has been forgotten. The rest
      * of the registry is for tokens and settings.
      */
     static final int MAX_BYTES = 16 << 20;
@@ -86,7 +88,8 @@ public final class NameDirectory implements Names {
                 now.identity(),
                 textAt(time, NAME, past, now.name()),
                 textAt(time, CALLSIGN, past, now.callsign()),
-                now.hull());
+                now.hull(),
+                now.voyage());
     }
 
     /** The times at which a name or callsign gave way to another. */
@@ -139,6 +142,20 @@ public final class NameDirectory implements Names {
         return hull.shipType() + " " + hull.lengthM() + " " + hull.beamM();
     }
 
+    /** Whether a key's earlier values are forgotten, since playback does not show them. */
+    static boolean hasNoPast(String key) {
+        return key.startsWith(HULL) || key.startsWith(VOYAGE);
+    }
+
+    static String textOf(Voyage voyage) {
+        return voyage.imo() + "," + voyage.draughtDm() + "," + voyage.eta() + "," + voyage.destination();
+    }
+
+    private static Voyage voyageOf(String text) {
+        String[] parts = text.split(",", 4);
+        return new Voyage(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), parts[2], parts[3]);
+    }
+
     private static Hull hullOf(String text) {
         String[] parts = text.split(" ", -1);
         return new Hull(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
@@ -164,11 +181,13 @@ public final class NameDirectory implements Names {
             var part =
                     copies.computeIfAbsent(partOf(key), at -> byIdentity.get(at).clone());
             String hull = storedText(HULL + identity);
+            String voyage = storedText(VOYAGE + identity);
             var name = new Name(
                     identity,
                     storedText(NAME + identity),
                     storedText(CALLSIGN + identity),
-                    hull == null ? Hull.UNKNOWN : hullOf(hull));
+                    hull == null ? Hull.UNKNOWN : hullOf(hull),
+                    voyage == null ? Voyage.UNKNOWN : voyageOf(voyage));
             if (!name.saysAnything()) {
                 part.remove(key);
             } else if (!name.equals(part.put(key, name))) {

@@ -1,5 +1,6 @@
 package harborwatch.api.standards;
 
+import com.google.common.base.Strings;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
@@ -12,6 +13,7 @@ import harborwatch.api.http.Routes;
 import harborwatch.model.Hull;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
+import harborwatch.model.Voyage;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +23,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Takes names and callsigns, which have no position and so belong to no cell. */
 public final class NameEndpoints implements Endpoints {
-    private static final String HELD = "another token has set a different name, callsign or hull, and still holds it";
+    private static final String HELD =
+            "another token has set a different name, callsign, hull or voyage, and still holds it";
 
     private static final int POSTS_AT_ONCE = 256;
 
@@ -54,11 +57,12 @@ public final class NameEndpoints implements Endpoints {
                     number(entry, where, "ship_type", Hull.MAX_SHIP_TYPE),
                     number(entry, where, "length_m", Hull.MAX_METRES),
                     number(entry, where, "beam_m", Hull.MAX_METRES));
-            if (identity == null || (name == null && callsign == null && !hull.isKnown())) {
+            Voyage voyage = voyage(entry, where);
+            if (identity == null || (name == null && callsign == null && !hull.isKnown() && !voyage.isKnown())) {
                 throw new ApiException(
-                        400, where + " needs an identity, and a name, a callsign, a ship type or a size");
+                        400, where + " needs an identity, and a name, a callsign, a ship type, a size or a voyage");
             }
-            names.add(new Name(identity, name, callsign, hull));
+            names.add(new Name(identity, name, callsign, hull, voyage));
         }
         List<Grant> valid =
                 tokens.all().stream().filter(grant -> !tokens.hasExpired(grant)).toList();
@@ -72,7 +76,23 @@ public final class NameEndpoints implements Endpoints {
         });
     }
 
+    private static Voyage voyage(JsonNode entry, String where) {
+        String eta = text(entry, where, "eta", Name.MAX_LENGTH);
+        if (eta != null && !Voyage.isEta(eta)) {
+            throw new ApiException(400, where + ".eta must be a month, a day and a time, as in 03-15 14:30");
+        }
+        return new Voyage(
+                number(entry, where, "imo", Voyage.MAX_IMO),
+                (int) Math.round(10 * exact(entry, where, "draught_m", Voyage.MAX_DRAUGHT_M)),
+                Strings.nullToEmpty(eta),
+                Strings.nullToEmpty(text(entry, where, "destination", Name.MAX_LENGTH)));
+    }
+
     private static int number(JsonNode entry, String where, String field, int max) {
+        return (int) Math.round(exact(entry, where, field, max));
+    }
+
+    private static double exact(JsonNode entry, String where, String field, int max) {
         JsonNode value = entry.path(field);
         if (value.isNull() || value.isMissingNode()) {
             return 0;
@@ -81,7 +101,7 @@ public final class NameEndpoints implements Endpoints {
         if (number < 0 || number > max) {
             throw new ApiException(400, where + "." + field + " must be a number from 0 to " + max);
         }
-        return (int) Math.round(number);
+        return number;
     }
 
     private static @Nullable String text(JsonNode entry, String where, String field, int maxLength) {

@@ -6,6 +6,7 @@ import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Order.WatchList;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
+import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.alerts.rules.Shape;
 import harborwatch.model.Identity;
@@ -35,6 +36,7 @@ import tools.jackson.databind.JsonNode;
 /** Reads zones and watch lists. A {@link FormatException} says what is wrong with one. */
 public final class OrderJson {
     private static final int MOST_RULES = 100;
+    private static final String IMO = "imo:";
     private static final int MOST_IDENTITIES = 20_000;
     private static final int LONGEST_IDENTITY = 128;
     private static final List<Cause> CAUSES = Arrays.stream(Cause.values())
@@ -82,7 +84,7 @@ public final class OrderJson {
                     LongSet.of(),
                     Map.of(),
                     entry.has("reason") ? entry.text("reason", AlertCommand.LONGEST_TEXT) : null);
-            if (rules.put(keyOf(identity, entry, "identity"), rule) != null) {
+            if (rules.put(listedKeyOf(identity, entry), rule) != null) {
                 throw entry.wrong("identity", "listed only once");
             }
         }
@@ -112,6 +114,16 @@ public final class OrderJson {
     }
 
     /** A bare number would match nothing, and nobody would notice. */
+    private static long listedKeyOf(String identity, Fields entry) {
+        if (!identity.startsWith(IMO)) {
+            return keyOf(identity, entry, "identity");
+        }
+        if (!identity.matches(IMO + "[1-9]\\d{6}")) {
+            throw entry.wrong("identity", "an IMO number of seven digits, not " + identity);
+        }
+        return Rulebook.keyOfImo(Integer.parseInt(identity.substring(IMO.length())));
+    }
+
     private static long keyOf(String identity, Fields in, String key) {
         if (!identity.contains(":")) {
             throw in.wrong(key, "written as in reports, such as mmsi:240000123, not " + identity);

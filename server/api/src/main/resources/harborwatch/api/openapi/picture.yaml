@@ -210,6 +210,10 @@ components:
         ship_type: {type: integer}
         length_m: {type: integer}
         beam_m: {type: integer}
+        imo: {type: integer}
+        draught_m: {type: number}
+        eta: {type: string}
+        destination: {type: string}
         shard: {type: integer}
         epoch: {type: integer, format: int64}
         applied:

@@ -26,6 +26,10 @@ paths:
                       ship_type: {type: integer, minimum: 0, maximum: 255, description: The AIS code. It is kept or replaced together with the next two.}
                       length_m: {type: number, minimum: 0, maximum: 1022}
                       beam_m: {type: number, minimum: 0, maximum: 1022}
+                      imo: {type: integer, minimum: 0, maximum: 9999999}
+                      draught_m: {type: number, minimum: 0, maximum: 100}
+                      eta: {type: string, description: 'In UTC, as in 03-15 14:30.'}
+                      destination: {type: string, maxLength: 64}
       responses:
         '200':
           description: All that are not listed as refused are durable.

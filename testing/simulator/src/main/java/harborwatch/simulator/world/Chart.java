@@ -10,9 +10,12 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A scenario's land, lanes and stations as GeoJSON, for the officers' map. */
 public final class Chart {
+    private static final int WRECK_M = 200;
+
     private final Plane plane;
     private final List<String> features = new ArrayList<>();
 
@@ -36,6 +39,37 @@ public final class Chart {
         }
         return "{\"type\":\"FeatureCollection\",\"bbox\":" + chart.bbox(end) + ",\"features\":[\n"
                 + String.join(",\n", chart.features) + "\n]}\n";
+    }
+
+    /** Some zones to stand a watch over, as {@code POST /v1/zones} takes them. The first is across a lane, so it soon calls. */
+    public static String zones(Scenario scenario) {
+        var chart = new Chart(new Plane(scenario.site()));
+        double x = scenario.traffic().lengthM() / 8;
+        double lane = Shipyard.seaLaneY(0);
+        String cable = chart.positions(List.of(new Point(-x, Coast.NEAR_SIDE_Y), new Point(-x, Coast.FAR_SIDE_Y)));
+        return Stream.of(
+                        zone(
+                                "wreck",
+                                "Wreck",
+                                "Point",
+                                chart.position(new Point(x, lane)),
+                                WRECK_M,
+                                "'on':'enter','kinds':['vessel']"),
+                        zone(
+                                "cable",
+                                "Power cable",
+                                "LineString",
+                                cable,
+                                100,
+                                "'on':'dwell','after_s':120,'under_mps':1,'kinds':['vessel']"),
+                        zone("roads", "Roads", "Point", chart.position(new Point(0, lane)), 1_500, "'on':'spoof'"))
+                .collect(Collectors.joining(",", "{'type':'FeatureCollection','features':[", "]}"))
+                .replace('\'', '"');
+    }
+
+    private static String zone(String id, String name, String type, String coordinates, int radiusM, String rule) {
+        return "{'type':'Feature','id':'" + id + "','geometry':{'type':'" + type + "','coordinates':" + coordinates
+                + "},'properties':{'name':'" + name + "','radius_m':" + radiusM + ",'rules':[{" + rule + "}]}}";
     }
 
     private void add(String kind, String name, String type, String coordinates) {

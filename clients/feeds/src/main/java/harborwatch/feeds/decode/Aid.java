@@ -1,0 +1,6 @@
+package harborwatch.feeds.decode;
+
+import harborwatch.model.Name;
+
+/** A buoy, a beacon or a virtual mark that reports itself. It is charted, and not tracked. */
+public record Aid(String sensor, int latE7, int lonE7, Name name) {}

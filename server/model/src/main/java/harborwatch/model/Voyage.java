@@ -1,0 +1,20 @@
+package harborwatch.model;
+
+/**
+ * What a ship states beside its name and size. Zero or empty means unknown.
+ *
+ * @param eta month, day, hour and minute in UTC, as in {@code 03-15 14:30}. AIS has no year.
+ */
+public record Voyage(int imo, int draughtDm, String eta, String destination) {
+    public static final Voyage UNKNOWN = new Voyage(0, 0, "", "");
+    public static final int MAX_IMO = 9_999_999;
+    public static final int MAX_DRAUGHT_M = 100;
+
+    public boolean isKnown() {
+        return !equals(UNKNOWN);
+    }
+
+    public static boolean isEta(String text) {
+        return text.matches("(0[1-9]|1[0-2])-(0[1-9]|[12]\\d|3[01]) ([01]\\d|2[0-3]):[0-5]\\d");
+    }
+}
