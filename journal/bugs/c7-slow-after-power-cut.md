@@ -21,4 +21,7 @@ service returned in 11.6 to 18.0 s in three runs, against 14.8 and 17.1 s before
 
 **With two cores for each node** on a quiet machine, and no `precompile`, a batch for 60 cells was saved 9.1, 5.1, 5.2, 5.2, 4.7 and 4.5 s after the processes were started.
 
-**Why it is open.** Nodes that share a few busy cores were not timed again, and there the rehearsal could still wait for the replicas. The rest is the start of a JVM, and of the machine.
+**With three nodes on three cores** of a busy machine, and no `precompile`, it took 13.8, 14.0 and 13.7 s. In the last run the nodes heard each other after about 8.5 s, all seven logs opened within one second
+of each other by 11 s, and so did the port. The rehearsal begins only then, so it no longer holds up a replica.
+
+**Why it is open.** Three fifths of that is the start of a JVM, and the last 2.5 s are the first request on cold code. No timer is left to shorten.
