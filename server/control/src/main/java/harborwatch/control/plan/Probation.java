@@ -11,7 +11,8 @@ import java.util.Set;
 /**
  * Remembers nodes that lose workers while they are up, as one with a slow disk does. Giving such a node its share
  * back at once would stall a shard again and again, so it waits: twice as long each time. And a node that is handed a loaded
- * worker gets no other until it keeps up with that one, since its code may be cold.
+ * worker gets no other until it keeps up with that one, since its code may be cold. After a takeover, the survivors get none
+ * while its backlog lasts, since a second stop would add to the wait of the same reports.
  */
 public final class Probation {
     private static final long FIRST_TERM_MS = 15_000;
@@ -23,23 +24,32 @@ public final class Probation {
     /** In an overload no worker keeps up, and the node is needed all the more. */
     private static final long LONGEST_TRIAL_MS = 10_000;
 
+    /** By then the senders have resent what a lost node had, and the new workers have reported their lag. */
+    private static final long SHORTEST_BACKLOG_MS = 5_000;
+
     private record Term(long untilMs, long lengthMs) {}
 
     private final Map<Integer, Term> terms = new HashMap<>();
     private final Map<Integer, Integer> leaders = new HashMap<>();
     private final Map<Integer, Long> onTrialSinceMs = new HashMap<>();
     private final Set<Integer> loadedGroups = new HashSet<>();
+    private Set<Integer> survivors = Set.of();
+    private long takenOverAtMs;
     private long reviewedAtMs;
 
     /** The nodes that are to get no workers now. */
     public Set<Integer> review(Health health, long nowMs) {
         reviewedAtMs = nowMs;
         health.reports().forEach((group, report) -> {
-            var _ = report.load() > 0 ? loadedGroups.add(group) : loadedGroups.remove(group);
             Integer before = leaders.put(group, report.leader());
             if (group >= 0 && before != null && before != report.leader()) {
                 impose(before, nowMs);
+                if (loadedGroups.contains(group)) {
+                    survivors = Set.copyOf(health.upForMs().keySet());
+                    takenOverAtMs = nowMs;
+                }
             }
+            var _ = report.load() > 0 ? loadedGroups.add(group) : loadedGroups.remove(group);
         });
         // Being down explains the loss, and a restart may have cured its cause.
         terms.entrySet()
@@ -51,6 +61,9 @@ public final class Probation {
                 .removeIf(trial -> nowMs - trial.getValue()
                         >= (lagging.contains(trial.getKey()) ? LONGEST_TRIAL_MS : SHORTEST_TRIAL_MS));
         var barred = new HashSet<>(onTrialSinceMs.keySet());
+        if (nowMs - takenOverAtMs < (lagging.isEmpty() ? SHORTEST_BACKLOG_MS : LONGEST_TRIAL_MS)) {
+            barred.addAll(survivors);
+        }
         barred.addAll(Maps.filterValues(terms, term -> nowMs < term.untilMs()).keySet());
         return barred;
     }

@@ -59,6 +59,23 @@ final class ProbationTest {
         assertThat(cluster.workersOn(3)).isEqualTo(2);
     }
 
+    @Test
+    void survivorsEvenOutTheirWorkersOnlyOnceATakeoversBacklogHasGone() {
+        cluster.load = 50_000;
+        round();
+        cluster.leaders.replaceAll((_, leader) -> leader == 3 ? 1 : leader);
+        cluster.down.add(3);
+        round();
+        cluster.lagsMs.put(1, 2_000L);
+        for (long untilMs = nowMs + 7_000; nowMs < untilMs; round()) {
+            assertThat(cluster.workersOn(1)).isEqualTo(4);
+        }
+
+        cluster.lagsMs.clear();
+        round();
+        assertThat(cluster.workersOn(1)).isEqualTo(3);
+    }
+
     private void restartUnderLoad() {
         cluster.load = 50_000;
         cluster.down.add(3);
