@@ -201,6 +201,14 @@ class Drill(NamedTuple):
     finished: bool
 
 
+class Planted(NamedTuple):
+    """A passage through or past the zone or watch list with that `id`."""
+
+    name: str
+    id: str
+    began: float
+
+
 class Naming(NamedTuple):
     identity: str
     parts: dict[str, str]
@@ -270,6 +278,11 @@ class Record:
     alert_streams: list[AlertStream] = field(default_factory=list)
     alert_actions: list[AlertAction] = field(default_factory=list)
     drills: list[Drill] = field(default_factory=list)
+    passages: list[Planted] = field(default_factory=list)
+    sector_facts: dict[str, float] = field(default_factory=dict)
+    """When each was saved. None is ever undone."""
+    sector_lists: list[tuple[float, set[str]]] = field(default_factory=list)
+    """When each was asked for, and the facts that it showed."""
     namings: list[Naming] = field(default_factory=list)
     labels: set[Label] = field(default_factory=set)
     searches: list[Search] = field(default_factory=list)
@@ -337,6 +350,12 @@ def load(folder: Path) -> Record:
                 record.alert_actions.append(AlertAction(event["alert"], event["order"], event["asked"], *result))
             case "drill":
                 record.drills.append(Drill(*map(event.__getitem__, Drill._fields)))
+            case "passage":
+                record.passages.append(Planted(*map(event.__getitem__, Planted._fields)))
+            case "sector":
+                record.sector_facts[event["fact"]] = event["at"]
+            case "sectors":
+                record.sector_lists.append((event["asked"], set(event["facts"])))
             case "naming":
                 record.namings.append(Naming(event["identity"], event["parts"], event["asked"], event["at"], event["saved"]))
             case "search":

@@ -14,12 +14,14 @@ from audit.clients.feeder import Feeder
 from audit.clients.lookout import Lookout
 from audit.clients.mover import Mover
 from audit.clients.officer import Officer
+from audit.clients.planner import Planner
 from audit.clients.reader import Reader
 from audit.clients.registrar import Registrar
 from audit.clients.reuser import Reuser
 from audit.clients.sampler import Sampler
 from audit.clients.sender import Sender
 from audit.clients.supervisor import Supervisor
+from audit.clients.trespasser import Trespasser
 from audit.clients.warden import Warden
 from audit.clients.watchkeeper import AlertReader, Watchkeeper
 from audit.log import Log
@@ -62,7 +64,9 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     sender = start("sender", Sender(api, Log(folder, "sender"), seed, newest_binary).run, stop_sending)
     caller = start("caller", Caller(api, Log(folder, "caller")).run, stop_sending, release)
     driller = start("driller", Driller(api, Log(folder, "driller")).run, stop_sending, release)
+    trespasser = start("trespasser", Trespasser(api, Log(folder, "trespasser")).run, stop_sending, release)
     others = [
+        start("planner", Planner(api, Log(folder, "planner")).run, stop_sending, release),
         start("registrar", Registrar(api, Log(folder, "registrar")).run, stop_sending, release),
         start("supervisor", Supervisor(api, Log(folder, "supervisor")).run, stop_sending, release),
         start("reuser", Reuser(api, Log(folder, "reuser")).run, stop_sending, release),
@@ -77,6 +81,7 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
     sender.join()
     caller.join()
     driller.join()
+    trespasser.join()
     Lookout(api, Log(folder, "lookout-last"), 0).last_look(began)
     Watchkeeper(api, Log(folder, "watchkeeper-last"), 0).last_look()
     time.sleep(DRAIN_S)
@@ -86,7 +91,7 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
         asker.join()
     time.sleep(HEAD_START_S)
     stop_reading.set()
-    for client in (sender, caller, driller, *others, *askers, *readers):
+    for client in (sender, caller, driller, trespasser, *others, *askers, *readers):
         client.join()
         if client.exitcode:
             raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")

@@ -14,6 +14,8 @@ CALL_SENSOR = "audit-calls"
 CASUALTIES = Place(-55, -45)
 """Where the caller's first craft is in distress."""
 DRILL_PREFIX = "mmsi:28"
+ZONES = Place(-34, 90)
+"""Zones lie north of here, on a meridian that is an edge of cells."""
 DRILLS = Place(-50, -135)
 
 

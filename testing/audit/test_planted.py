@@ -6,9 +6,10 @@ from collections.abc import Callable
 
 from audit.binary_view import BinaryView
 from audit.clients.reader import is_kept
+from audit.clients.trespasser import PASSAGE_S
 from audit.geo import Box
 from audit.judges.evidence import Evidence
-from audit.record import AlertAction, AlertList, AlertStream, Drill
+from audit.record import AlertAction, AlertList, AlertStream, Drill, Planted
 from audit.record import Call, Correction, Fed, Flood, Json, Label, Listing, Lookup, Marks, Naming, Picture, Playback, Post
 from audit.record import ReadBack, Record, Reuse, Row, Search, Stream, Update, add_view
 from audit.verdict import PROMISES
@@ -16,6 +17,7 @@ from audit.verdict import PROMISES
 SECONDS = 30
 HERE = Box(-1, -1, 1, 1)
 SHIP = "mmsi:240000001"
+SILENT_RADAR = {"on": "sensor", "sensor": "radar", "raised": 40_000}
 
 
 def update(second: int) -> Update:
@@ -173,6 +175,23 @@ def alerted(record: Record, *streamed: Json, listed: list[Json] | None = None, s
     record.alert_lists.append(AlertList(10, 10.1, {"alerts": [lines[-1][1]] if listed is None else listed, "missing_shards": []}))
     order = {"action": "acknowledge", "version": 1, "note": "seen"}
     record.alert_actions.append(AlertAction("x", order, delay_s + 2.5, delay_s + 3, status, alert(2) if status == 200 else None))
+
+
+def trespass(record: Record, name: str, alerts: int, at: float = 17, active: bool = False) -> None:
+    """A whole passage from second 0 on."""
+    record.passages.append(Planted(name, "z", 0))
+    for second in range(PASSAGE_S):
+        row = Row(("ais", second), second, "z/0", valid=True)
+        record.posts.append(Post(second, second + 0.1, 200, [row], 1, {}))
+        for stream in record.streams:
+            stream.updates.append((second + 0.2, Update("t", second + 1, "live", 1, 1, second * 1000, 9, applied=(row.id,))))
+    lines = [(at, alert(1, alert=str(id), on="enter", zone="z", priority="alarm", active=active)) for id in range(alerts)]
+    record.alert_streams.append(AlertStream("roaming", 0, [], lines, whole_at=60))
+
+
+def list_sectors(record: Record, asked: float) -> None:
+    record.sector_facts["north is drawn"] = 5
+    record.sector_lists.append((asked, set()))
 
 
 def ignore_an_action(record: Record) -> None:
@@ -342,9 +361,17 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "alert closed by nobody": lambda r: alerted(r, alert(1), alert(2), alert(3, closed=True)),
     "alert inactive with no cancellation": lambda r: alerted(r, alert(1), alert(2), alert(3, active=False)),
     "false alert": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y", identity="mmsi:240000002")]),
+    "false alert, of a sensor": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y", **SILENT_RADAR)]),
     "two alerts for one call": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y")]),
     "call with no alert": lose_a_call,
     "alert late": lambda r: alerted(r, delay_s=3),
+    "shelving lost": lambda r: alerted(r, alert(1), alert(2), alert(3, shelved={"by": "north"}), alert(4)),
+    "near miss with an alert": lambda r: trespass(r, "pass by", 1),
+    "two alerts for one event": lambda r: trespass(r, "enter", 2),
+    "event with no alert": lambda r: trespass(r, "enter", 0),
+    "event's alert late": lambda r: trespass(r, "enter", 1, at=22),
+    "event's alert is wrong": lambda r: trespass(r, "enter", 1, active=True),
+    "stale list of sectors": lambda r: list_sectors(r, 6),
     "drill left other alerts": lambda r: drill(r, "call_after_a_close"),
     "drill left other alerts, too many": lambda r: drill(r, "cancel_first"),
     "drill never finished": lambda r: drill(r, "fly", finished=False),
@@ -407,6 +434,9 @@ SOUND: dict[str, Callable[[Record], object]] = {
         r, SHIP, {}, {"track": "b", "status": "ended"}, {"track": "c", "status": "tentative"}
     ),
     "an acknowledged alert": alerted,
+    "an event with its alert": lambda r: trespass(r, "enter", 1),
+    "a near miss": lambda r: trespass(r, "pass by", 0),
+    "a list of sectors from before a change": lambda r: list_sectors(r, 4),
     "a drill": lambda r: drill(r, "fly"),
     "a playback": lambda r: play_back(r, {}),
     "a playback of empty water": lambda r: play_back(r, box=Box(2, 2, 3, 3)),

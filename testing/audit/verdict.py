@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from audit.judges import access, alerts, corrections, distress, drills, duplicates, exactly_once, fencing, lookups, names
-from audit.judges import overload, playback, reads, search, sensors, stored, timeliness, versions, views
+from audit.judges import overload, playback, reads, search, sensors, stored, timeliness, versions, views, zones
 from audit.judges.evidence import Breach, Evidence, verdicts
 from audit.record import Flood, Record
 from audit.release import FORK
@@ -31,6 +31,8 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "distress is raised, and lasts": distress.judge,
     "one alert a call, and it keeps what was done": alerts.judge,
     "alerts change as the manual says": drills.judge,
+    "one alert an event in a zone": zones.judge,
+    "sectors are read as saved": zones.judge_sectors,
     "names are shown as saved": names.judge,
     "search finds what matches": search.judge,
     "playback is what was shown": playback.judge,
@@ -90,6 +92,8 @@ def _print_counts(evidence: Evidence) -> None:
         "distress": f"{len(record.listings)} lists, and calls {dict(Counter(call.outcome for call in record.calls))}",
         "alerts": _alerts(record),
         "drills": dict(Counter(drill.story for drill in record.drills if drill.finished)),
+        "passages": dict(Counter(planted.name for planted in zones.whole_passages(evidence))),
+        "sectors": f"{len(record.sector_facts)} changes, and {len(record.sector_lists)} lists",
         "names": f"{sum(one.saved for one in record.namings)} saved, read in {dict(Counter(one.read for one in record.labels))}",
         "searches": f"{len(record.searches)}, with {sum(len(one.reply['tracks']) for one in record.searches)} tracks",
         "playbacks": f"{len(record.playbacks)}, with {sum(len(one.reply['tracks']) for one in record.playbacks)} tracks",

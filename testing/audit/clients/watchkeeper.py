@@ -1,4 +1,4 @@
-"""Lists and follows the alerts, and acknowledges, annotates and closes them."""
+"""Lists and follows the alerts, and acknowledges, annotates, shelves and closes them."""
 
 import json
 import math
@@ -21,6 +21,7 @@ ACT_S = 3
 GIVE_UP_S = 60
 ROAM_S = 2
 ACTS_AT_ONCE = 3
+SHELVE_S = 7200
 
 
 class Watchkeeper:
@@ -55,10 +56,14 @@ class Watchkeeper:
             self._act(stop, alert, "close" if "acknowledged" in alert else "acknowledge")
         if open_alerts:
             self._act(stop, self._random.choice(open_alerts), "note")
+        if lesser := [alert for alert in open_alerts if alert["priority"] != "emergency" and "shelved" not in alert]:
+            self._act(stop, self._random.choice(lesser), "shelve")
 
     def _act(self, stop: Event, alert: Json, action: str) -> None:
         """Repeats at the next node what has no answer, and now and then what has one."""
         order = {"action": action, "version": alert["version"], "note": f"{self._node}-{next(self._notes)}"}
+        if action == "shelve":
+            order["for_s"] = SHELVE_S
         give_up = time.time() + GIVE_UP_S
         for node in count(self._node):
             asked = time.time()

@@ -13,7 +13,8 @@ from audit.record import AlertStream, Json, Record
 
 STORM_LATITUDES = (30, 40)
 NOTED = {"version", "changed", "notes"}
-"""All that a note changes. A closed alert takes nothing else."""
+"""All that a note changes. A closed alert takes nothing else, though it still goes from shard to shard with its track."""
+SILENT_S = 45
 CATCH_UP_S = 10
 """A stream that names no shard as missing has all that others had so long before."""
 
@@ -24,12 +25,14 @@ class Sightings:
     def __init__(self, record: Record) -> None:
         self.versions: dict[str, dict[int, Json]] = defaultdict(dict)
         self.first: dict[tuple[str, int], float] = {}
+        self.raised: dict[str, float] = {}
         self.conflicts: list[str] = []
         shown = [(one.answered, alert) for one in record.alert_lists if not one.restored for alert in one.reply["alerts"]]
         shown += [(at, alert) for stream in record.alert_streams for at, alert in stream.alerts]
         shown += [(action.answered, action.after) for action in record.alert_actions if action.after]
         for at, alert in sorted(shown, key=lambda sighting: sighting[0]):
             self.first.setdefault((alert["alert"], alert["version"]), at)
+            self.raised.setdefault(alert["alert"], at)
             if (known := self.versions[alert["alert"]].setdefault(alert["version"], alert)) != alert:
                 self.conflicts.append(f"{known} and {alert}")
 
@@ -50,7 +53,7 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
     casualties = casualties_in(evidence)
     yield from _judge_lives(record, seen, casualties)
     if record.alert_lists:
-        yield from _judge_casualties(record, seen, casualties)
+        yield from _judge_casualties(evidence, seen, casualties)
 
 
 def _judge_stream(stream: AlertStream, seen: Sightings) -> Iterator[Breach]:
@@ -63,12 +66,16 @@ def _judge_stream(stream: AlertStream, seen: Sightings) -> Iterator[Breach]:
         newest[id] = max(version, newest.get(id, 0))
         got.add((id, version))
     for (id, version), at in seen.first.items():
-        owed = version > listed[id] if id in listed else min(seen.first[id, v] for v in seen.versions[id]) > stream.started
+        owed = version > listed[id] if id in listed else seen.raised[id] > stream.started
         if owed and (id, version) not in got and (version < newest.get(id, 0) or at + CATCH_UP_S < stream.whole_at):
             yield Breach("alert's version skipped", f"{stream.reader} lacks {id} {version}, which was seen at {at:.3f}")
 
 
 def _judge_lists(record: Record, seen: Sightings) -> Iterator[Breach]:
+    closing: dict[str, float] = defaultdict(lambda: math.inf)
+    for action in record.alert_actions:
+        if action.closes(action.alert):
+            closing[action.alert] = min(closing[action.alert], action.asked)
     for listing in record.alert_lists:
         alerts = {alert["alert"]: alert for alert in listing.reply["alerts"]}
         if len(alerts) < len(listing.reply["alerts"]):
@@ -79,8 +86,7 @@ def _judge_lists(record: Record, seen: Sightings) -> Iterator[Breach]:
                 if alerts[id]["version"] < newest:
                     yield Breach("stale alert read", f"{alerts[id]} at {listing.asked:.3f}, after {newest}")
             elif newest and not listing.reply["missing_shards"]:
-                closes = (action.asked for action in record.alert_actions if action.closes(id))
-                may_be_closed = min(closes, default=math.inf) < listing.answered or "into" in seen.history(id)[-1]
+                may_be_closed = closing[id] < listing.answered or _closes_itself(seen.history(id)[-1])
                 if listing.closed_too or not may_be_closed:
                     yield Breach("alert vanished", f"{id} at {listing.asked:.3f}")
 
@@ -93,8 +99,17 @@ def _judge_actions(record: Record, seen: Sightings) -> Iterator[Breach]:
                 yield Breach("action refused for no reason", str(action))
         elif after["alert"] == action.alert and after["version"] < seen.newest(action.alert, action.asked):
             yield Breach("stale alert read", str(action))
-        elif note not in _notes(after) or not {"acknowledge": "acknowledged" in after, "close": after["closed"]}.get(kind, True):
+        elif note not in _notes(after) or not _shows(after, kind):
             yield Breach("action not shown", str(action))
+
+
+def _shows(alert: Json, action: str) -> bool:
+    shelved = "shelved" in alert or alert["closed"]
+    return bool({"acknowledge": "acknowledged" in alert, "close": alert["closed"], "shelve": shelved}.get(action, True))
+
+
+def _closes_itself(alert: Json) -> bool:
+    return "into" in alert or (alert["priority"] != "emergency" and "acknowledged" in alert and not alert["active"])
 
 
 def _overtaken(history: list[Json], version: int) -> bool:
@@ -111,17 +126,19 @@ def _judge_lives(record: Record, seen: Sightings, casualties: dict[str, Casualty
     for id in seen.versions:
         history = seen.history(id)
         for old, new in pairwise(history):
-            if old["closed"] and {name for name in old | new if old.get(name) != new.get(name)} != NOTED:
+            if old["closed"] and {name for name in old | new if old.get(name) != new.get(name)} - {"shard"} != NOTED:
                 yield Breach("closed alert changed", f"{old} to {new}")
             if "acknowledged" in old and new.get("acknowledged") != old["acknowledged"]:
                 if new.get("emergency") == old.get("emergency"):
                     yield Breach("acknowledgement lost", f"{old} to {new}")
+            if "shelved" in old and "shelved" not in new and new["priority"] == old["priority"] and not new["closed"]:
+                yield Breach("shelving lost", f"{old} to {new}")
             if set(_notes(old)) - set(_notes(new)) and len(new["notes"]) < 100:
                 yield Breach("note lost", f"{old} to {new}")
         last = history[-1]
         if max(Counter(_notes(last)).values(), default=0) > 1:
             yield Breach("note added twice", str(last))
-        if last["closed"] and "into" not in last and not any(action.closes(id) for action in record.alert_actions):
+        if last["closed"] and not _closes_itself(last) and not any(action.closes(id) for action in record.alert_actions):
             yield Breach("alert closed by nobody", str(last))
         if casualty := casualties.get(last.get("identity", "")):
             for alert in history:
@@ -131,13 +148,26 @@ def _judge_lives(record: Record, seen: Sightings, casualties: dict[str, Casualty
                     break
 
 
-def _judge_casualties(record: Record, seen: Sightings, casualties: dict[str, Casualty]) -> Iterator[Breach]:
+def _hearings(evidence: Evidence) -> dict[str, list[tuple[float, float]]]:
+    """By sensor, the spans in which it cannot be called silent."""
+    spans = defaultdict(list)
+    for (sensor, _), fate in evidence.fates.items():
+        spans[sensor].append((fate.saved_at + CATCH_UP_S, fate.first_sent + SILENT_S))
+    return spans
+
+
+def _judge_casualties(evidence: Evidence, seen: Sightings, casualties: dict[str, Casualty]) -> Iterator[Breach]:
+    record, heard = evidence.record, _hearings(evidence)
     by_identity = defaultdict(list)
     callers = casualties.keys() | {drill.identity for drill in record.drills}
+    planted = {passage.id for passage in record.passages}
     for id in seen.versions:
         last = seen.history(id)[-1]
         by_identity[last.get("identity")].append(last)
-        if last.get("identity") not in callers and not STORM_LATITUDES[0] < last.get("lat", 0) < STORM_LATITUDES[1]:
+        expected = last.get("identity") in callers or last.get("zone", last.get("list")) in planted
+        if last.get("on") == "sensor":
+            expected = not any(began < last["raised"] / 1000 < ended for began, ended in heard[last["sensor"]])
+        if not expected and not STORM_LATITUDES[0] < last.get("lat", 0) < STORM_LATITUDES[1]:
             yield Breach("false alert", str(last))
     began = min(listing.answered for listing in record.alert_lists)
     for identity, casualty in casualties.items():
@@ -146,7 +176,7 @@ def _judge_casualties(record: Record, seen: Sightings, casualties: dict[str, Cas
             yield Breach("two alerts for one call", f"{identity}: {alerts}")
         if casualty.raised >= casualty.cancelling:
             continue
-        shown = min((seen.first[one["alert"], version] for one in alerts for version in seen.versions[one["alert"]]), default=0)
+        shown = min((seen.raised[one["alert"]] for one in alerts), default=0)
         if all("into" in alert for alert in alerts):
             yield Breach("call with no alert", f"{identity}: {casualty}")
         elif shown > max(began, casualty.raised) + DEADLINE_S and not record.in_outage(casualty.raised):

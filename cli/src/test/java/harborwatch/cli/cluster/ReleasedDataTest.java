@@ -202,11 +202,9 @@ final class ReleasedDataTest {
     private static void findTheAlerts(ClusterFolder folder, HarborClient officer) throws IOException {
         Path file = folder.path().resolve("alerts.json");
         if (Files.exists(file)) {
-            // The sensors are long dead, and each may get an alert by now. Those have no identity.
             assertThat(lastingPartsOf(officer.get("/v1/alerts")))
-                    .containsOnlyOnceElementsOf(lastingPartsOf(Files.readAllBytes(file)))
-                    .filteredOn(alert -> alert.has("identity"))
                     .hasSize(3)
+                    .containsExactlyInAnyOrderElementsOf(lastingPartsOf(Files.readAllBytes(file)))
                     .anyMatch(alert -> alert.has("acknowledged"));
         }
     }
@@ -221,10 +219,12 @@ final class ReleasedDataTest {
         }
     }
 
+    /** The sensors are long dead, and each may have an alert by now. Those are left out. */
     private static List<ObjectNode> lastingPartsOf(byte[] alerts) {
         return JSON.readTree(alerts)
                 .required("alerts")
                 .valueStream()
+                .filter(alert -> !alert.path("on").asString("").equals("sensor"))
                 .map(alert -> ((ObjectNode) alert).retain("alert", "identity", "raised", "acknowledged", "closed"))
                 .toList();
     }
