@@ -235,7 +235,7 @@ class SenderQueuesTest {
         run(20_000);
 
         assertThat(flood.read).isGreaterThan(1_000);
-        assertThat(flood.waitsMs).allMatch(ms -> ms < 750);
+        assertThat(flood.waitsMs).allMatch(ms -> ms < 650);
     }
 
     @Test
