@@ -109,6 +109,79 @@ class TransponderTest {
         assertThat(desk.liveRows()).hasSize(2);
     }
 
+    @ParameterizedTest(name = "{0} m at {2} m/s, with the other {1} m off")
+    @CsvSource({"20000,-3000,6", "20000,30000,6", "3000,30000,6", "20000,-3000,0", "20000,30000,0", "3000,-3000,0"})
+    void aShipWhoseFixesJumpAwayIsLiveOnceThoughAnotherSharesItsIdentity(double jumpM, double otherM, float speedMps) {
+        play(0, 300, 2, second -> {
+            scan(second, speedMps * second, 0);
+            if (second % 10 == 0) {
+                ship(NAME, speedMps * second, second >= 120 ? jumpM : 0, speedMps, 90);
+            } else if (second % 10 == 4) {
+                ship(NAME, 4 * second, otherM, 4, 90);
+            }
+        });
+
+        assertThat(desk.liveRows())
+                .hasSize(2)
+                .anyMatch(row -> desk.missM(row, speedMps * 298, 0) < 60 && Sources.haveParted(rows(), row))
+                .anyMatch(row -> desk.missM(row, 4 * 294, otherM) < 60);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20000,-3000", "20000,30000", "3000,30000"})
+    void soIsOneWithNoRadarOnIt(double jumpM, double otherM) {
+        play(0, 300, 2, second -> {
+            if (second % 30 == 0) {
+                ship(NAME, 6 * second, second >= 150 ? jumpM : 0, 6, 90);
+            } else if (second % 10 == 4) {
+                ship(NAME, 4 * second, otherM, 4, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(2).anyMatch(row -> desk.missM(row, 6 * 270, jumpM) < 60);
+    }
+
+    @Test
+    void ofTwoShipsWithOneIdentityThatJumpTogetherTheOneUnderRadarHidesOnlyItsOwnFixes() {
+        play(0, 300, 2, second -> {
+            scan(second, 6 * second, 0);
+            if (second % 10 == 0) {
+                ship(NAME, 6 * second, second >= 120 ? 20_000 : 0, 6, 90);
+            } else if (second % 10 == 4) {
+                ship(NAME, 3 * second, second >= 120 ? -9_000 : -3_000, 3, 90);
+            }
+        });
+
+        assertThat(desk.liveRows())
+                .hasSize(2)
+                .anyMatch(row -> desk.missM(row, 6 * 298, 0) < 60)
+                .anyMatch(row -> desk.missM(row, 3 * 294, -9_000) < 60);
+    }
+
+    @ParameterizedTest(name = "for {0} s, and they come late: {1}")
+    @CsvSource({"8,true", "16,true", "24,true", "8,false", "16,false", "30,false"})
+    void aShipWhoseFixesJumpWhileItsPlotsAreHeldUpKeepsItsIdAndIsMarkedAsParted(int heldS, boolean comeLate) {
+        IntConsumer sensors = second -> {
+            boolean isHeld = second >= 58 && second < 58 + heldS;
+            desk.ghostsArrive = !isHeld;
+            // The backlog is worked off at twice the radar's pace.
+            int lateS = comeLate && second >= 58 ? Math.max(0, 58 + 2 * heldS - second) : 0;
+            if (!isHeld && (second - lateS) % 2 == 0) {
+                plot("radar", 3 * (second - lateS), 0, 12);
+                desk.backdate(1_000L * lateS);
+            }
+            if (second % 2 == 0) {
+                ship(NAME, 3 * second, second >= 60 ? 20_000 : 0, 3, 90);
+            }
+        };
+        // Shards that are cut off from each other each show their own track.
+        play(0, 58 + heldS, 2, sensors);
+        play(58 + heldS, 160, 1, sensors);
+
+        assertShown(Collections.min(desk.everLive), NAME, 3 * 160);
+        assertSources(2, true);
+    }
+
     @ParameterizedTest(name = "at {0} m/s, every {1} s, stating {2} m/s")
     @CsvSource({"3,10,3", "8,6,8", "14,2,14", "5,30,5", "6,10,0"})
     void aShipWhosePositionFreezesIsShownAtItsEcho(float speedMps, int periodS, float statedMps) {
@@ -244,7 +317,7 @@ class TransponderTest {
                 report(NAME, kind, gapM * craft + noise(4), gapM * (craft % 3) / 4 + noise(4), Float.NaN, Float.NaN);
             }
         };
-        desk.play(0, 5 * periodS, sensors);
+        play(0, 5 * periodS, Integer.MAX_VALUE, sensors);
         play(5 * periodS, 8 * periodS + 30, count, sensors);
 
         assertThat(desk.liveRows()).hasSize(count);
@@ -252,6 +325,25 @@ class TransponderTest {
             int number = craft;
             assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, gapM * number, gapM * (number % 3) / 4) < 25);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 9, 14})
+    void takeoversDoNotRestartTheCountThatTellsThemApart(int everyS) {
+        desk.play(0, 30, second -> {
+            if (second % everyS == everyS - 1) {
+                desk.failOver(0);
+            }
+            if (second % 2 == 0) {
+                int craft = second / 2 % 3;
+                report(NAME, Kind.DRONE, 120 * craft + noise(4), 30 * craft + noise(4), Float.NaN, Float.NaN);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(3);
+        assertThat(List.of(0, 1, 2))
+                .allMatch(craft ->
+                        desk.liveRows().stream().anyMatch(row -> desk.missM(row, 120 * craft, 30 * craft) < 25));
     }
 
     @ParameterizedTest

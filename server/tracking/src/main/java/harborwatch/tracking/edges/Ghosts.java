@@ -157,10 +157,7 @@ public final class Ghosts {
             redirect(tracks.withId(in.getLong()), in.getLong(), (int) in.getLong());
         }
         for (int left = in.getCount(); left > 0; left--) {
-            Track holder = inquiries.answer(in.getLong());
-            if (holder != null) {
-                write(holder, neighbour, HIDDEN_RENEWAL_MS);
-            }
+            inquiries.answer(in.getLong(), holder -> write(holder, neighbour, HIDDEN_RENEWAL_MS));
         }
         TrackRows rows = TrackRows.readWhole(in);
         fetchKnown(rows);

@@ -4,12 +4,14 @@ import com.google.common.primitives.Ints;
 import harborwatch.model.Identity;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.identity.Partners;
+import harborwatch.tracking.identity.Rivalry;
+import harborwatch.tracking.identity.Transponder;
 import harborwatch.tracking.identity.Transponder.Credit;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * A false position can lie anywhere, so a new transponder's identity is asked of every other shard. One that has it sends
@@ -20,6 +22,9 @@ final class Inquiries {
     private static final int ASKING_HITS = 3;
 
     private static final long EVERY_MS = 1_000;
+    private static final int SILENCE_PER_PAUSE = 16;
+    private static final long SHORTEST_PAUSE_MS = 4_000;
+    private static final long LONGEST_PAUSE_MS = 30_000;
     private static final long[] NONE = {};
 
     private final Tracks tracks;
@@ -33,9 +38,9 @@ final class Inquiries {
     /** Call it when one of our tracks begins, and after each of its reviews. */
     void consider(Track track) {
         boolean isNew = track.hits <= ASKING_HITS && tracks.clock.awakeMs() - track.heardAwakeMs <= Tuning.REVIEW_MS;
-        if (track.hasIdentity()
-                && (isNew || track.transponder.credit != Credit.SOUND)
-                && tracks.holders.namesake(track) == null) {
+        boolean missesRival =
+                track.transponder.credit != Credit.SOUND && tracks.withId(track.transponder.rivalId) == null;
+        if (track.hasIdentity() && (isNew || missesRival || asksAfterSilence(track))) {
             waiting.add(track.identity);
         }
         long partner = track.transponder.partner;
@@ -44,6 +49,18 @@ final class Inquiries {
         if (seeksPartner && tracks.holders.first(partner) == null) {
             waiting.add(partner);
         }
+    }
+
+    /** The first questions are lost if a shard is down or cut off. So a track whose fixes have ceased asks too, ever less often. */
+    private boolean asksAfterSilence(Track track) {
+        Transponder own = track.transponder;
+        long awakeMs = tracks.clock.awakeMs();
+        if (!track.isOnScreen() || awakeMs < own.asksAwakeMs || !own.isOverdueAt(tracks.clock.nowMs())) {
+            return false;
+        }
+        long silentMs = tracks.clock.nowMs() - own.heardMs;
+        own.asksAwakeMs = awakeMs + Math.clamp(silentMs / SILENCE_PER_PAUSE, SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS);
+        return true;
     }
 
     /** The identities to ask for now. */
@@ -57,15 +74,13 @@ final class Inquiries {
         return identities;
     }
 
-    /** Our track whose transponder may have gone to the shard that asks. */
-    @Nullable
-    Track answer(long identity) {
+    /** Gives each of our tracks whose transponder may have gone to the shard that asks. */
+    void answer(long identity, Consumer<Track> shower) {
         for (Track holder = tracks.holders.first(identity); holder != null; holder = holder.nextWithIdentity) {
-            if (!holder.isGhost() && holder.isOnScreen() && !holder.transponder.isShared) {
-                return holder;
+            if (!holder.isGhost() && holder.isOnScreen()) {
+                shower.accept(holder);
             }
         }
-        return null;
     }
 
     /** Adds the owners of a track's rivals to those who are shown it. */
@@ -77,9 +92,7 @@ final class Inquiries {
     private int[] withOwners(Track track, long identity, int[] audience) {
         int[] all = audience;
         for (Track other = tracks.holders.first(identity); other != null; other = other.nextWithIdentity) {
-            boolean areKnownTwo =
-                    track.transponder.isShared && other.transponder.isShared && !Partners.wereOne(track, other);
-            if (other.isGhost() && !areKnownTwo && !Ints.contains(all, other.ghostOf)) {
+            if (other.isGhost() && !Rivalry.areKnownTwo(track, other) && !Ints.contains(all, other.ghostOf)) {
                 all = Ints.concat(all, new int[] {other.ghostOf});
             }
         }

@@ -3,6 +3,7 @@ package harborwatch.tracking.existence;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Rhythm;
@@ -321,6 +322,13 @@ public final class Detections {
                 (int) Math.rint(alone),
                 (int) resolved,
                 shared > 0 || seers > 2);
+    }
+
+    /** True if some of the last few scans have each given both tracks a plot. */
+    public boolean hasSeenBoth(Track first, Track second, Sensors sensors) {
+        return overlap(first, second, sensors, Sightings.WINDOW_MS, Tuning.LEAST_SCANS)
+                        .both()
+                >= Sightings.SCANS_TO_PROVE;
     }
 
     /** How a row keeps a track's looks. */

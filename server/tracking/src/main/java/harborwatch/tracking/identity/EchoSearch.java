@@ -25,7 +25,7 @@ final class EchoSearch {
     private static final long SOON_MS = 14_000;
     private static final double SOON_SCANS = 3.5;
     /** A slow radar takes this long to begin a track. */
-    private static final long LONGEST_GAP_MS = 50_000;
+    static final long LONGEST_GAP_MS = 50_000;
 
     private static final long LONGEST_SEARCH_MS = 90_000;
     private static final double SCANS_MISSED = 1.5;
@@ -66,15 +66,31 @@ final class EchoSearch {
         return wasMissedBy(ship, echo.timeMs);
     }
 
+    /** True if one object's plots can fall to either track, and no scan has lately seen both. */
+    static boolean shareOneEcho(Track track, Track ship, Tracks tracks) {
+        double reachM = MARGIN_M + 2 * ERRORS * Math.max(track.sight.errorM, ship.sight.errorM) + hullM(ship);
+        return Course.of(ship).distanceTo(track) < reachM
+                && !tracks.detections.hasSeenBoth(track, ship, tracks.sensors);
+    }
+
+    private static double hullM(Track ship) {
+        return Math.max(ship.echoM(), Hull.isKnownLong(ship) ? Hull.reachM(ship) : 0);
+    }
+
+    /** When the ship was last known to be on its track: at its last plot, or as its position froze. */
+    private static long lastTrueMs(Track ship) {
+        return Math.max(ship.sight.timeMs, ship.transponder.stuckMs);
+    }
+
     private static boolean wasMissedBy(Track ship, long timeMs) {
         return timeMs - ship.sight.timeMs > Math.max(2.0 * Identities.ECHO_MS, SCANS_MISSED * ship.sight.gapMs);
     }
 
     /** True if a track has lately gone on by its fixes alone, so that its echo may yet turn up on another. */
     static boolean isOwed(Track ship) {
-        return ship.timeMs - ship.sight.timeMs < LONGEST_SEARCH_MS
-                && ship.sight.count >= SIGHTINGS_TO_LOSE
-                && wasMissedBy(ship, ship.timeMs);
+        return ship.timeMs - lastTrueMs(ship) < LONGEST_SEARCH_MS
+                && (ship.sight.count >= SIGHTINGS_TO_LOSE || ship.transponder.stuckMs != 0)
+                && ship.timeMs - ship.sight.timeMs > Math.max(2f * Identities.ECHO_MS, ship.sight.gapMs);
     }
 
     /** Echoes of the shore come and go around a ship at its berth. */
@@ -106,6 +122,11 @@ final class EchoSearch {
                 && !hadABoatsEcho(ship)) {
             echo = heirOf(lastSeen(ship), ship, except);
         }
+        long stuckMs = ship.transponder.stuckMs;
+        Course leg = echo == null && mayFind(stuckMs) ? ship.transponder.route.legAt(stuckMs) : null;
+        if (leg != null) {
+            echo = heirOf(leg.at(stuckMs), ship, except);
+        }
         return echo == null && ship.isFlying() ? wingmanOf(ship) : echo;
     }
 
@@ -128,7 +149,7 @@ final class EchoSearch {
     }
 
     private @Nullable Track heirOf(Course last, Track ship, @Nullable Track except) {
-        IntArrayList slots = around(last);
+        IntArrayList slots = around(last, hullM(ship));
         Track echo = null;
         double nearest = 1;
         for (int i = 0; i < slots.size(); i++) {
@@ -137,6 +158,7 @@ final class EchoSearch {
                             && other != except
                             && mayBeItsEcho(other, ship)
                             && other.birthMs < last.timeMs() + LONGEST_GAP_MS
+                            && (ship.sight.count > 0 || other.birthMs > last.timeMs() - LONGEST_OVERLAP_MS)
                     ? shareOfReach(other, last, ship)
                     : 1;
             if (share < nearest) {
@@ -164,10 +186,10 @@ final class EchoSearch {
         return null;
     }
 
-    private IntArrayList around(Course last) {
+    private IntArrayList around(Course last, double hullM) {
         long nowMs = tracks.clock.nowMs();
         Course due = last.at(nowMs);
-        double radiusM = CLEAR_M + Math.max(SEARCH_MPS, last.speedMps()) * (nowMs - last.timeMs()) * 1e-3;
+        double radiusM = CLEAR_M + hullM + Math.max(SEARCH_MPS, last.speedMps()) * (nowMs - last.timeMs()) * 1e-3;
         return tracks.index.near(
                 place.set(due.latE7(), due.lonE7()), nowMs, gap.spread(square(radiusM), 0, square(radiusM)), 1);
     }
@@ -179,7 +201,7 @@ final class EchoSearch {
                 && track.hits >= SIGHTINGS_TO_FIND
                 && hasSeenOnly(track, ship)
                 && (eitherMoves(track, ship) || liesClearOf(track, ship))
-                && track.birthMs > ship.sight.timeMs - LONGEST_OVERLAP_MS
+                && track.birthMs > lastTrueMs(ship) - LONGEST_OVERLAP_MS
                 && !track.differsInNatureFrom(ship);
     }
 
@@ -200,7 +222,7 @@ final class EchoSearch {
         double unseenS = Math.max(0, echo.birthMs - thenMs) * 1e-3;
         return MARGIN_M
                 + ERRORS * Math.hypot(ship.sight.errorM, echo.lastErrorM)
-                + Math.max(ship.echoM(), Hull.isKnownLong(ship) ? Hull.reachM(ship) : 0)
+                + hullM(ship)
                 + (2 * echo.errMps + Tuning.OFF_COURSE_SHARE * echo.speedMps()) * unseenS;
     }
 
@@ -223,7 +245,7 @@ final class EchoSearch {
     }
 
     private boolean wasInClearWater(Course last, Track ship, Track echo) {
-        IntArrayList slots = around(last);
+        IntArrayList slots = around(last, 0);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
             if (other != null

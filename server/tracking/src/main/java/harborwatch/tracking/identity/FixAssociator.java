@@ -107,6 +107,7 @@ public final class FixAssociator {
             // Its owner did not hear the first reception, and would take this one for news.
             births.startAndEnd(fix);
         }
+        stations.leaveCountWith(track);
         if (!fix.cancels() && !track.isGhost() && !isSurelyOld) {
             lastWord.review(fix, track, fixBefore);
         }
@@ -146,6 +147,7 @@ public final class FixAssociator {
             track.score = (float) Score.TO_SHOW;
             updater.overrule(track, fix, 0, 0, square(Tuning.AT_REST_MPS));
         }
+        stations.leaveCountWith(track);
         if (!track.isGhost()) {
             Steadiness.noteFix(track, fix);
         }

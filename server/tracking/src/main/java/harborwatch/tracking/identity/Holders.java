@@ -62,13 +62,29 @@ public final class Holders {
             // Any further holders know already.
             track.mayHaveNamesake = track.nextWithIdentity.mayHaveNamesake = true;
         }
-        Track last = track;
-        for (int listed = 1; last != null && listed < MOST_LISTED; listed++) {
-            last = last.nextWithIdentity;
+        trim(track);
+    }
+
+    /** Drops the oldest of those that matter least. Wild fixes leave many hidden tracks, and ghosts come from every shard. */
+    private static void trim(Track first) {
+        int listed = 1;
+        Track beforeSpare = first;
+        Track spare = null;
+        for (Track before = first; before.nextWithIdentity != null; before = before.nextWithIdentity) {
+            listed++;
+            if (spare == null || worth(before.nextWithIdentity) <= worth(spare)) {
+                beforeSpare = before;
+                spare = before.nextWithIdentity;
+            }
         }
-        if (last != null) {
-            last.nextWithIdentity = null;
+        if (spare != null && listed > MOST_LISTED) {
+            beforeSpare.nextWithIdentity = spare.nextWithIdentity;
+            spare.nextWithIdentity = null;
         }
+    }
+
+    private static int worth(Track holder) {
+        return holder.isLoneFix() && !holder.isOnScreen() ? 0 : holder.isGhost() ? 1 : 2;
     }
 
     public void unbind(Track track) {

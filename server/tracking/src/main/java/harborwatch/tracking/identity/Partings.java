@@ -53,13 +53,13 @@ public final class Partings {
     }
 
     /** A hidden part may have had all of its ship's plots, or its second transponder's fixes. It is shown once the two part. */
-    private static void notePart(Track part, Track whole) {
+    private void notePart(Track part, Track whole) {
         if (part.hasIdentity()) {
             Partners.notePart(part, whole);
         } else if (!whole.transponder.route.isStraight()
                 && part.isSeenAt(whole.timeMs)
                 && EchoSearch.hasSeenOnly(part, whole)) {
-            link(whole, part);
+            link(whole, part, tracks);
         }
     }
 
@@ -74,7 +74,7 @@ public final class Partings {
             Track found = search.find(ship, echo);
             echo = found != null && (echo == null || found.isPublishedLive()) ? found : echo;
         }
-        LostEcho lost = echo == null ? own.lostEcho : link(ship, echo);
+        LostEcho lost = echo == null ? own.lostEcho : link(ship, echo, tracks);
         if (lost == null) {
             return;
         }
@@ -90,9 +90,27 @@ public final class Partings {
     }
 
     /** Call it for a track that has lost its name to another. Until scans see that one, there is only one echo. */
-    static void noteDisowned(Track echo, Track ship) {
+    public static void noteDisowned(Track echo, Track ship, Tracks tracks) {
         if (!ship.isSeenAt(echo.timeMs)) {
-            link(ship, echo);
+            link(ship, echo, tracks);
+        }
+    }
+
+    /** Has a track that no scan sees watch for the echo of the one that its fixes have left. */
+    static void inherit(Track successor, Track forerunner) {
+        Transponder own = successor.transponder;
+        Transponder first = forerunner.transponder;
+        if (successor.sight.count > 0 || (own.lostEcho != null && own.lostEcho.trackId != 0)) {
+            return;
+        }
+        if (first.lostEcho != null) {
+            own.lostEcho = first.lostEcho;
+        } else if (own.lostEcho == null
+                && first.fix != null
+                && forerunner.wasEverLive
+                && first.isOverdueAt(own.heardMs)
+                && own.heardMs - first.heardMs < EchoSearch.LONGEST_GAP_MS) {
+            own.lostEcho = new LostEcho(first.fix);
         }
     }
 
@@ -103,7 +121,7 @@ public final class Partings {
             return false;
         }
         Track echo = tracks.withId(lost.trackId);
-        return echo == null ? lost.wasLive : isLiveApart(echo, ship);
+        return echo == null ? lost.wasLive : isLiveApart(echo, ship, lost);
     }
 
     /** True while a named track must be reviewed every second. */
@@ -111,20 +129,22 @@ public final class Partings {
         return track.hasIdentity() && (track.transponder.lostEcho != null || EchoSearch.isOwed(track));
     }
 
-    /** A part that is shown while both lie still has been found to be a neighbour. */
-    private static boolean isLiveApart(Track echo, Track ship) {
-        return echo.isPublishedLive() && (ship.sight.count > 0 || EchoSearch.eitherMoves(echo, ship));
+    /** A part that is first shown while both lie still has been found to be a neighbour. */
+    private static boolean isLiveApart(Track echo, Track ship, LostEcho lost) {
+        return echo.isPublishedLive() && (lost.wasLive || ship.sight.count > 0 || EchoSearch.eitherMoves(echo, ship));
     }
 
-    private static LostEcho link(Track ship, Track echo) {
+    private static LostEcho link(Track ship, Track echo, Tracks tracks) {
         Transponder own = ship.transponder;
         LostEcho lost = own.lostEcho == null ? new LostEcho(Course.of(echo)) : own.lostEcho;
         own.lostEcho = lost;
         lost.hasKeptCourse &= lost.trackId == echo.id;
         lost.trackId = echo.id;
         lost.course = Course.of(echo);
-        lost.wasLive = isLiveApart(echo, ship);
-        lost.missedMs = EchoSearch.hasSeenOnly(echo, ship) ? echo.timeMs : lost.missedMs;
+        lost.wasLive = isLiveApart(echo, ship, lost);
+        if (EchoSearch.hasSeenOnly(echo, ship) || EchoSearch.shareOneEcho(echo, ship, tracks)) {
+            lost.missedMs = echo.timeMs;
+        }
         return lost;
     }
 

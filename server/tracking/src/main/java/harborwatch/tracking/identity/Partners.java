@@ -60,10 +60,10 @@ public final class Partners {
         }
     }
 
-    /** True while a track's second identity has lately ceased, and so may turn up anywhere. */
+    /** True while a track's second identity has ceased, and so may turn up anywhere. */
     public static boolean isMissing(Track track) {
         long silentMs = track.timeMs - track.transponder.partnerMs;
-        return track.transponder.partner != Identity.NONE && silentMs > OVERDUE_MS && silentMs < SPLIT_MS;
+        return track.transponder.partner != Identity.NONE && silentMs > OVERDUE_MS;
     }
 
     /** True for flights that have just turned away from each other. False positions jump, stand still or creep off. */
@@ -74,6 +74,9 @@ public final class Partners {
                 && partingMps > CREEPING_MPS + track.errMps + other.errMps
                 && 2 * Math.min(track.speedMps(), other.speedMps()) > Math.max(track.speedMps(), other.speedMps())
                 && Math.abs(track.timeMs - other.timeMs) < Identities.ECHO_MS
+                // One fix may state an old velocity, and the other filter lags in a turn.
+                && Math.min(track.hits, other.hits) > 1
+                && (track.transponder.stuckMs | other.transponder.stuckMs) == 0
                 && !track.mayHaveNamesake
                 && !other.mayHaveNamesake
                 && Course.of(other).distanceTo(track) < partingMps * TURNING_S;
@@ -87,9 +90,8 @@ public final class Partners {
         Transponder both = parent.transponder;
         return both.partner != Identity.NONE
                 && (track.identity == both.partner
-                        ? track.birthMs - both.partnerMs < SPLIT_MS
-                        : track.identity == parent.identity
+                        || (track.identity == parent.identity
                                 && track.birthMs > parent.birthMs
-                                && Math.abs(track.birthMs - both.ownMs) < SPLIT_MS);
+                                && Math.abs(track.birthMs - both.ownMs) < SPLIT_MS));
     }
 }

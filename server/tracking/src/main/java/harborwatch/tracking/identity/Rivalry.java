@@ -13,6 +13,7 @@ import harborwatch.tracking.state.Former;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class Rivalry {
     private static final long AWAITED_MS = 20_000;
     private static final double POOR_FIX_M = 200;
 
+    /** False positions that pass over another ship, or through clutter, pick up fewer plots than this. */
+    private static final int SIGHTINGS_TO_CLEAR = 12;
+
     private final Tracks tracks;
     private final Changes changes;
     private Credit credit = Credit.SOUND;
@@ -64,13 +68,24 @@ public final class Rivalry {
                     && theirs.intervalS > 0
                     && theirs.heardMs > own.heardMs
                     && theirs.heardMs <= fix.timeMs) {
-                if (own.intervalS == 0 || fix.timeMs - own.heardMs < IN_RHYTHM * 1_000 * own.intervalS) {
+                if (isAStraysFix(track, fix)) {
+                    own.opening = Course.of(fix, track);
+                } else if (own.intervalS == 0 || fix.timeMs - own.heardMs < IN_RHYTHM * 1_000 * own.intervalS) {
                     own.isShared = true;
+                    // Among very many holders, that one may not see this.
+                    theirs.isShared |= theirs.firstMs < own.heardMs && theirs.intervalS < IN_RHYTHM * own.intervalS;
                 } else if (!own.isShared || own.credit != Credit.SOUND) {
                     own.opening = Course.of(fix, track);
                 }
             }
         }
+    }
+
+    /** The gate of a wild fix's track grows, until it takes whatever fix fits no other. */
+    private static boolean isAStraysFix(Track track, Report fix) {
+        return !track.wasEverShown
+                && fix.timeMs - track.transponder.heardMs > 1_000 * Transponder.SLOWEST_UNDER_WAY_S
+                && !Identities.followsItsLastFix(track, fix);
     }
 
     /** Call it for a track that a fix has just started, with the slots of those around it. */
@@ -88,6 +103,13 @@ public final class Rivalry {
     /** Call it for each ghost. It may have begun where a track of ours was due. */
     public static void noteGhost(Track ghost, Tracks tracks) {
         Partners.introduce(ghost, tracks);
+        for (Track ours = ghost.mayHaveNamesake ? tracks.holders.first(ghost.identity) : null;
+                ours != null;
+                ours = ours.nextWithIdentity) {
+            if (!ours.isGhost() && succeeds(ghost, ours)) {
+                tracks.timers.wake(ours);
+            }
+        }
         long alias = ghost.transponder.alias;
         Track forerunner = alias == Identity.NONE ? null : tracks.holders.first(alias);
         if (forerunner != null && !forerunner.isGhost() && succeeds(ghost, forerunner)) {
@@ -157,10 +179,10 @@ public final class Rivalry {
 
     /** Sets the credit of one of our tracks. That may end it. */
     public void review(Track track) {
-        if (track.isGhost() || !hasRivals(track)) {
+        Transponder own = track.transponder;
+        if (track.isGhost() || !hasRivals(track) || (own.credit == Credit.SOUND && awaitsRival(track))) {
             return;
         }
-        Transponder own = track.transponder;
         credit = isFree(track) && Partings.contests(track, tracks) ? Credit.CONTESTED : Credit.SOUND;
         if (own.partner != Identity.NONE) {
             Partners.introduce(track, tracks);
@@ -168,9 +190,7 @@ public final class Rivalry {
             weighSplit(track, own.partner);
         }
         for (Track other = firstWith(track.identity); other != null; other = other.nextWithIdentity) {
-            // Stations report minutes apart, and one that has been proven need not wait for all the others.
-            boolean isStation = own.heardMs >= other.transponder.heardMs && Stations.areTwo(track, other);
-            if (mayCompete(track, other) && !isStation) {
+            if (mayCompete(track, other) && !isStationBeside(track, other)) {
                 weighNamesake(track, other);
             }
         }
@@ -185,7 +205,7 @@ public final class Rivalry {
             }
             own.alias = Identity.NONE;
         } else {
-            weighUnseen(track, renamed);
+            weighUnseen(track, renamed, succeeds(track, renamed), own.heardMs);
             if (credit == Credit.VOID) {
                 changes.successions.add(new Succession(track.id, renamed.id));
                 changes.finish(track, Status.ENDED, 0);
@@ -198,18 +218,34 @@ public final class Rivalry {
         }
     }
 
-    /** The track that it lost to may be another shard's, whose ghost can be away for a while, as after a takeover. */
+    /** Stations report minutes apart, and one that has been proven waits only for those that have fallen silent under radar. */
+    private static boolean isStationBeside(Track track, Track other) {
+        Transponder theirs = other.transponder;
+        long heardMs = track.transponder.heardMs;
+        return heardMs >= theirs.heardMs
+                && Stations.areTwo(track, other)
+                && !(theirs.isOverdueAt(heardMs) && other.isSeenAt(heardMs));
+    }
+
+    /** True for namesakes that have each been heard while the other went on. */
+    public static boolean areKnownTwo(Track track, Track other) {
+        return track.transponder.isShared
+                && other.transponder.isShared
+                && !succeeds(track, other)
+                && !succeeds(other, track)
+                && !Partners.wereOne(track, other);
+    }
+
+    /** The track that decides its credit may be another shard's, whose ghost can be away for a while, as after a takeover. */
     private boolean awaitsRival(Track track) {
         Transponder own = track.transponder;
         long nowMs = tracks.clock.nowMs();
-        boolean isInView = tracks.holders.namesake(track) != null
-                || firstWith(own.alias) != null
-                || firstWith(own.partner) != null;
+        boolean isInView = tracks.withId(own.rivalId) != null || firstWith(own.alias) != null;
         own.rivalledMs = isInView || own.rivalledMs == 0 ? nowMs : own.rivalledMs;
         return !isInView
-                && own.credit != Credit.SOUND
+                && (own.credit != Credit.SOUND || own.isShared)
                 && isFree(track)
-                && nowMs - own.rivalledMs < (own.credit == Credit.CONTESTED ? BRIEFLY_AWAITED_MS : AWAITED_MS);
+                && nowMs - own.rivalledMs < (Identities.isDisbelieved(track) ? AWAITED_MS : BRIEFLY_AWAITED_MS);
     }
 
     /** It is taken back if the old name is heard again. */
@@ -271,11 +307,14 @@ public final class Rivalry {
             } else {
                 long nowMs = Math.max(track.timeMs, other.timeMs);
                 boolean isStuck = track.transponder.stuckMs != 0;
-                boolean yields = other.isSeenAt(nowMs)
-                        || (isStuck == (other.transponder.stuckMs != 0)
-                                ? other.isPublishedLive() && (!track.isPublishedLive() || other.outranks(track))
-                                : isStuck);
-                lower(yields && !track.isSeenAt(nowMs) ? Credit.CONTESTED : Credit.SOUND);
+                boolean isSeen = track.isSeenAt(nowMs);
+                boolean isJunior = isStuck == (other.transponder.stuckMs != 0)
+                        ? other.isPublishedLive() && (!track.isPublishedLive() || other.outranks(track))
+                        : isStuck;
+                boolean yields = isSeen == other.isSeenAt(nowMs)
+                        ? isJunior && (!isSeen || !tracks.detections.hasSeenBoth(track, other, tracks.sensors))
+                        : !isSeen;
+                lower(track, other, yields ? Credit.CONTESTED : Credit.SOUND);
             }
         }
     }
@@ -285,30 +324,31 @@ public final class Rivalry {
         Track forerunner = isSuccessor ? other : track;
         Track successor = isSuccessor ? track : other;
         if (!succeeds(successor, forerunner)) {
-            lower(hasReturnedByOneFix(track) && other.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
+            weighInTurn(track, other);
             return;
         }
         Transponder first = forerunner.transponder;
         long nowMs = successor.transponder.heardMs;
-        if (isSuccessor
-                && first.lostEcho != null
-                && successor.sight.count == 0
-                && successor.transponder.lostEcho == null) {
-            successor.transponder.lostEcho = first.lostEcho;
+        if (isSuccessor) {
+            Partings.inherit(successor, forerunner);
         }
         boolean isHeld = isScanned(forerunner, nowMs) || (first.isParted && forerunner.isOnScreen());
         if (!isHeld) {
-            if (first.intervalS > 0 && !(isSuccessor && successor.isSeenAt(nowMs))) {
-                weighUnseen(track, other);
+            boolean mayBeWild = first.intervalS == 0 && forerunner.sight.count < SIGHTINGS_TO_CLEAR;
+            if (!mayBeWild && !(isSuccessor && successor.isSeenAt(nowMs))) {
+                weighUnseen(track, other, isSuccessor, track.timeMs);
             }
         } else if (isScanned(successor, nowMs)) {
+            boolean mayBePassing = first.isParted && successor.sight.count < SIGHTINGS_TO_CLEAR;
+            lower(track, other, isSuccessor && mayBePassing ? Credit.CONTESTED : Credit.SOUND);
+        } else if (first.isShared && hasLikelierSuccessor(forerunner, successor)) {
             return;
         } else if (!hasJumped(forerunner, successor)) {
-            lower(isSuccessor && forerunner.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
+            lower(track, other, isSuccessor && forerunner.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
         } else {
             boolean isSure = first.isParted || (successor.transponder.intervalS > 0 && first.isOverdueAt(nowMs));
             if (isSuccessor) {
-                lower(isSure && !first.wasLedAway ? Credit.VOID : Credit.ASTRAY);
+                lower(track, other, isSure && !first.wasLedAway ? Credit.VOID : Credit.ASTRAY);
             } else if (isSure && nowMs > first.spokeMs) {
                 first.isParted = true;
                 track.leanOnScans();
@@ -316,6 +356,44 @@ public final class Rivalry {
                 changes.touch(track);
             }
         }
+    }
+
+    /** Each has been heard since the other began. But one that has yet to be heard again may have handed the word back. */
+    private void weighInTurn(Track track, Track other) {
+        lower(track, other, hasReturnedByOneFix(track) && other.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
+        boolean spokeLast = track.transponder.heardMs > other.transponder.heardMs;
+        Track silent = spokeLast ? other : track;
+        long nowMs = Math.max(track.transponder.heardMs, other.transponder.heardMs);
+        if (!silent.transponder.isShared
+                && silent.transponder.intervalS > 0
+                && !silent.isSeenAt(nowMs)
+                && !track.isSeenAt(nowMs)) {
+            weighUnseen(track, other, spokeLast, track.timeMs);
+        }
+    }
+
+    /** Two that share an identity may jump together. If scans hold only one, its false track is the one that moves more like it. */
+    private boolean hasLikelierSuccessor(Track forerunner, Track successor) {
+        long nowMs = successor.transponder.heardMs;
+        boolean isFound = false;
+        for (Track third = firstWith(forerunner.identity); third != null; third = third.nextWithIdentity) {
+            if (third != forerunner && succeeds(successor, third) && third.isSeenAt(nowMs)) {
+                return false;
+            }
+            isFound |= third != successor
+                    && succeeds(third, forerunner)
+                    && Math.abs(third.birthMs - successor.birthMs) < Identities.patienceMs(forerunner, false)
+                    && areKnownTwo(third, successor)
+                    && !third.transponder.isOverdueAt(nowMs)
+                    && changeMps(forerunner, third) < changeMps(forerunner, successor);
+        }
+        return isFound;
+    }
+
+    private static double changeMps(Track forerunner, Track successor) {
+        Course last = Objects.requireNonNullElse(forerunner.transponder.fix, Course.of(forerunner));
+        Course next = Objects.requireNonNull(successor.transponder.opening);
+        return Math.hypot(next.eastMps() - last.eastMps(), next.northMps() - last.northMps());
     }
 
     /** That fix may be a wild one, so it does not show that this transponder has gone on beside another. */
@@ -335,21 +413,30 @@ public final class Rivalry {
     }
 
     /** Where scans do not tell which of two tracks is on the object, the transponder's last word does. */
-    private void weighUnseen(Track track, Track other) {
-        if (succeeds(track, other)) {
-            lower(other.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
+    private void weighUnseen(Track track, Track other, boolean spokeLast, long lastSignMs) {
+        if (spokeLast) {
+            lower(track, other, other.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
             return;
         }
         Transponder theirs = other.transponder;
         if (theirs.intervalS > 0 && !other.isWithheld() && track.transponder.isOverdueAt(theirs.heardMs)) {
-            boolean isGone =
-                    other.isOnScreen() && theirs.heardMs - track.transponder.heardMs > Identities.patienceMs(track);
-            lower(isGone ? Credit.VOID : Credit.CONTESTED);
+            boolean isGone = other.isOnScreen() && theirs.heardMs - lastSignMs > Identities.patienceMs(track);
+            lower(track, other, isGone ? Credit.VOID : Credit.CONTESTED);
         }
     }
 
-    private void lower(Credit to) {
+    private void lower(Track track, Track rival, Credit to) {
+        if (to != Credit.SOUND && to.compareTo(track.transponder.credit) >= 0) {
+            track.transponder.rivalId = rival.id;
+        }
         credit = to.compareTo(credit) > 0 ? to : credit;
+    }
+
+    /** True if a namesake's fixes do not show that plots have led a track astray: they are another ship's, or have jumped to where scans see nothing. */
+    static boolean keepsItsName(Track track, Track namesake) {
+        return succeeds(namesake, track)
+                ? namesake.sight.count == 0 && hasJumped(track, namesake)
+                : areKnownTwo(track, namesake) && !Identities.haveSwapped(track, namesake);
     }
 
     /** True if one track's fixes began when the other's had ceased. */

@@ -50,6 +50,13 @@ final class Route {
         }
     }
 
+    /** Goes on along the legs that the same transponder has since drawn on another track. */
+    void carryOn(Route later) {
+        long fromMs = later.legs.length == 0 ? Long.MAX_VALUE : later.legs[0].timeMs();
+        legs = Arrays.stream(legs).filter(leg -> leg.timeMs() < fromMs).toArray(Course[]::new);
+        Arrays.stream(later.legs).forEach(this::add);
+    }
+
     /**
      * How long before a fix the transponder last passed its place under way, or NaN. The first leg is taken to reach back
      * by {@code unchartedS}.
@@ -83,7 +90,7 @@ final class Route {
         return Arrays.stream(legs).mapToDouble(Course::speedMps).max().orElse(0);
     }
 
-    /** True if it is under way, and has not turned. */
+    /** True if it is under way, and has changed neither course nor speed. */
     boolean isStraight() {
         Course last = legAt(Long.MAX_VALUE);
         // A first fix that states no velocity seems to be at rest.
@@ -92,7 +99,7 @@ final class Route {
                 && last.speedMps() > LEAST_MPS
                 && Arrays.stream(legs)
                         .skip(hasFalseStart ? 1 : 0)
-                        .allMatch(leg -> leg.speedMps() > last.speedMps() / 2
+                        .allMatch(leg -> Math.abs(leg.speedMps() - last.speedMps()) < 2 * ABEAM_MPS
                                 && Math.abs(leg.eastMps() * last.northMps() - leg.northMps() * last.eastMps())
                                         < ABEAM_MPS * last.speedMps());
     }

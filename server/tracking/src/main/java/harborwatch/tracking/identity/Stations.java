@@ -8,10 +8,6 @@ import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,48 +15,14 @@ import org.jspecify.annotations.Nullable;
  * dashing about. But one craft does not keep dashing back to the very same places, so each such <i>station</i> has its own.
  */
 final class Stations {
-    private static final int MOST_IDENTITIES = 4_096;
-    private static final int MOST_PLACES = 64;
-    private static final double SIGMAS = 4.5;
-    private static final double JITTER_SHARE = 0.25;
-    /** As in a turn of 80 degrees. */
-    private static final double JERK_SHARE = 1.3;
-
-    private static final long LONGEST_GAP_MS = 400_000;
+    static final double SIGMAS = 4.5;
     /** So many fixes in a row that lie on a course are one craft's. */
     private static final int FIXES_UNDER_WAY = 10;
 
     private final Tracks tracks;
     private final Changes changes;
-    /** Only identities whose fixes have surprised their tracks, the least lately heard first. */
-    private final Long2ObjectLinkedOpenHashMap<Round> rounds = new Long2ObjectLinkedOpenHashMap<>();
-
-    private static final class Round {
-        final List<Place> places = new ArrayList<>();
-
-        @Nullable
-        Place last;
-
-        int foreseen;
-        /** The last hop from place to place, and the time of the last that one craft would hardly have made after another. */
-        @Nullable
-        Course hop;
-
-        long jerkMs;
-        boolean isProven;
-    }
-
-    private static final class Place {
-        Course fix;
-        /** The time between its last two visits, or zero. */
-        long gapMs;
-        /** That gap was like the one before, as a transponder's are. */
-        boolean isInRhythm;
-
-        Place(Course fix) {
-            this.fix = fix;
-        }
-    }
+    /** Those of the identity that was last visited, until the track that takes its fix has them. */
+    private @Nullable Rounds inHand;
 
     Stations(Tracks tracks, Changes changes) {
         this.tracks = tracks;
@@ -103,79 +65,49 @@ final class Stations {
     /** Notes a fix. If it shows a station that has no track, returns the time between that one's fixes, and else zero. */
     long visit(Report fix) {
         Track foreseer = foreseerOf(fix);
-        // A relay passes each place on again, so each sensor's fixes are a round of their own.
-        long key = HashCommon.mix(fix.identity) + fix.sensor.key;
-        Round round = rounds.getAndMoveToLast(key);
-        if (round == null) {
+        Rounds rounds = roundsOf(fix);
+        Round round = rounds == null ? null : rounds.of(fix);
+        if (rounds == null || round == null) {
             if (foreseer != null || tracks.holders.first(fix.identity) == null) {
                 return 0;
             }
-            round = open(key);
+            rounds = rounds == null ? new Rounds() : rounds;
+            round = rounds.open(fix);
         }
+        inHand = rounds;
+        rounds.timeMs = Math.max(rounds.timeMs, fix.timeMs);
         round.foreseen = foreseer == null ? 0 : round.foreseen + 1;
         if (round.foreseen > FIXES_UNDER_WAY && foreseer != null && !foreseer.transponder.isShared) {
-            rounds.remove(key);
+            rounds.close(round);
             return 0;
         }
-        Place place = note(round, fix);
-        round.isProven |= place.isInRhythm
-                && fix.timeMs - round.jerkMs < place.gapMs
-                && round.places.stream().filter(other -> other.isInRhythm).count() > 1;
-        boolean isProven = round.isProven && place.gapMs > 0 && (foreseer == null || !isAtRest(foreseer));
-        if (isProven) {
-            endWanderers(round, fix);
+        long gapMs = round.visit(fix);
+        if (gapMs == 0 || (foreseer != null && isAtRest(foreseer))) {
+            return 0;
         }
-        return isProven ? place.gapMs : 0;
+        endWanderers(round, fix);
+        return gapMs;
     }
 
-    private Round open(long key) {
-        if (rounds.size() == MOST_IDENTITIES) {
-            rounds.removeFirst();
+    /** Call it after each fix, with the track that took it. That one's row then has the count so far. */
+    void leaveCountWith(Track taker) {
+        if (inHand != null && !taker.isGhost()) {
+            taker.transponder.rounds = inHand;
+            taker.memoIsDue();
         }
-        var round = new Round();
-        rounds.put(key, round);
-        return round;
+        inHand = null;
     }
 
-    private static Place note(Round round, Report fix) {
-        round.places.removeIf(place -> fix.timeMs - place.fix.timeMs() > LONGEST_GAP_MS);
-        var here = new Course(fix.timeMs, fix.position.latE7, fix.position.lonE7, 0, 0, fix.errorM);
-        Place place = placeOf(round, here);
-        if (place == null) {
-            place = new Place(here);
-            if (round.places.size() == MOST_PLACES) {
-                round.places.removeFirst();
+    /** After a takeover, or as a ghost, each track has the count as of its own last fix. */
+    private @Nullable Rounds roundsOf(Report fix) {
+        Rounds newest = null;
+        for (Track holder = tracks.holders.first(fix.identity); holder != null; holder = holder.nextWithIdentity) {
+            Rounds rounds = holder.transponder.rounds;
+            if (rounds != null && (newest == null || rounds.timeMs > newest.timeMs)) {
+                newest = rounds;
             }
-            round.places.add(place);
-        } else if (fix.timeMs - place.fix.timeMs() > Identities.ECHO_MS / 4) {
-            boolean isReturn = place != round.last && fix.timeMs - place.fix.timeMs() > Identities.ECHO_MS;
-            if (isReturn) {
-                long gapMs = fix.timeMs - place.fix.timeMs();
-                place.isInRhythm = Math.abs(gapMs - place.gapMs) < JITTER_SHARE * gapMs;
-                place.gapMs = gapMs;
-            }
-            place.fix = here;
         }
-        if (round.last != null && round.last != place) {
-            Course hop = Dissent.madeGood(round.last.fix, here);
-            round.jerkMs = round.hop != null && isJerk(round.hop, hop) ? fix.timeMs : round.jerkMs;
-            round.hop = hop;
-        }
-        round.last = place;
-        return place;
-    }
-
-    /** A craft that circles also comes back to its places, but smoothly. */
-    private static boolean isJerk(Course hop, Course next) {
-        return Math.hypot(next.eastMps() - hop.eastMps(), next.northMps() - hop.northMps())
-                > JERK_SHARE * Math.min(hop.speedMps(), next.speedMps());
-    }
-
-    private static @Nullable Place placeOf(Round round, Course fix) {
-        return round.places.stream()
-                .filter(place -> place.fix.distanceTo(fix.timeMs(), fix.latE7(), fix.lonE7()) < SIGMAS * fix.errM())
-                .findFirst()
-                .orElse(null);
+        return newest;
     }
 
     /** A track that has been going from station to station is nobody's. */
@@ -188,7 +120,7 @@ final class Stations {
                     && !holder.isGhost()
                     && !holder.isInDistress()
                     && !holder.isSeenAt(fix.timeMs)
-                    && placeOf(round, last) != null) {
+                    && round.includes(last)) {
                 changes.finish(holder, Status.ENDED, 0);
             }
         }

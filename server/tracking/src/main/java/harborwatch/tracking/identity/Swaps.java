@@ -32,13 +32,13 @@ public final class Swaps {
     /** Takes the identity from a track that is no longer on its object, and then returns true. */
     public boolean undo(Track track) {
         Track namesake = tracks.holders.namesake(track);
-        if (namesake != null && Identities.hasLostTo(track, namesake)) {
+        if (namesake != null && Identities.hasLostTo(track, namesake) && !Rivalry.keepsItsName(track, namesake)) {
             Track heir = Identities.haveSwapped(track, namesake) ? namesake : null;
             if (track.isInDistress() && (heir == null || heir.isGhost())) {
                 return false;
             }
             changes.disown(track, heir);
-            Partings.noteDisowned(track, namesake);
+            Partings.noteDisowned(track, namesake, tracks);
             return true;
         }
         Track leftBehind = track.wasEverLive ? leftAtItsBerth(track) : null;

@@ -13,7 +13,7 @@ public final class Transponder {
     private static final double LONGEST_INTERVAL_S = 250;
     static final double AT_REST_S = 180;
     /** Archives keep one report a minute. */
-    private static final double SLOWEST_UNDER_WAY_S = 65;
+    static final double SLOWEST_UNDER_WAY_S = 65;
 
     private static final double INTERVAL_MEMORY = 0.8;
     private static final double DUE_INTERVALS = 1.2;
@@ -54,10 +54,19 @@ public final class Transponder {
     Course opening;
     /** It has kept its rhythm beside another with its identity, so a lost fix does not make it begin anew. */
     public boolean isShared;
+    /** The places that its identity has been heard at, once those have surprised its tracks. Its namesakes share this. */
+    @Nullable
+    Rounds rounds;
+
     /** Its ship lies so near another that, with its own echo faded, it would live on that one's plots. */
     boolean isHemmedIn;
-    /** When a track that may have the same transponder was last in view, or zero if none has been here. */
+    /** The track that it last gave way to, or zero if that is not known here, and when that one was last in view. */
+    public long rivalId;
+
     long rivalledMs;
+
+    /** When the other shards are next to be asked whether it has gone to them. */
+    public long asksAwakeMs;
     /** The identity that it may have had before, or may have now, on another track. */
     long alias = Identity.NONE;
     /** The time of the position that it keeps repeating under way, or zero. */
@@ -125,7 +134,7 @@ public final class Transponder {
     }
 
     /** True if it should have been heard again by a time. */
-    boolean isOverdueAt(long timeMs) {
+    public boolean isOverdueAt(long timeMs) {
         boolean mayRest = fix == null || fix.speedMps() < Motion.ANCHORED_MPS;
         double dueS = intervalS > 0 ? intervalS : mayRest ? AT_REST_S : SLOWEST_UNDER_WAY_S;
         return timeMs - heardMs > DUE_INTERVALS * 1_000 * dueS + Identities.ECHO_MS;
@@ -145,7 +154,8 @@ public final class Transponder {
         receivers = other.receivers;
         isShared |= other.isShared;
         stuckMs = other.stuckMs;
-        route = other.route;
+        route.carryOn(other.route);
+        rounds = other.rounds == null ? rounds : other.rounds;
         delayS = other.delayS;
         if (partner == Identity.NONE) {
             partner = other.partner;

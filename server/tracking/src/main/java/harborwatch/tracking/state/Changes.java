@@ -14,6 +14,7 @@ import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.identity.Partings;
 import harborwatch.tracking.identity.Transponder;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
@@ -241,6 +242,8 @@ public final class Changes {
                 disown(holder, track);
                 if (followsNothing || hadOnlyFixes) {
                     finish(holder, Status.ENDED, 0);
+                } else {
+                    Partings.noteDisowned(holder, track, tracks);
                 }
             }
             if (holder != null) {

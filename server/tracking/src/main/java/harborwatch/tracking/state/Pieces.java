@@ -5,6 +5,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
 import harborwatch.tracking.existence.MusterNotes;
 import harborwatch.tracking.identity.RelayNotes;
+import harborwatch.tracking.identity.Rounds;
 import harborwatch.tracking.identity.SplitNotes;
 import harborwatch.tracking.identity.TransponderNotes;
 import harborwatch.tracking.identity.Wake;
@@ -40,7 +41,8 @@ final class Pieces {
                 .with(50, new Wake.Notes())
                 .with(80, new SplitNotes())
                 .with(81, new RelayNotes(tracks.relays.nameless))
-                .with(82, new MusterNotes());
+                .with(82, new MusterNotes())
+                .with(85, new Rounds.Notes());
     }
 
     private Pieces with(int tag, MemoPiece piece) {

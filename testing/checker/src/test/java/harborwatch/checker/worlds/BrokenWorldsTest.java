@@ -180,10 +180,37 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "770198,craft-5 craft-5-station drifting-fixes radar-2 receiver-0 second-identity",
+        "880047,antenna-offset craft-3 frozen-fixes radar-0 receiver-0 short-range",
+        "880058,clutter comes-and-goes craft-1 craft-3 radar-0 receiver-0 round-errors spoofed-fixes",
+        "880064,craft-7 receiver-0 spoofed-fixes wrong-velocity",
+        "880097,company craft-1b no-velocity receiver-0 slow-link spoofed-fixes",
+        "880104,craft-9 radar-0 receiver-0 spoofed-fixes",
+        "880114,craft-1 craft-1-station misses radar-2 receiver-1 second-identity spoofed-fixes turns",
+        "880133,craft-1 craft-2 radar-0 receiver-0 shared-identity short-range spoofed-fixes",
+        "880193,bias comes-and-goes craft-1 craft-2 drifting-fixes frames misses radar-0 receiver-0",
+        "7710002,craft-0 moved-from-afar radar-0 receiver-0 spoofed-fixes",
+        "7710028,comes-and-goes craft-0 craft-3 no-velocity radar-1 receiver-0 shared-identity spoofed-fixes",
+        "7710051,craft-3 radar-0 receiver-0 spoofed-fixes wild-fixes",
+        "7710071,former-craft-0 former-radar former-receiver-0 moved-from-afar radar-0 spoofed-fixes",
+        "7710158,craft-2 craft-2-station frames frozen-fixes radar-0 receiver-0 second-identity",
+        "7710184,craft-0 craft-3 drifting-fixes receiver-0 shared-identity wild-fixes",
+        "7710184,craft-4 drifting-fixes radar-0 receiver-0 slow-link"
+    })
+    void soIsOneWithASecondFault(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @KnownBug("false-fixes-still-double-some-craft")
     @ParameterizedTest
-    @CsvSource({"770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots"})
-    void soIsOneWithASecondFault(long seed, String names) {
+    @CsvSource({
+        "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
+        "7710019,craft-0 craft-0-station craft-2 radar-0 receiver-0 second-identity shared-identity spoofed-fixes",
+        "7710174,comes-and-goes company craft-16 craft-16b frozen-fixes radar-0 receiver-1 round-errors speed-changes"
+    })
+    void soIsOneThatIsMixedUpWithAnotherEchoOrCraft(long seed, String names) {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
