@@ -8,7 +8,7 @@
 Rules judge tracks, so they are wrong where the tracker gives one object two tracks and never merges them. Two ways were seen, both amid a fault every two seconds.
 
 1. Plots that were held up by a takeover started a second, tentative track beside a radar-only ship. Half a minute later it took the ship's plots, and the first ended.
-   The ship had two `enter` alerts, of which the first became `lost`.
+   The ship had two `enter` alerts, of which the first became `lost`. [The two are now merged](../lone-radar-on-an-edge.md).
 2. A transponder jumped 3 km into another shard's cells. Its new track went live there within 4 s, and the ship's own track ended and went on with no name. Nothing
    was marked as parted, so `spoof` was not raised.
 

@@ -19,6 +19,9 @@ public final class Blindness {
     /** In this time a ship can turn away, and a neighbour take its place. */
     static final long DOUBTFUL_MS = 10_000;
 
+    /** More than a turn of the slowest radar. */
+    private static final double STRAY_MS = 15_000;
+
     static final int UNSEEN_GAPS = 3;
     private static final double ERRORS = 3;
     private static final double NAMED_REACH_M = 30;
@@ -57,6 +60,13 @@ public final class Blindness {
     public static void note(Track track, Report report, long nowMs) {
         track.hadOnlyStaleFixes = report.hasIdentity() && nowMs - report.timeMs > STALE_MS && holds(track, nowMs);
         track.mayHaveDrifted &= track.hadOnlyStaleFixes;
+        // A stray's gate grows until any plot fits. What it follows from then on is a newcomer, and may be a lost ship.
+        if (!track.wasEverShown
+                && !track.wasEverLive
+                && !track.hasIdentity()
+                && report.timeMs - track.timeMs > Math.max(STRAY_MS, UNSEEN_GAPS * report.sensor.rhythm.periodMs())) {
+            track.birthMs = report.timeMs;
+        }
     }
 
     /** How far from where its course leads a track may be found again. A named one can wait for its fix. */

@@ -228,10 +228,25 @@ public final class Detections {
             return 0;
         }
         boolean follows = (entries[at + SEEN] & 1) != 0;
-        moveOn(at, (int) report.sensorTimeMs, Math.max(1, report.sensor.rhythm.scansIn(elapsed)));
+        moveOn(at, (int) report.sensorTimeMs, Math.max(1, scansSince(track, at, report)));
         entries[at + SEEN] |= 1;
         entries[at + SCAN_AND_MISSES] = scanBits(report.scan);
         return follows ? elapsed : 0;
+    }
+
+    /** Beside an edge, or after a takeover, a sensor's scan numbers say more than a period that is not proven. */
+    private int scansSince(Track track, int at, Report plot) {
+        Rhythm rhythm = plot.sensor.rhythm;
+        int elapsedMs = (int) plot.sensorTimeMs - entries[at + TIME];
+        if (rhythm.isProven()) {
+            return rhythm.scansIn(elapsedMs);
+        }
+        int counted = (char) (scanBits(plot.scan) - (entries[at + SCAN_AND_MISSES] & ~MISS_MASK)) >> Byte.SIZE;
+        boolean isCredible = plot.scan != Observations.NO_SCAN
+                && (entries[at + SEEN] & 1) != 0
+                && elapsedMs >= counted * QUICK_MS / 2;
+        boolean mayHaveHeardFew = track.neighbours.length > 0 || (track.wasEverLive && rhythm.periodMs() == 0);
+        return isCredible && mayHaveHeardFew ? counted : rhythm.scansIn(elapsedMs);
     }
 
     /** Notes that the sensor covers a track which lost a plot to another, so that the scan can count as a miss. */

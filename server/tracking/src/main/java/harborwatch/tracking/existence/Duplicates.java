@@ -251,9 +251,10 @@ final class Duplicates {
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null
-                    && isLiveRival(track, other)
+                    && (other.isLive() || other.bars(track) || hideEachOther(track, other))
+                    && mayBeOne(track, other)
                     && !Identities.conflict(track, other)
-                    && mayHaveSprungFrom(track, other)
+                    && (mayHaveSprungFrom(track, other) || sightings.haveSharedPlots(track, other))
                     && !successions.mayBeAnother(other, track, around)
                     && (track.hasIdentity() == other.hasIdentity() || mayBeOneShip(track, other))
                     && (sightings.judge(track, other, around) == Verdict.ONE_OBJECT
@@ -427,10 +428,19 @@ final class Duplicates {
     }
 
     private boolean isLiveRival(Track track, Track other) {
-        return other != track
-                && (other.isLive() || other.bars(track))
-                && !Pair.areKnownApart(track, other)
-                && !pasts.areTwo(track, other);
+        return (other.isLive() || other.bars(track)) && mayBeOne(track, other);
+    }
+
+    private boolean mayBeOne(Track track, Track other) {
+        return other != track && !Pair.areKnownApart(track, other) && !pasts.areTwo(track, other);
+    }
+
+    /** Two shards can each suspect their own track at once. The junior's then acts. */
+    private boolean hideEachOther(Track track, Track other) {
+        return other.wasEverLive
+                && other.isUnconfirmed
+                && other.outranks(track)
+                && sightings.haveSharedPlots(track, other);
     }
 
     /** True if a merge would put a ship's name on what may be a boat. The ship is doubted instead, until it is heard. */

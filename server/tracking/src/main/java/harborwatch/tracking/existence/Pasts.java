@@ -26,36 +26,30 @@ public final class Pasts {
     private static final double BESIDE_M = 20;
 
     private final Tracks tracks;
+    private final Room room;
     private final Gaussian then = new Gaussian();
     private final Offset gap = new Offset();
 
     public Pasts(Tracks tracks) {
         this.tracks = tracks;
+        room = new Room(tracks);
     }
 
     /** True if one ship was lost where the other was not, or further from it than it can have come since. */
     public boolean areTwo(Track one, Track other) {
         Track lost = one.timeMs < other.timeMs ? one : other;
         Track later = lost == one ? other : one;
-        // Scans that come in part leave one of two neighbours silent, and do not show that both are there.
-        boolean mayBeNeighbours = tracks.clock.areScansMissing()
-                && later.wasEverLive
-                && lost.wasEverLive
-                && lost.timeMs - Math.max(later.birthMs, lost.birthMs) > SHORTEST_GAP_MS
-                && !Hull.isKnownLong(lost)
-                && !Hull.isKnownLong(later);
-        if ((later.timeMs - lost.timeMs < SHORTEST_GAP_MS && !mayBeNeighbours)
-                || lost.hits < Tuning.CONVERGED_HITS
-                || lost.isFlight()
-                || later.isFlight()
-                || (lost.hasIdentity() && lost.identity == later.identity)) {
+        if (lost.isFlight() || later.isFlight() || (lost.hasIdentity() && lost.identity == later.identity)) {
+            return false;
+        }
+        if (tracks.clock.areScansMissing() && mayBeNeighbours(lost, later)) {
+            return true;
+        }
+        if (later.timeMs - lost.timeMs < SHORTEST_GAP_MS || lost.hits < Tuning.CONVERGED_HITS) {
             return false;
         }
         Course last = Leap.lastSureCourse(lost);
-        double marginM = (mayBeNeighbours ? BESIDE_M : MARGIN_M)
-                + lost.echoM()
-                + later.echoM()
-                + ERRORS * (last.errM() + later.errM);
+        double marginM = MARGIN_M + lost.echoM() + later.echoM() + ERRORS * (last.errM() + later.errM);
         double fastestMps =
                 PACE_MARGIN * Math.max(last.speedMps(), Math.min(later.speedMps(), 2 * last.speedMps())) + GAINED_MPS;
         gap.between(later.latE7, later.lonE7, last.latE7(), last.lonE7());
@@ -71,6 +65,26 @@ public final class Pasts {
         }
         double runM = isOnItsTrail ? 0 : later.speedMps() * (later.timeMs - last.timeMs()) * 1e-3;
         return Math.hypot(gap.east - then.x, gap.north - then.y) > marginM + Tuning.OFF_COURSE_SHARE * runM;
+    }
+
+    /**
+     * Scans that come in part leave one of two neighbours silent, and do not show that both are there. So in a crowd, or
+     * where both have long been shown, only their places can make two tracks one.
+     */
+    private boolean mayBeNeighbours(Track lost, Track later) {
+        if (Hull.isKnownLong(lost) || Hull.isKnownLong(later)) {
+            return false;
+        }
+        Course last = Leap.lastSureCourse(lost);
+        gap.between(later.latE7, later.lonE7, last.latE7(), last.lonE7());
+        double apartM = later.birthMs <= last.timeMs() && tracks.trails.locate(later, last.timeMs(), 0, then)
+                ? Math.hypot(gap.east - then.x, gap.north - then.y)
+                : last.distanceTo(later);
+        boolean wereBothShown = later.wasEverLive
+                && lost.wasEverLive
+                && lost.timeMs - Math.max(later.birthMs, lost.birthMs) > SHORTEST_GAP_MS;
+        return apartM > lost.echoM() + later.echoM() + Math.max(BESIDE_M, ERRORS * Math.hypot(last.errM(), later.errM))
+                && (wereBothShown || !room.allowsLong(later));
     }
 
     /** True for a nameless track that had an object elsewhere when a ship was last heard, and is not where that fix leads. */

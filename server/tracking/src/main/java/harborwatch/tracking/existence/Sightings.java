@@ -31,6 +31,9 @@ final class Sightings {
     /** A boat's other end, or the water that it churns, can give this many plots beside it. */
     private static final int HITS_BEYOND_A_WAKE = 7;
 
+    /** A row keeps the scans of little more than this. */
+    private static final long LONGEST_TURN_MS = 24_000;
+
     private static final int MEMORY_SCANS = 12;
     private static final int SCANS_TO_RESOLVE = 3;
     /** There a spare track can live on its neighbours' plots, but hardly in this many of one sensor's last scans. */
@@ -86,6 +89,9 @@ final class Sightings {
             return Verdict.APART;
         }
         Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, Tuning.LEAST_SCANS);
+        if (!splitBySensor && overlap.either() < SCANS_TO_MERGE && pair.isClose() && haveSharedPlots(track, other)) {
+            return Verdict.ONE_OBJECT;
+        }
         if (splitBySensor ? overlap.either() >= Tuning.LEAST_SCANS : takeTurns(track, other, overlap)) {
             return splitBySensor || !wereResolved(track, other) ? Verdict.ONE_OBJECT : Verdict.UNRESOLVED;
         }
@@ -124,6 +130,23 @@ final class Sightings {
                 .resolved();
         return resolved >= SCANS_TO_RESOLVE_IN_A_CROWD
                 || (resolved >= SCANS_TO_RESOLVE && room.isClearAround(track, CLEAR_M, 1));
+    }
+
+    /**
+     * True if two tracks in clear water have had one plot a scan between them, also while both were being fed. A lone radar
+     * makes too few scans in the usual window to show that.
+     */
+    boolean haveSharedPlots(Track track, Track other) {
+        long silentMs = Math.abs(track.timeMs - other.timeMs);
+        if (silentMs > LONGEST_TURN_MS || track.mooring != null) {
+            return false;
+        }
+        Detections.Overlap overlap =
+                tracks.detections.overlap(track, other, sensors, (int) silentMs + 2 * WINDOW_MS, MEMORY_SCANS);
+        return overlap.telling()
+                && overlap.either() >= SCANS_TO_MERGE + 2 * overlap.both()
+                && overlap.both() < SCANS_TO_RESOLVE
+                && room.isClearAround(track, CLEAR_M, 1);
     }
 
     /** True if half of a sensor's last scans saw both. A scan or two that miss one of them then prove nothing. */

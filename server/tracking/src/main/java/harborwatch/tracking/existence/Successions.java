@@ -106,6 +106,15 @@ final class Successions {
                 && (track.hasIdentity() || !silent.hasIdentity() || silent.isFlying() || !Score.isHopeless(silent));
     }
 
+    /** True for a ship that has leapt, but is still fed, and has kept far nearer to its old course than a newcomer. */
+    private static boolean isItsOwnBetterHeir(Track leapt, Track newcomer) {
+        Leap leap = leapt.leap;
+        return leap != null
+                && !leapt.isFlight()
+                && leapt.timeMs > newcomer.birthMs
+                && leap.before.distanceTo(newcomer) > 2 * leap.before.distanceTo(leapt) + ON_COURSE_M;
+    }
+
     /** An aircraft that is lost over a ship has not become it. */
     private static boolean fliesPast(Track lost, Track other) {
         return lost.hits >= Pair.YOUNG_HITS
@@ -121,6 +130,7 @@ final class Successions {
         long silentMs = track.timeMs - course.timeMs();
         if (!lost.wasEverLive
                 || fliesPast(lost, track)
+                || isItsOwnBetterHeir(lost, track)
                 || silentMs < Math.max(track.spanMs() - OVERLAP_MS, OVERLAP_MS)) {
             return Double.MAX_VALUE;
         }

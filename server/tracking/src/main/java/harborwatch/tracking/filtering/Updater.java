@@ -87,7 +87,12 @@ public final class Updater {
             Hull.notePlot(track, report);
         }
         int intervalMs = report.hasIdentity() ? 0 : tracks.detections.recordHit(track, report);
+        Rhythm rhythm = report.sensor.rhythm;
         if (track.isGhost()) {
+            // Else a shard that keeps few of a sensor's plots would take the gaps between those for its period.
+            if (report.teaches && !rhythm.isProven()) {
+                rhythm.learn(intervalMs);
+            }
             edges.forward(report, track);
             return;
         }
@@ -96,7 +101,6 @@ public final class Updater {
         if (NamelessRelays.isOutdated(report, track)) {
             return;
         }
-        Rhythm rhythm = report.sensor.rhythm;
         if (report.teaches) {
             rhythm.learn(intervalMs);
         }

@@ -65,6 +65,10 @@ public final class Rhythm {
         return regularity > REGULAR && intervals > 1;
     }
 
+    public boolean isProven() {
+        return isRegular() && intervals > 8;
+    }
+
     /** False once no track has borne the period out for some scans. The sensor may have another by now. */
     public boolean isCurrent() {
         return isRegular() && untestedMs < DOUBTED_MS + 2 * periodMs;
@@ -77,7 +81,7 @@ public final class Rhythm {
 
     /** For reports with no scan number: how close in time two must be to be of different objects. */
     public int sameScanMs() {
-        return isRegular() && intervals > 8 && doubtedForMs <= 0 ? (int) (periodMs / 3) : INSTANT_MS;
+        return isProven() && doubtedForMs <= 0 ? (int) (periodMs / 3) : INSTANT_MS;
     }
 
     /** Its plots may come in bursts of several scans, or it may have sped up, so the period says little of what a scan is. */
