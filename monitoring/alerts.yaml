@@ -165,12 +165,19 @@ groups:
           summary: '{{ $labels.instance }} has only {{ $value | humanize1024 }}B of free disk.'
           action: Free or add disk, or lower `history_gib`. A majority of full disks refuses observations.
       - alert: HistoryShort
-        expr: min(harborwatch_observations_lifetime_seconds) < 2 * 3600
+        expr: min(harborwatch_observations_lifetime_seconds) < 2 * 3600 unless on () harborwatch_archive_lag_seconds >= 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: 'At this load, observations are kept for only {{ $value | humanizeDuration }}.'
           action: Raise `history_gib`, with the disk for it, or add nodes.
+      - alert: ArchiveFailing
+        expr: harborwatch_archive_failing == 1 or harborwatch_archive_damaged_objects > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} cannot keep the archive up to date, or has found a damaged object there.'
+          action: Run `harbor-watch status` against that node. Mend the store before the nodes' disks fill.
       - alert: BackupOverdue
         expr: min(harborwatch_backup_age_seconds) > 26 * 3600
         for: 15m

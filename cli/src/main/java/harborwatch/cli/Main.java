@@ -1,5 +1,7 @@
 package harborwatch.cli;
 
+import harborwatch.api.http.ApiException;
+import harborwatch.history.archive.ArchiveException;
 import harborwatch.cli.access.AccessCommands;
 import harborwatch.cli.backup.BackupCommand;
 import harborwatch.cli.backup.RestoreCommand;
@@ -82,7 +84,7 @@ public final class Main {
             case AccessDeniedException e -> "no permission for " + e.getFile();
             case FileAlreadyExistsException e -> e.getFile() + " exists already";
             case UncheckedIOException e -> explain(Objects.requireNonNull(e.getCause()));
-            case UserError _, FormatException _, IOException _ ->
+            case UserError _, FormatException _, ArchiveException _, ApiException _, IOException _ ->
                 Objects.requireNonNullElse(failure.getMessage(), failure.toString());
             default -> null;
         };

@@ -1,5 +1,14 @@
 package harborwatch.cli.feed;
 
+import harborwatch.history.ArchiveReader;
+import java.util.ArrayList;
+import harborwatch.history.archive.ObjectStore;
+import harborwatch.api.history.ObservationEndpoints;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.archive.Series;
+import harborwatch.model.TrackedObservations;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
@@ -76,6 +85,9 @@ final class ExportCommand implements Callable<Integer> {
                     "Read one shard's logs/group_N/abandoned folder, with no cluster. All of it is printed, unsorted.")
     private @Nullable Path abandoned;
 
+    @Option(names = "--archive", paramLabel = "URL", description = "Read an archive, with no cluster: file:///folder or s3://bucket/prefix.")
+    private @Nullable String archive;
+
     private int exportAbandoned(Path folder) throws IOException {
         if (!query.isEmpty()) {
             throw new UserError("--abandoned prints the whole folder, and takes no filter");
@@ -87,11 +99,7 @@ final class ExportCommand implements Callable<Integer> {
         if (folder.toRealPath().resolveSibling(".").normalize().endsWith("group_" + Topology.CONTROLLER)) {
             throw new UserError(folder + " is the controller's, which holds no observations");
         }
-        List<String> problems = AbandonedObservations.read(folder.toRealPath(), found -> {
-            var lines = new ByteArrayOutputStream();
-            ObservationJson.write(found, lines);
-            StandardOutput.write(lines.toByteArray(), lines.size());
-        });
+        List<String> problems = AbandonedObservations.read(folder.toRealPath(), ExportCommand::print);
         problems.forEach(problem -> System.err.println("Not read: " + problem));
         return problems.isEmpty() ? 0 : 1;
     }
@@ -102,15 +110,35 @@ final class ExportCommand implements Callable<Integer> {
             return exportAbandoned(abandoned);
         }
         query.putIfAbsent("to", Long.toString(System.currentTimeMillis()));
+        if (archive != null) {
+            exportArchive(new ArchiveReader(ObjectStore.at(archive, System.getenv())));
+            return 0;
+        }
         try (HarborClient client = cluster.connect()) {
-            var gaps = new TreeMap<Long, Long>();
-            long oldest = ObservationPages.read(client, query, StandardOutput::write, gaps::put);
-            System.err.println("Observations are kept from " + Instant.ofEpochMilli(oldest) + ".");
-            gaps.tailMap(oldest)
-                    .forEach((from, to) ->
-                            System.err.println("Those from %s to %s, between a backup and its restore, are missing."
-                                    .formatted(Instant.ofEpochMilli(from), Instant.ofEpochMilli(to))));
+            var gaps = new ArrayList<Period>();
+            long oldest = ObservationPages.read(client, query, StandardOutput::write, (from, to) -> gaps.add(new Period(from, to)));
+            tellOf(gaps.isEmpty() ? List.of(Period.before(oldest)) : Period.union(gaps.stream()));
         }
         return 0;
+    }
+
+    private void exportArchive(ArchiveReader reader) {
+        ObservationQuery asked = ObservationEndpoints.queryOf(query, ObservationEndpoints.MAX_LINES);
+        tellOf(ObservationPage.forEach(asked, reader::observations, ExportCommand::print));
+        System.err.println("The archive may lack some from " + Instant.ofEpochMilli(reader.through(Series.OBSERVATIONS)) + " on.");
+    }
+
+    private static void print(TrackedObservations found) {
+        var lines = new ByteArrayOutputStream();
+        ObservationJson.write(found, lines);
+        StandardOutput.write(lines.toByteArray(), lines.size());
+    }
+
+    /** The first is all before what is kept. */
+    private static void tellOf(List<Period> gaps) {
+        System.err.println("Observations are kept from " + Instant.ofEpochMilli(gaps.getFirst().to() + 1) + ".");
+        for (Period gap : gaps.subList(1, gaps.size())) {
+            System.err.println("Some or all from %s to %s are missing.".formatted(Instant.ofEpochMilli(gap.from()), Instant.ofEpochMilli(gap.to())));
+        }
     }
 }

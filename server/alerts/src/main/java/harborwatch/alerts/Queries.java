@@ -53,6 +53,10 @@ final class Queries {
             case Restore(Alert alert) -> restore(alert, query.mode());
             case AlertCommand.Heed(long edition) ->
                 pledges.test(edition) ? ruled(new Ruling(Result.DONE, null)) : found(List.of(), List.of());
+            case AlertCommand.ArchiveTrouble(var problem) -> {
+                sensors.followArchive(problem, nowMs);
+                yield ruled(new Ruling(Result.DONE, null));
+            }
             case DeadSensors(var dead) -> {
                 sensors.follow(dead, nowMs);
                 yield ruled(new Ruling(Result.DONE, null));

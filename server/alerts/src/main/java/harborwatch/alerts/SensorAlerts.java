@@ -1,5 +1,8 @@
 package harborwatch.alerts;
 
+import harborwatch.model.alert.AlertCommand;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import harborwatch.model.alert.Alert.Origin;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
@@ -10,7 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
-/** Gives each dead sensor one alert, which is active until it is heard again, muted or forgotten. */
+/** Gives each dead sensor one alert, which is active until it is heard again, muted or forgotten. A failing archive gets one too. */
 final class SensorAlerts {
     private final Cases cases;
     private final LongSupplier newIds;
@@ -18,6 +21,21 @@ final class SensorAlerts {
     SensorAlerts(Cases cases, LongSupplier newIds) {
         this.cases = cases;
         this.newIds = newIds;
+    }
+
+    void followArchive(@Nullable String problem, long nowMs) {
+        List<Case> active = cases.matching(one -> one.alert.on == Cause.ARCHIVE && one.isActive());
+        if (problem == null) {
+            for (Case one : active) {
+                one.alert.isActive = false;
+                Actions.closeIfDone(one, nowMs);
+                cases.touch(one);
+            }
+        } else if (active.isEmpty()) {
+            var alert = new AlertDraft(newIds.getAsLong(), Cause.ARCHIVE, Priority.WARNING, nowMs, new Origin(0, 0, nowMs));
+            alert.text = problem.substring(0, Math.min(problem.length(), AlertCommand.LONGEST_TEXT));
+            cases.add(new Case(alert));
+        }
     }
 
     void follow(SortedMap<String, Long> dead, long nowMs) {

@@ -64,7 +64,7 @@ final class AlertsTest {
         };
         server = new TestServer(
                 TestServer.ROOMY,
-                new AlertEndpoints(source, this::submit, _ -> null, () -> Instant.ofEpochMilli(NOW)),
+                new AlertEndpoints(source, (_, _) -> CompletableFuture.completedFuture(List.of()), this::submit, _ -> null, () -> Instant.ofEpochMilli(NOW)),
                 new EmergencyEndpoint(source, _ -> null),
                 new CallEndpoint(this::submit, "muted"::equals, () -> Instant.ofEpochMilli(NOW)));
     }

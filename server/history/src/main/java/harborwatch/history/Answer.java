@@ -18,7 +18,7 @@ import java.util.Map;
  * @param holes what it lacks since it was restored from a backup
  * @param coveredTo the last time that the answer covers: less than was asked if it was cut short
  * @param presences by track, for a playback
- * @param newestRestored see {@link AreaScan#newestRestoredTime}
+ * @param newestRestored as {@link ShardHistory#newestUndatedTime}, or 0 if it is not needed
  */
 record Answer(
         long oldest,

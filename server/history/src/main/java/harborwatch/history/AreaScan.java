@@ -1,6 +1,8 @@
 package harborwatch.history;
 
+import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Origin;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
@@ -18,12 +20,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one replica's part of a playback. It blocks on the disk. */
+/** Reads one shard's part of a playback. It blocks on the disk. */
 final class AreaScan {
     /** A track's own fields take as much room in an answer as this many points. */
     private static final int POINTS_PER_TRACK = 10;
-    /** About half a second of reading. */
-    private static final int MAX_BLOCKS = 4_000;
+    
     /** Enough for the next point of whatever moves. */
     private static final int MINUTES_AFTER_A_SPAN = 1;
     /** And of a ship that reports seldom, which may have crossed the box on its way there. */
@@ -36,7 +37,8 @@ final class AreaScan {
     final Paths paths;
     final Map<Long, Presence> presences = new HashMap<>();
 
-    private final ShardHistory history;
+    private final FinalMinutes minutes;
+ private final Origin origin;
     private final ShardHistory.View view;
     private final Question.Area question;
     private final Bbox surroundings;
@@ -46,13 +48,13 @@ final class AreaScan {
     private int blocksRead;
     private int noted;
 
-    AreaScan(ShardHistory history, ShardHistory.View view, Question.Area question) {
-        this.history = history;
+    AreaScan(FinalMinutes minutes, Origin origin, ShardHistory.View view, Question.Area question) {
+        this.minutes = minutes; this.origin = origin;
         this.view = view;
         this.question = question;
         paths = Paths.toBeSpaced(question.from(), question.to(), question.stepMs());
         surroundings = widened(question.box());
-        stalls = history.stallsNear(
+        stalls = ShardHistory.stallsNear(origin, 
                 Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS,
                 Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
     }
@@ -61,13 +63,9 @@ final class AreaScan {
     long run() {
         long first = Minute.of(question.from()) - Presence.SILENT_MINUTES;
         followEmergencies(Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS, first - 1);
-        // Only a later update shows that a silent track did not end in a gap.
-        int after = gapsBefore(history.gaps(), question.from(), question.to()).isEmpty()
-                ? MINUTES_AFTER_A_SPAN
-                : Presence.SILENT_MINUTES_IN_DISTRESS;
-        long coveredTo = read(first, Minute.of(question.to()) + after);
+        long coveredTo = read(first, Minute.of(question.to()) + wholeMinutesAfter(origin.gaps(), question));
         presences.forEach((id, presence) -> presence.holdUp(restored.contains(id.longValue()) ? List.of() : stalls));
-        Phase end = history.endOfRestoredTracks().orElse(Presence.UNDATED_END);
+        Phase end = ShardHistory.endOfRestoredTracks(origin).orElse(Presence.UNDATED_END);
         restored.forEach(id -> presenceOf(id).add(end));
         return coveredTo;
     }
@@ -80,24 +78,37 @@ final class AreaScan {
                 .toList();
     }
 
-    /** As {@link ShardHistory#newestUndatedTime}, or 0 if it is not needed. */
-    long newestRestoredTime() {
-        return view.lastRestoredMinute() < Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS
-                ? 0
-                : history.newestUndatedTime();
+    /** All that a playback of an extent reads. */
+    static Extent neededFor(Extent extent) {
+        Period period = extent.period();
+        return new Extent(widened(extent.box()), new Period(earliestFor(period.from()), period.to() + MINUTES_OF_A_CROSSING * Minute.LENGTH_MS));
+    }
+
+    static long earliestFor(long from) {
+        return (Minute.of(from) - Presence.SILENT_MINUTES_IN_DISTRESS) * Minute.LENGTH_MS;
+    }
+
+    /** How many it may read after its span. */
+    static int minutesAfter(Gaps holes, Question.Area question) {
+        return Math.max(MINUTES_OF_A_CROSSING, wholeMinutesAfter(holes, question));
+    }
+
+    /** Only a later update shows that a silent track did not end in a gap. */
+    private static int wholeMinutesAfter(Gaps holes, Question.Area question) {
+        return gapsBefore(holes, question.from(), question.to()).isEmpty() ? MINUTES_AFTER_A_SPAN : Presence.SILENT_MINUTES_IN_DISTRESS;
     }
 
     /** Only a track in distress stays on the screens for so long after its last report. */
     private void followEmergencies(long first, long last) {
         var followed = new LongOpenHashSet(question.followed());
-        for (long minute : history.archive.minutes(first, Math.min(last, view.lastArchivedMinute()))) {
+        for (long minute : minutes.minutes(first, Math.min(last, view.lastStoredMinute()))) {
             var blocks = new LongLinkedOpenHashSet(
-                    isByIdentity(minute) ? blocksFor(minute) : history.archive.blocksIn(minute, surroundings, true));
-            blocks.addAll(history.archive.blocksOf(followed, minute));
+                    isByIdentity(minute) ? blocksFor(minute) : minutes.blocksIn(minute, surroundings, true));
+            blocks.addAll(minutes.blocksOf(followed, minute));
             for (long block : blocks) {
-                for (Chunk chunk : history.archive.block(minute, block, _ -> true)) {
+                for (Chunk chunk : minutes.block(minute, block, _ -> true)) {
                     if ((chunk.hasEmergency() || followed.contains(chunk.id()))
-                            && collect(chunk, minute, Archive.isRestored(block))) {
+                            && collect(chunk, minute, StoredMinutes.isRestored(block))) {
                         followed.add(chunk.id());
                     }
                 }
@@ -106,25 +117,25 @@ final class AreaScan {
     }
 
     private long read(long first, long last) {
-        long lastBefore = Math.min(Minute.of(question.from()) - 1, view.lastArchivedMinute());
+        long lastBefore = Math.min(Minute.of(question.from()) - 1, view.lastStoredMinute());
         boolean hasEarlier =
-                history.archive.minutes(first, lastBefore - 1).iterator().hasNext();
+                minutes.minutes(first, lastBefore - 1).iterator().hasNext();
         LongSet placed = hasEarlier ? placedIn(lastBefore) : LongSet.of();
         long lastAwaited = Math.max(last, Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
-        for (long minute : history.archive.minutes(first, Math.min(lastAwaited, view.lastArchivedMinute()))) {
+        for (long minute : minutes.minutes(first, Math.min(lastAwaited, view.lastStoredMinute()))) {
             if (mustStopBefore(minute)) {
                 return minute * Minute.LENGTH_MS - 1;
             }
             for (long block : blocksFor(minute)) {
                 blocksRead += minute >= Minute.of(question.from()) ? 1 : 0;
-                history.archive
+                minutes
                         .block(
                                 minute,
                                 block,
                                 id -> minute > last
                                         ? isAwaited(id, minute)
                                         : minute >= lastBefore || !placed.contains(id))
-                        .forEach(chunk -> collect(chunk, minute, Archive.isRestored(block)));
+                        .forEach(chunk -> collect(chunk, minute, StoredMinutes.isRestored(block)));
             }
         }
         for (Minute minute : view.minutes()) {
@@ -132,7 +143,7 @@ final class AreaScan {
                 if (mustStopBefore(minute.number)) {
                     return minute.number * Minute.LENGTH_MS - 1;
                 }
-                history.forEachChunk(
+                view.forEachChunk(
                         minute,
                         slot -> minute.number <= last || isAwaited(minute.rows().id(slot), minute.number),
                         chunk -> collect(chunk, minute.number, false));
@@ -153,7 +164,7 @@ final class AreaScan {
     private LongSet placedIn(long minute) {
         var placed = new LongOpenHashSet();
         for (long block : blocksFor(minute)) {
-            for (Chunk chunk : history.archive.block(minute, block, _ -> true)) {
+            for (Chunk chunk : minutes.block(minute, block, _ -> true)) {
                 if (chunk.points().stream().anyMatch(point -> isIn(surroundings, point))
                         && !chunk.hasEmergency()
                         && !presences.containsKey(chunk.id())) {
@@ -165,27 +176,27 @@ final class AreaScan {
     }
 
     private boolean isByIdentity(long minute) {
-        return !question.identities().isEmpty() && history.archive.indexesIdentities(minute);
+        return !question.identities().isEmpty() && minutes.indexesIdentities(minute);
     }
 
     private LongCollection blocksFor(long minute) {
         if (!isByIdentity(minute)) {
-            return history.archive.blocksIn(minute, surroundings);
+            return minutes.blocksIn(minute, surroundings, false);
         }
         long[] keys = question.identities().stream().mapToLong(Identity::keyOf).toArray();
         var ids = new LongOpenHashSet(identifiedByEra.computeIfAbsent(
                 Keys.eraOfMinute(minute),
-                era -> history.archive.tracksWith(keys, era, MAX_TRACKS_PER_IDENTITY_AND_ERA)));
+                era -> minutes.tracksWith(keys, era, MAX_TRACKS_PER_IDENTITY_AND_ERA)));
         // A track that took another identity as the era began.
         ids.addAll(identifiedByEra.getOrDefault(Keys.eraOfMinute(minute) - 1, LongSet.of()));
-        return history.archive.blocksOf(ids, minute);
+        return minutes.blocksOf(ids, minute);
     }
 
     /** An answer covers at least the span's first minute. */
     private boolean mustStopBefore(long minute) {
         return minute > Minute.of(question.from())
                 && minute <= Minute.of(question.to())
-                && (blocksRead >= MAX_BLOCKS
+                && (blocksRead >= minutes.mostBlocks()
                         || paths.points() + noted + paths.tracks() * POINTS_PER_TRACK >= question.points());
     }
 
@@ -250,16 +261,9 @@ final class AreaScan {
         return row;
     }
 
-    private static Bbox widened(Bbox box) {
-        double south = Math.max(-90, Degrees.fromE7(box.southE7()) - MARGIN_DEG);
-        double north = Math.min(90, Degrees.fromE7(box.northE7()) + MARGIN_DEG);
-        double margin = MARGIN_DEG / Math.cos(Math.toRadians(Math.max(-south, north)));
-        double west = Degrees.fromE7(box.westE7()) - margin;
-        double east = Degrees.fromE7(box.eastE7()) + margin;
-        return east - west + (box.crossesAntimeridian() ? 360 : 0) >= 360
-                ? Bbox.ofDegrees(-180, south, 180, north)
-                : Bbox.ofDegrees(west < -180 ? west + 360 : west, south, east > 180 ? east - 360 : east, north);
-    }
+    static Bbox widened(Bbox box) {
+return box.widened(MARGIN_DEG);
+}
 
     private Presence presenceOf(long id) {
         return presences.computeIfAbsent(id, _ -> new Presence());

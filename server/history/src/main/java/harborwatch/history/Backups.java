@@ -73,7 +73,7 @@ public final class Backups {
     }
 
     public CompletableFuture<Listing> list() {
-        return history.search(first -> {
+        return history.askReplicas(first -> {
             Shards shards = first;
             for (int hop = 0; hop < HOPS; hop++) {
                 shards.tellWorkers(DELIVERED);

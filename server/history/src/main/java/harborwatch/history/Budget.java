@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +26,9 @@ final class Budget {
      */
     record Cut(int oldestEra, List<Integer> erasAhead, long observationsAgeMs) {}
 
+    /** With an archive, only a full disk forces anything out. */
+    record Cuts(Cut forced, Optional<Cut> onceArchived) {}
+
     /** {@code shards} is a live view. */
     Budget(Retention retention, Collection<ShardHistory> shards) {
         this.retention = retention;
@@ -42,7 +46,7 @@ final class Budget {
         horizon.updateAndGet(era -> era > current + 1 ? 0 : era);
         long maxAgeMs = retention.maxAge().toMillis() + ERA_MS;
         var bytesByEra = new TreeMap<Integer, Long>();
-        shards.forEach(history -> history.archive.addSizesTo(bytesByEra));
+        shards.forEach(history -> history.stored.addSizesTo(bytesByEra));
         var ahead = new ArrayList<Integer>();
         long room = roomForTrails();
         for (int era : newestFirst(bytesByEra.keySet(), timeline)) {
@@ -93,7 +97,7 @@ final class Budget {
     }
 
     private long trailBytes() {
-        return shards.stream().mapToLong(history -> history.archive.bytes()).sum();
+        return shards.stream().mapToLong(history -> history.stored.bytes()).sum();
     }
 
     private long observationBytes() {

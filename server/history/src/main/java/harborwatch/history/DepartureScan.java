@@ -1,6 +1,6 @@
 package harborwatch.history;
 
-import harborwatch.history.Archive.Departure;
+import harborwatch.history.StoredMinutes.Departure;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
 import java.util.Comparator;
@@ -32,17 +32,17 @@ final class DepartureScan {
     /** Returns the time from which it has looked at all, or 0. */
     long run() {
         for (Minute minute : view.minutes().reversed()) {
-            history.forEachChunk(minute, slot -> !minute.rows().isOnScreen(slot), chunk -> {
+            view.forEachChunk(minute, slot -> !minute.rows().isOnScreen(slot), chunk -> {
                 if (chunk.wasShown()) {
                     consider(new Departure(chunk.id(), minute.number, chunk.identity()));
                 }
             });
         }
-        for (int era : history.archive.erasNewestFirst(0, view.lastArchivedMinute())) {
+        for (int era : history.stored.erasNewestFirst(0, view.lastStoredMinute())) {
             if (seen >= MAX_DEPARTURES) {
                 return (era + 1L) * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS;
             }
-            history.archive.departuresIn(era).reversed().forEach(this::consider);
+            history.stored.departuresIn(era).reversed().forEach(this::consider);
         }
         return 0;
     }

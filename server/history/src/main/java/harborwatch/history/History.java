@@ -1,5 +1,8 @@
 package harborwatch.history;
 
+import harborwatch.model.alert.Alert;
+import java.time.Duration;
+import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
@@ -36,13 +39,13 @@ import org.jspecify.annotations.Nullable;
  * playback from the whole cluster. Thread-safe. A search fails unless every shard answers.
  */
 public final class History implements AutoCloseable {
-    private static final int POINTS_PER_PLAYBACK = 500_000;
     private static final int READER_THREADS = 2;
     private static final int WAITING_READS = 4_096;
     private static final int NAMES_LOOKED_UP = 10;
     private static final int SCANS_AT_ONCE = 8;
     private static final long SCAN_PATIENCE_MS = 1_500;
 
+    private static final Duration FOR_EVER = Duration.ofDays(36_500);
     private static final long RECENT_MS = 10 * Minute.LENGTH_MS;
 
     private final Peers peers;
@@ -51,7 +54,10 @@ public final class History implements AutoCloseable {
     private final Retention retention;
     private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
     private final Budget budget;
+    private final Optional<Archiver> archiver;
+    private final Optional<Budget> diskBudget;
     private final Semaphore scans = new Semaphore(SCANS_AT_ONCE);
+    private final Semaphore archiveSearches = new Semaphore(SCANS_AT_ONCE);
     // Apart, so that a long playback never holds up an officer's click on a track.
     private final ExecutorService trackReaders;
     private final ExecutorService areaReaders;
@@ -59,13 +65,12 @@ public final class History implements AutoCloseable {
 
     /** {@code barrier} is {@link harborwatch.stream.gateway.Router#barrier}. */
     public History(
-            Peers peers, Directory directory, IntFunction<CompletableFuture<Long>> barrier, Retention retention) {
+            Peers peers, Directory directory, IntFunction<CompletableFuture<Long>> barrier, Retention retention, Optional<Archiver> archiver) {
         this(
                 peers,
                 directory,
                 barrier,
-                retention,
-                readers("history-tracks-"),
+                retention, archiver, readers("history-tracks-"),
                 SpareTime.pool("history-areas-"),
                 Executors.newVirtualThreadPerTaskExecutor());
     }
@@ -75,8 +80,7 @@ public final class History implements AutoCloseable {
             Peers peers,
             Directory directory,
             IntFunction<CompletableFuture<Long>> barrier,
-            Retention retention,
-            ExecutorService trackReaders,
+            Retention retention, Optional<Archiver> archiver, ExecutorService trackReaders,
             ExecutorService areaReaders,
             ExecutorService searches) {
         this.trackReaders = trackReaders;
@@ -86,19 +90,35 @@ public final class History implements AutoCloseable {
         this.directory = directory;
         this.barrier = barrier;
         this.retention = retention;
+        this.archiver = archiver;
         budget = new Budget(retention, hosted.values());
+        diskBudget = archiver.map(it -> new Budget(new Retention(FOR_EVER, it.mostBytes), hosted.values()));
         peers.respond(Shards.CHANNEL, (node, request) -> answer(Shards.Request.decode(request)));
     }
 
     /** {@code background} runs, in order, what would hold up the replica's thread. */
     public ShardHistory open(int shard, KeyValueStore store, Executor background) {
-        var history = new ShardHistory(shard, store, budget::cutFor, background);
+        var history = new ShardHistory(shard, store, this::cutsFor, background);
         hosted.put(shard, history);
         return history;
     }
 
     public void remove(int shard) {
         hosted.remove(shard);
+    }
+
+    public Optional<Archiver> archiver() {
+        return archiver;
+    }
+
+    /** Blocks on the archive's store, and must not run twice at once. False if more is due at once. */
+    public boolean tendArchive(Archiver.Sources sources, long nowMs) {
+        return archiver.map(it -> it.work(List.copyOf(hosted.values()), directory.shardCount(), sources, nowMs)).orElse(true);
+    }
+
+    /** The closed alerts in the archive that were open in a span, up to a limit. */
+    public CompletableFuture<List<Alert>> archivedAlerts(Period span, int limit) {
+        return CompletableFuture.supplyAsync(() -> archiver.map(it -> it.closedAlerts(span, limit)).orElse(List.of()), searches);
     }
 
     /** What the observations and final minutes of this node's replicas take, before the store's compression. */
@@ -126,9 +146,9 @@ public final class History implements AutoCloseable {
             observationsFrom = Math.min(observationsFrom, history.observations.keptFrom(now));
             droppedBefore = Math.max(droppedBefore, history.observations.completeFrom());
             trailsFrom =
-                    Math.min(trailsFrom, Math.min(history.archive.oldestMinute(), Minute.of(now)) * Minute.LENGTH_MS);
+                    Math.min(trailsFrom, Math.min(history.stored.oldestMinute(), Minute.of(now)) * Minute.LENGTH_MS);
             observationRate += history.observations.bytesPerMs(now - RECENT_MS, now);
-            trailRate += history.archive.bytesPerMs(now - RECENT_MS);
+            trailRate += history.stored.bytesPerMs(now - RECENT_MS);
         }
         observationsFrom = Math.max(observationsFrom, Math.min(droppedBefore, now));
         // Trails are measured once a whole minute of them is stored.
@@ -173,12 +193,14 @@ public final class History implements AutoCloseable {
 
     /** The newest updates of the last tracks that had one of some identities, the latest first, and of a track by its id. */
     CompletableFuture<List<Chunk>> tracksOf(List<String> identities, OptionalLong id, int limit) {
-        return search(shards -> {
-            var newest = new NewestUpdates(shards);
+        return search(shards -> tracksOf(identities, id, limit, shards));
+    }
+
+    private static List<Chunk> tracksOf(List<String> identities, OptionalLong id, int limit, Past shards) {
+        var newest = new NewestUpdates(shards);
             var found = new ArrayList<>(newest.ofIdentities(identities, limit));
             id.ifPresent(wanted -> newest.of(wanted).ifPresent(found::addFirst));
             return found;
-        });
     }
 
     /** {@code named} says how well the names of some identities match the text, the best first. */
@@ -194,7 +216,11 @@ public final class History implements AutoCloseable {
     }
 
     /** Tracks that left the screens before {@code searchedFrom} were found only by a whole id or identity. */
-    public record Matches(List<Chunk> tracks, long searchedFrom) {}
+    public record Matches(List<Chunk> tracks, long searchedFrom, boolean lacksArchive) {
+        public Matches(List<Chunk> tracks, long searchedFrom) {
+            this(tracks, searchedFrom, false);
+        }
+    }
 
     /** Whole identities and ids are in an index. Any other match takes a scan, which gives way when the node is busy. */
     public CompletableFuture<Matches> tracksOf(Search search) {
@@ -205,13 +231,27 @@ public final class History implements AutoCloseable {
                         .whenComplete((_, _) -> scans.release())
                         .exceptionally(_ -> unscanned)
                         .completeOnTimeout(unscanned, SCAN_PATIENCE_MS, TimeUnit.MILLISECONDS);
-        return tracksOf(search.identities(), new SearchText(search.text).asTrackId(), search.limit)
+        return wholeMatches(search)
                 .thenCombine(
                         scanned,
                         (whole, others) -> new Matches(
-                                Stream.concat(whole.stream(), others.tracks.stream())
+                                Stream.concat(whole.tracks.stream(), others.tracks.stream())
                                         .toList(),
-                                others.searchedFrom));
+                                others.searchedFrom, whole.lacksArchive));
+    }
+
+    /** An archive that is slow or down must not hide what the replicas have. */
+    private CompletableFuture<Matches> wholeMatches(Search search) {
+        Function<Past, List<Chunk>> find = past -> tracksOf(search.identities(), new SearchText(search.text).asTrackId(), search.limit, past);
+        CompletableFuture<Matches> recent = askReplicas(shards -> new Matches(find.apply(shards), 0, archiver.isPresent()));
+        if (archiver.isEmpty() || !archiveSearches.tryAcquire()) {
+            return recent;
+        }
+        return search(past -> new Matches(find.apply(past), 0))
+                .whenComplete((_, _) -> archiveSearches.release())
+                .copy()
+                .orTimeout(SCAN_PATIENCE_MS, TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(_ -> recent);
     }
 
     /**
@@ -226,7 +266,7 @@ public final class History implements AutoCloseable {
     /** Both times are included. If there are identities, only points that have one of them are given. */
     public CompletableFuture<Playback> playback(Bbox box, List<String> identities, long from, long to, long stepMs) {
         return search(shards -> PlaybackSearch.find(
-                new Question.Area(box, identities, from, to, stepMs, POINTS_PER_PLAYBACK / shards.count(), new long[0]),
+                box, identities, new Period(from, to), stepMs,
                 shards));
     }
 
@@ -235,7 +275,16 @@ public final class History implements AutoCloseable {
         List.of(searches, trackReaders, areaReaders).forEach(ExecutorService::shutdownNow);
     }
 
-    <T> CompletableFuture<T> search(Function<Shards, T> search) {
+    private Budget.Cuts cutsFor(Timeline timeline) {
+        Budget.Cut usual = budget.cutFor(timeline);
+        return diskBudget.map(disk -> new Budget.Cuts(disk.cutFor(timeline), Optional.of(usual))).orElseGet(() -> new Budget.Cuts(usual, Optional.empty()));
+    }
+
+    private <T> CompletableFuture<T> search(Function<Past, T> search) {
+        return askReplicas(shards -> search.apply(archiver.map(it -> it.behind(shards)).orElse(shards)));
+    }
+
+    <T> CompletableFuture<T> askReplicas(Function<Shards, T> search) {
         return CompletableFuture.supplyAsync(() -> search.apply(new Shards(peers, directory, barrier)), searches);
     }
 
@@ -253,7 +302,15 @@ public final class History implements AutoCloseable {
         if (history == null) {
             throw new IllegalStateException("shard " + request.shard() + " is not on this node");
         }
-        return new ShardReader(history, history.viewFrom(request.sequence())).answer(request.question());
+        // What was dropped during a read must not be in its answer, since the archive's will have it too.
+        while (true) {
+            ShardHistory.View view = history.viewFrom(request.sequence());
+            long droppedBefore = history.stored.droppedBefore(view.logTime());
+            ByteBuffer answer = new ShardReader(history, view).answer(request.question());
+            if (droppedBefore == history.stored.droppedBefore(view.logTime())) {
+                return answer;
+            }
+        }
     }
 
     private static ExecutorService readers(String name) {

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
@@ -91,6 +92,11 @@ final class Minute {
 
     static long of(long time) {
         return Math.floorDiv(time, LENGTH_MS);
+    }
+
+    /** Both are included. */
+    static Period span(long first, long last) {
+        return new Period(first * LENGTH_MS, (last + 1) * LENGTH_MS - 1);
     }
 
     /** Afterwards nothing changes it, not even a read. */

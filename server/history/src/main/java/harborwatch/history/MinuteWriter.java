@@ -61,7 +61,7 @@ final class MinuteWriter {
         this.mayEndUnseen = mayEndUnseen;
         this.minute = minute;
         this.store = store;
-        firstBlock = generation * MAX_BLOCKS;
+        firstBlock = firstBlockOf(generation);
         era = Keys.eraOfMinute(minute);
         int[] latE7 = new int[rows.size()];
         int[] lonE7 = new int[rows.size()];
@@ -72,6 +72,10 @@ final class MinuteWriter {
         long[] leaves = Cells.leavesAt(latE7, lonE7);
         slotsAlongCurve = IntStream.range(0, rows.size()).toArray();
         LongArrays.radixSortIndirect(slotsAlongCurve, leaves, true);
+    }
+
+    static long firstBlockOf(long generation) {
+        return generation * MAX_BLOCKS;
     }
 
     static long generationOf(long block) {
@@ -103,7 +107,7 @@ final class MinuteWriter {
         for (Chunk chunk : chunks) {
             put(
                     Keys.of(era, Table.TRACK, chunk.id(), minute, block),
-                    Archive.isRestored(block)
+                    StoredMinutes.isRestored(block)
                             ? new ByteWriter().putVarint(chunk.version()).toBytes()
                             : EMPTY);
             for (long identity : chunk.identities()) {

@@ -15,9 +15,9 @@ final class NewestUpdates {
     /** An update is filed under a minute that is open when it is committed, so never this long before an earlier one. */
     private static final long OPEN_SPAN_MS = Minute.LENGTH_MS;
 
-    private final Shards shards;
+    private final Past shards;
 
-    NewestUpdates(Shards shards) {
+    NewestUpdates(Past shards) {
         this.shards = shards;
     }
 
@@ -106,8 +106,8 @@ final class NewestUpdates {
         return ifKept(ask(known.stream().mapToLong(Chunk::id).toArray(), since, time));
     }
 
-    private List<Answer> ask(long[] ids, long archivedSince, long until) {
-        return shards.ask(new Question.Tracks(ids, archivedSince, until, CHUNKS_FOR_NEWEST));
+    private List<Answer> ask(long[] ids, long storedSince, long until) {
+        return shards.ask(new Question.Tracks(ids, storedSince, until, CHUNKS_FOR_NEWEST));
     }
 
     /** Shards drop their past at different moments. What one still has may be older than what another has dropped. */

@@ -14,7 +14,7 @@ final class ObservationSearch {
 
     private ObservationSearch() {}
 
-    static ObservationPage find(ObservationQuery asked, Shards shards) {
+    static ObservationPage find(ObservationQuery asked, Past shards) {
         ObservationQuery query = asked.with(
                 withMerged(shards, asked.tracks(), asked.after().time()),
                 Math.min(asked.limit(), Math.max(LEAST_FROM_A_SHARD, 2 * asked.limit() / shards.count())));
@@ -25,7 +25,7 @@ final class ObservationSearch {
         return page;
     }
 
-    private static LongSet withMerged(Shards shards, LongSet survivors, long from) {
+    private static LongSet withMerged(Past shards, LongSet survivors, long from) {
         var all = new LongOpenHashSet(survivors);
         // A merge is filed under its track's time, which can be before the track's last observation.
         long since = Math.max(0, from - Minute.LENGTH_MS);

@@ -13,14 +13,16 @@ import java.util.Map;
 
 /** Gathers a playback from all shards. It blocks, so use a virtual thread. */
 final class PlaybackSearch {
+    private static final int POINTS = 500_000;
+
     private PlaybackSearch() {}
 
     /**
      * Each shard gives its tracks as they were at the end of the span. So if one has dropped the start or cut the end, all
      * are asked again for what is left.
      */
-    static Playback find(Question.Area asked, Shards shards) {
-        Question.Area question = asked;
+    static Playback find(Bbox box, List<String> identities, Period span, long stepMs, Past shards) {
+ var question = new Question.Area(box, identities, span.from(), span.to(), stepMs, POINTS / shards.count(), new long[0]);
         while (true) {
             List<Answer> answers = shards.ask(question);
             long from = Math.max(question.from(), droppedBefore(answers));

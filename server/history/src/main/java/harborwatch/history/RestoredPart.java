@@ -58,7 +58,7 @@ final class RestoredPart {
                 writeTrails(
                         out,
                         Minute.of(item.start()),
-                        Archive.restoredGeneration(hash),
+                        StoredMinutes.restoredGeneration(hash),
                         Chunk.read(in, _ -> true),
                         asOf);
             }
@@ -78,9 +78,9 @@ final class RestoredPart {
                 long generation = in.getVarint();
                 long bytes = in.getVarint();
                 while (in.remaining() > 0) {
-                    history.archive.put(in.getBlob(), in.getBlob());
+                    history.stored.put(in.getBlob(), in.getBlob());
                 }
-                history.archive.onWritten(minute, generation, bytes);
+                history.stored.onWritten(minute, generation, bytes);
             }
             default -> {}
         }

@@ -47,7 +47,7 @@ final class ShardBackup {
             var span = new Period(segment.span().earliest(), segment.span().latest());
             items.add(new BackupItem(id, segment.extent(), 1, sequence, span));
         }
-        var bytesByMinute = new TreeMap<>(history.archive.sizesUpTo(view.lastArchivedMinute()));
+        var bytesByMinute = new TreeMap<>(history.stored.sizesUpTo(view.lastStoredMinute()));
         var open = new ArrayList<Long>();
         synchronized (history.lock) {
             for (Minute minute : view.minutes()) {
@@ -65,7 +65,7 @@ final class ShardBackup {
         var out = new ByteWriter().putVarint(items.size());
         items.forEach(item -> item.write(out));
         out.putVarint(history.observations.expiredBelow()).putVarint(history.observations.completeFrom());
-        out.putVarint(history.archive.droppedBefore(view.logTime()));
+        out.putVarint(history.stored.droppedBefore(view.logTime()));
         history.gaps().write(out);
         return out.putVarint(history.newestUndatedTime()).view();
     }
@@ -83,10 +83,10 @@ final class ShardBackup {
         } else {
             // A track stays in its part also if the minute becomes final between two reads.
             long number = Minute.of(item.start());
-            Optional<Phase> end = history.endOfRestoredTracks().or(item::endOfRestoredTracks);
+            Optional<Phase> end = ShardHistory.endOfRestoredTracks(history.origin()).or(item::endOfRestoredTracks);
             List<Chunk> chunks =
                     chunks(number, end, id -> Math.floorMod(HashCommon.murmurHash3(id), item.parts()) == part);
-            if (!history.archive.has(number) && view.minutes().stream().noneMatch(open -> open.number == number)) {
+            if (!history.stored.has(number) && view.minutes().stream().noneMatch(open -> open.number == number)) {
                 return ByteBuffer.allocate(0);
             }
             Chunk.write(out, chunks);
@@ -97,12 +97,12 @@ final class ShardBackup {
     private List<Chunk> chunks(long number, Optional<Phase> endOfRestored, LongPredicate wanted) {
         var chunks = new ArrayList<Chunk>();
         // A backup does not say which shard a stall was of, so its chunks have their true times.
-        List<Period> stalls = history.stallsNear(number, number);
-        if (number <= view.lastArchivedMinute()) {
-            for (long block : history.archive.blocksIn(number, Bbox.WORLD)) {
-                for (Chunk chunk : history.archive.block(number, block, wanted)) {
+        List<Period> stalls = ShardHistory.stallsNear(history.origin(), number, number);
+        if (number <= view.lastStoredMinute()) {
+            for (long block : history.stored.blocksIn(number, Bbox.WORLD)) {
+                for (Chunk chunk : history.stored.block(number, block, wanted)) {
                     chunks.add(
-                            Archive.isRestored(block)
+                            StoredMinutes.isRestored(block)
                                     ? endOfRestored.map(chunk::endedBy).orElse(chunk)
                                     : chunk.heldUpBy(stalls, number));
                 }
@@ -111,7 +111,7 @@ final class ShardBackup {
         for (Minute minute : view.minutes()) {
             if (minute.number == number) {
                 Map<Long, List<Chunk>> stored = chunks.stream().collect(Collectors.groupingBy(Chunk::id));
-                history.forEachChunk(minute, slot -> wanted.test(minute.rows().id(slot)), chunk -> {
+                view.forEachChunk(minute, slot -> wanted.test(minute.rows().id(slot)), chunk -> {
                     if (stored.getOrDefault(chunk.id(), List.of()).stream().noneMatch(chunk::isCopyOf)) {
                         chunks.add(chunk.heldUpBy(stalls, number));
                     }

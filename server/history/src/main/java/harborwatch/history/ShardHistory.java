@@ -1,5 +1,8 @@
 package harborwatch.history;
 
+import harborwatch.history.archive.Inventory;
+import harborwatch.history.observations.ObservationLayout;
+import harborwatch.history.archive.Settled;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Origin;
 import harborwatch.history.gaps.Period;
@@ -34,11 +37,11 @@ public final class ShardHistory implements CommitListener {
     private static final long WRITING_MS = 10_000;
 
     final Object lock = new Object();
-    final Archive archive;
+    final StoredMinutes stored;
     final ObservationStore observations;
 
     final int shard;
-    private final Function<Timeline, Budget.Cut> budget;
+    private final Function<Timeline, Budget.Cuts> budget;
     private final Executor background;
     private volatile Recording recording;
     private volatile Origin origin = Origin.NONE;
@@ -48,24 +51,27 @@ public final class ShardHistory implements CommitListener {
     private long lastMinute;
     private @Nullable MinuteWriter writer;
     private long writingFrom;
-    private boolean archiveLoaded;
+    private boolean isLoaded;
+    private volatile boolean isWorker;
+    private volatile @Nullable Inventory inventory;
+    private volatile Settled settled = Settled.NOTHING;
 
     /** A worker's, with no standbys and no other thread. {@link History#open} makes one that also answers questions. */
     public ShardHistory(int shard, KeyValueStore store, ToIntFunction<Timeline> oldestEraToKeep) {
         this(
                 shard,
                 store,
-                timeline -> new Budget.Cut(oldestEraToKeep.applyAsInt(timeline), List.of(), Long.MAX_VALUE),
+                timeline -> new Budget.Cuts(new Budget.Cut(oldestEraToKeep.applyAsInt(timeline), List.of(), Long.MAX_VALUE), Optional.empty()),
                 Runnable::run);
         recording.lead(_ -> {});
     }
 
-    ShardHistory(int shard, KeyValueStore store, Function<Timeline, Budget.Cut> budget, Executor background) {
+    ShardHistory(int shard, KeyValueStore store, Function<Timeline, Budget.Cuts> budget, Executor background) {
         this.background = background;
         this.budget = budget;
         observations = new ObservationStore(store);
         this.shard = shard;
-        archive = new Archive(store);
+        stored = new StoredMinutes(store);
         recording = new Recording(new OpenMinutes(shard), lock, background);
     }
 
@@ -76,9 +82,9 @@ public final class ShardHistory implements CommitListener {
 
     @Override
     public void onCommit(Commit commit) {
-        if (!archiveLoaded) {
-            archive.load();
-            archiveLoaded = true;
+        if (!isLoaded) {
+            stored.load();
+            isLoaded = true;
         }
         if (commit.logTime() < timeline.logTime()) {
             writeAllMinutes();
@@ -103,36 +109,52 @@ public final class ShardHistory implements CommitListener {
         writeFinalMinutes(commit.logTime());
         if (Minute.of(commit.logTime()) != lastMinute) {
             lastMinute = Minute.of(commit.logTime());
-            Budget.Cut cut = budget.apply(timeline);
-            cut.erasAhead().forEach(era -> archive.dropEraAhead(era, commit.logTime()));
-            archive.dropErasBefore(cut.oldestEra());
-            archive.forgetHorizonJustAfter(lastMinute);
-            observations.expire(
-                    (long) cut.oldestEra() * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS,
-                    cut.observationsAgeMs(),
-                    timeline);
+            Budget.Cuts cuts = budget.apply(timeline);
+            drop(cuts.forced(), Settled.ALL);
+            cuts.onceArchived().ifPresent(cut -> {
+                drop(cut, settled);
+                inventory = takeInventory();
+            });
         }
     }
 
-    /** What a reader starts from. Minutes before the first of these are in the archive. */
-    record View(long logTime, List<Minute> minutes, long lastMinuteLeft, long lastRestoredMinute) {
-        long lastArchivedMinute() {
-            return Math.max(
-                    Math.max(lastMinuteLeft, lastRestoredMinute),
-                    (minutes.isEmpty() ? Minute.of(logTime) : minutes.getFirst().number) - 1);
-        }
+    /** Renewed once a minute, if the node has an archive. */
+    @Nullable Inventory inventory() {
+        return inventory;
     }
 
-    View viewFrom(long sequence) {
-        Recording current = recording;
-        if (!current.awaits(sequence)) {
-            throw new IllegalStateException("this replica of shard " + shard + " is behind");
-        }
-        synchronized (lock) {
-            current.flush();
-            return new View(current.open.logTime(), current.open.all(), lastMinuteLeft, archive.lastRestoredMinute());
-        }
+    boolean isWorker() {
+        return isWorker;
     }
+
+    void settle(Settled inArchive) {
+        settled = inArchive;
+    }
+
+    private Inventory takeInventory() {
+        long firstUnstored = recording.open.all().stream()
+                .mapToLong(minute -> minute.number)
+                .reduce(OpenMinutes.lastFinalAt(timeline.logTime()) + 1, Math::min);
+        return new Inventory(timeline.logTime(), timeline.runningMs(), timeline.stepsBack(), origin(),
+                List.of(ObservationLayout.stockOf(observations, timeline), TrailLayout.stockOf(stored, timeline, firstUnstored)));
+    }
+
+    private void drop(Budget.Cut cut, Settled mayGo) {
+        cut.erasAhead().stream()
+                .filter(era -> stored.firstUnsettledEra(era, era + 1, mayGo) > era)
+                .forEach(era -> stored.dropEraAhead(era, timeline.logTime()));
+        int endEra = Math.min(cut.oldestEra(), Keys.eraOfMinute(Minute.of(mayGo.trailsThrough())));
+        stored.dropErasBefore(stored.firstUnsettledEra(0, endEra, mayGo));
+        stored.forgetHorizonJustAfter(lastMinute);
+        observations.expire((long) cut.oldestEra() * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, cut.observationsAgeMs(), mayGo.items(), timeline);
+    }
+
+    /** What a reader starts from. Minutes before the first of these are in the store. */
+    record View(long logTime, List<Minute> minutes, long lastMinuteLeft, long lastRestoredMinute, Object lock) {
+        /** With no open minutes. */
+        static View endingWith(long minute) {
+            return new View((minute + 1) * Minute.LENGTH_MS, List.of(), 0, 0, new Object());
+        }
 
     /** Holds the lock for one track at a time. */
     void forEachChunk(Minute minute, IntPredicate wantedSlot, Consumer<Chunk> visitor) {
@@ -151,32 +173,55 @@ public final class ShardHistory implements CommitListener {
         }
     }
 
+
+        long lastStoredMinute() {
+            return Math.max(
+                    Math.max(lastMinuteLeft, lastRestoredMinute),
+                    (minutes.isEmpty() ? Minute.of(logTime) : minutes.getFirst().number) - 1);
+        }
+    }
+
+    View viewFrom(long sequence) {
+        Recording current = recording;
+        if (!current.awaits(sequence)) {
+            throw new IllegalStateException("this replica of shard " + shard + " is behind");
+        }
+        synchronized (lock) {
+            current.flush();
+            return new View(current.open.logTime(), current.open.all(), lastMinuteLeft, stored.lastRestoredMinute(), lock);
+        }
+    }
+
     /** What is missing here without having expired. */
     Gaps gaps() {
         return origin.gaps().and(Gaps.inObservations(observations.unkept()));
     }
 
+    Origin origin() {
+        return new Origin(gaps(), origin.asOf());
+    }
+
     /** The stalls that may have held up what these minutes recorded. */
-    List<Period> stallsNear(long firstMinute, long lastMinute) {
+    static List<Period> stallsNear(Origin origin, long firstMinute, long lastMinute) {
         var near = new Period(firstMinute * Minute.LENGTH_MS, OpenMinutes.finalAt(lastMinute));
         return origin.gaps().stalls().stream().filter(near::overlaps).toList();
     }
 
     /** The cluster that showed a restored track is gone, so the track ended with its backup. */
-    Optional<Phase> endOfRestoredTracks() {
+    static Optional<Phase> endOfRestoredTracks(Origin origin) {
         return Optional.of(origin.asOf()).filter(asOf -> asOf > 0).map(Phase::endAfterBackup);
     }
 
     /** Releases before 0.7.0 kept no time of a restored backup, so its newest update on any shard stands for that. Else 0. */
     long newestUndatedTime() {
-        if (endOfRestoredTracks().isPresent()) {
+        if (endOfRestoredTracks(origin).isPresent()) {
             return 0;
         }
-        long minute = archive.lastRestoredMinute();
-        return archive.blocksIn(minute, Bbox.WORLD)
+        long minute = stored.lastRestoredMinute();
+        return stored.blocksIn(minute, Bbox.WORLD)
                 .longStream()
-                .filter(Archive::isRestored)
-                .flatMap(block -> archive.block(minute, block, _ -> true).stream()
+                .filter(StoredMinutes::isRestored)
+                .flatMap(block -> stored.block(minute, block, _ -> true).stream()
                         .mapToLong(chunk -> chunk.last().time(0)))
                 .max()
                 .orElse(0);
@@ -204,7 +249,7 @@ public final class ShardHistory implements CommitListener {
         OpenMinutes open = recording.open;
         for (Minute minute = open.oldestIfClosed(); minute != null; minute = open.oldestIfClosed()) {
             if (writer == null) {
-                writer = archive.writerFor(minute, timeline.stepsBack());
+                writer = stored.writerFor(minute, timeline.stepsBack());
                 // A standby begins some seconds late. After a longer wait, it is all written at once.
                 long finalAt = OpenMinutes.finalAt(minute.number);
                 writingFrom = logTime - finalAt < WRITING_MS ? logTime : finalAt;
@@ -213,7 +258,7 @@ public final class ShardHistory implements CommitListener {
                 return;
             }
             if (minute.rows().size() > 0) {
-                archive.onWritten(minute.number, timeline.stepsBack(), writer.bytesWritten());
+                stored.onWritten(minute.number, timeline.stepsBack(), writer.bytesWritten());
             }
             writer = null;
             open.removeOldest();
@@ -236,13 +281,13 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public void onLeader(long term) {
-            recording.lead(standbys);
+            recording.lead(standbys); isWorker = true;
             replica.onLeader(term);
         }
 
         @Override
         public void onFollower() {
-            recording.follow();
+            recording.follow(); isWorker = false;
             replica.onFollower();
         }
 
@@ -274,18 +319,18 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public void restore(byte[] checkpoint) {
-            var stored = new ByteReader(checkpoint);
-            int version = stored.getVersion("a checkpoint with history", VERSION);
-            ByteReader in = version < VERSION ? OldFormats.checkpoint(version, stored, observations) : stored;
+            var saved = new ByteReader(checkpoint);
+            int version = saved.getVersion("a checkpoint with history", VERSION);
+            ByteReader in = version < VERSION ? OldFormats.checkpoint(version, saved, observations) : saved;
             byte[] ofReplica = new byte[in.getInt()];
             in.getBytes(ofReplica, ofReplica.length);
             OpenMinutes restored = OpenMinutes.read(shard, in);
             Holdings held = Holdings.read(in);
             timeline = Timeline.read(in, restored.logTime());
             origin = Origin.read(in);
-            archive.load();
-            archiveLoaded = true;
-            // After the archive, since this can mark the store as damaged, which ends all reading.
+            stored.load();
+            isLoaded = true;
+            // After the minutes, since this can mark the store as damaged, which ends all reading.
             observations.restore(held, timeline);
             writer = null;
             lastMinute = Minute.of(restored.logTime());

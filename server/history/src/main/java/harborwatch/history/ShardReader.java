@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Answers one question from one replica's open minutes and archive. It blocks on the disk. */
+/** Answers one question from one replica's open minutes and store. It blocks on the disk. */
 final class ShardReader {
     private final ShardHistory history;
     private final ShardHistory.View view;
@@ -45,19 +45,19 @@ final class ShardReader {
     private Answer tracks(Question.Tracks question) {
         var paths = new Paths();
         long first = Minute.of(question.from() - TrailSearch.LEAD_MS);
-        long last = Math.min(Minute.of(question.to()), view.lastArchivedMinute());
+        long last = Math.min(Minute.of(question.to()), view.lastStoredMinute());
         boolean seeksNewest = question.chunksEach() != Integer.MAX_VALUE && question.from() != Long.MAX_VALUE;
         // Time may also have stepped back in the cluster that a backup came from. Only a read by id looks at all of
         // those.
         long lastDisordered = Math.max(view.lastMinuteLeft(), question.from() == 0 ? view.lastRestoredMinute() : 0);
-        boolean timeSteppedBack = history.archive.oldestMinute() <= lastDisordered;
+        boolean timeSteppedBack = history.stored.oldestMinute() <= lastDisordered;
         for (long id : question.ids()) {
             List<Chunk> chunks = recentChunks(id);
             if (chunks.isEmpty() && seeksNewest && timeSteppedBack) {
-                chunks.addAll(history.archive.lastWrittenChunksOf(id, question.chunksEach()));
+                chunks.addAll(history.stored.lastWrittenChunksOf(id, question.chunksEach()));
             } else if (chunks.size() < question.chunksEach()) {
                 List<Chunk> recent = List.copyOf(chunks);
-                history.archive.chunksOf(id, first, last, question.chunksEach() - chunks.size()).stream()
+                history.stored.chunksOf(id, first, last, question.chunksEach() - chunks.size()).stream()
                         .filter(stored -> recent.stream().noneMatch(stored::isCopyOf))
                         .forEach(chunks::add);
             }
@@ -70,7 +70,7 @@ final class ShardReader {
     }
 
     /** Sensors are counted by the minute. */
-    private static Chunk within(long from, long to, Chunk chunk) {
+    static Chunk within(long from, long to, Chunk chunk) {
         return chunk.with(
                 chunk.spaced().points().stream()
                         .filter(point -> point.time() >= from - TrailSearch.LEAD_MS && point.time() <= to)
@@ -106,7 +106,7 @@ final class ShardReader {
             }
         }
         for (long id : survivors) {
-            merged.addAll(history.archive.mergedInto(id, firstMinute, view.lastArchivedMinute()));
+            merged.addAll(history.stored.mergedInto(id, firstMinute, view.lastStoredMinute()));
         }
     }
 
@@ -120,7 +120,7 @@ final class ShardReader {
             }
         };
         for (Minute minute : view.minutes().reversed()) {
-            history.forEachChunk(
+            view.forEachChunk(
                     minute,
                     slot -> wanted.contains(minute.rows().identity(slot)) || minute.formerIdentities.has(slot),
                     chunk -> {
@@ -129,15 +129,15 @@ final class ShardReader {
                         }
                     });
         }
-        for (int era : history.archive.erasNewestFirst(0, view.lastArchivedMinute())) {
+        for (int era : history.stored.erasNewestFirst(0, view.lastStoredMinute())) {
             long first = (long) era * Keys.MINUTES_PER_ERA;
-            long last = Math.min(first + Keys.MINUTES_PER_ERA - 1, view.lastArchivedMinute());
-            for (long id : history.archive.tracksWith(keys, era, question.tracks())) {
+            long last = Math.min(first + Keys.MINUTES_PER_ERA - 1, view.lastStoredMinute());
+            for (long id : history.stored.tracksWith(keys, era, question.tracks())) {
                 if (paths.tracks() >= question.tracks()) {
                     return answer(Long.MAX_VALUE, paths);
                 }
                 if (!paths.has(id)) {
-                    history.archive.chunksOf(id, first, last, 1).forEach(take);
+                    history.stored.chunksOf(id, first, last, 1).forEach(take);
                 }
             }
         }
@@ -149,21 +149,22 @@ final class ShardReader {
         var scan = new DepartureScan(history, view, question);
         long searchedFrom = scan.run();
         var paths = new Paths();
-        for (Archive.Departure each : scan.best()) {
+        for (StoredMinutes.Departure each : scan.best()) {
             List<Chunk> recent = recentChunks(each.track());
             long eraBegins = (long) Keys.eraOfMinute(each.minute()) * Keys.MINUTES_PER_ERA;
-            (recent.isEmpty() ? history.archive.chunksOf(each.track(), eraBegins, each.minute(), 1) : recent)
+            (recent.isEmpty() ? history.stored.chunksOf(each.track(), eraBegins, each.minute(), 1) : recent)
                     .stream().filter(Chunk::wasShown).forEach(chunk -> paths.add(chunk.with(List.of(), List.of())));
         }
         return answer(searchedFrom, paths);
     }
 
     private Answer area(Question.Area question) {
-        var scan = new AreaScan(history, view, question);
-        return answer(scan.run(), scan.paths, scan.presences, scan.newestRestoredTime());
+        var scan = new AreaScan(history.stored, history.origin(), view, question);
+ boolean mayBeRestored = view.lastRestoredMinute() >= Minute.of(AreaScan.earliestFor(question.from()));
+        return answer(scan.run(), scan.paths, scan.presences, mayBeRestored ? history.newestUndatedTime() : 0);
     }
 
-    private static long[] keysOf(List<String> identities) {
+    static long[] keysOf(List<String> identities) {
         return identities.stream().mapToLong(Identity::keyOf).toArray();
     }
 
@@ -172,10 +173,10 @@ final class ShardReader {
     }
 
     private Answer answer(long coveredTo, Paths paths, Map<Long, Presence> presences, long newestRestored) {
-        long oldest = Math.min(history.archive.oldestMinute(), view.lastArchivedMinute() + 1) * Minute.LENGTH_MS;
+        long oldest = Math.min(history.stored.oldestMinute(), view.lastStoredMinute() + 1) * Minute.LENGTH_MS;
         return new Answer(
                 oldest,
-                history.archive.droppedBefore(view.logTime()),
+                history.stored.droppedBefore(view.logTime()),
                 history.gaps(),
                 view.logTime(),
                 coveredTo,

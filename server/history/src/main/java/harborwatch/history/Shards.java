@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * All shards, as of one moment: each answer comes from a replica that has applied a commit appended after this was
  * made, so it is never older than what any client had seen by then. Its methods block, so use a virtual thread.
  */
-final class Shards {
+final class Shards implements Past {
     static final String CHANNEL = "history";
 
     private static final long TRACKS_TIMEOUT_MS = 2_000;
@@ -54,7 +54,7 @@ final class Shards {
         sequences = joinAll(IntStream.range(0, directory.shardCount()).mapToObj(barrier));
     }
 
-    /** The same shards, as of now. */
+    @Override public
     Shards renewed() {
         return new Shards(peers, directory, barrier);
     }
@@ -76,11 +76,11 @@ final class Shards {
                         })));
     }
 
-    int count() {
+    @Override public int count() {
         return sequences.size();
     }
 
-    List<Answer> ask(Question question) {
+    @Override public List<Answer> ask(Question question) {
         List<ByteBuffer> answers = askEach(question);
         if (answers.stream().mapToLong(ByteBuffer::remaining).sum() > MAX_ANSWER_BYTES) {
             throw new FormatException("even one minute of that is too much; narrow bbox or raise step_ms");
@@ -88,7 +88,7 @@ final class Shards {
         return answers.stream().map(Answer::decode).toList();
     }
 
-    List<ObservationPage> ask(ObservationQuery query) {
+    @Override public List<ObservationPage> ask(ObservationQuery query) {
         return askEach(new Question.Observations(query)).stream()
                 .map(ObservationPage::decode)
                 .toList();

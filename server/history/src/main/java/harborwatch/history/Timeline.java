@@ -58,7 +58,7 @@ public final class Timeline implements ShardClock {
         return stepsBack;
     }
 
-    /** The archive can hold minutes up to this one, although log time has not reached them again. */
+    /** The store can hold minutes up to this one, although log time has not reached them again. */
     long lastMinuteLeft() {
         return lastMinuteLeft;
     }

@@ -23,10 +23,10 @@ final class TrailSearch {
     /** A merged track's point is used only this far from the trail so far, or the trail would zigzag between them. */
     private static final long GAP_MS = 30_000;
 
-    private final Shards shards;
+    private final Past shards;
     private final long id;
 
-    TrailSearch(Shards shards, long id) {
+    TrailSearch(Past shards, long id) {
         this.shards = shards;
         this.id = id;
     }

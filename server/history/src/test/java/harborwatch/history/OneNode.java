@@ -1,5 +1,8 @@
 package harborwatch.history;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import harborwatch.model.ByteWriter;
@@ -135,13 +138,17 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
     private long logTime;
 
     OneNode(Retention retention) {
-        history = new History(
+        this(retention, Optional.empty(), Executors.newCachedThreadPool());
+    }
+
+    OneNode(Retention retention, Optional<Archiver> archiver, ExecutorService threads) {
+        
+ history = new History(
                 this,
                 new SoleNodeDirectory(new CellMap(9, 2), 2),
                 shard -> CompletableFuture.completedFuture(
                         (long) shards.get(shard).log.size()),
-                retention);
-        backups = new Backups(history, this, new SoleNodeDirectory(new CellMap(9, 2), 2), this);
+                retention, archiver, threads, threads, threads); backups = new Backups(history, this, new SoleNodeDirectory(new CellMap(9, 2), 2), this);
         IntStream.range(0, 2).forEach(id -> shards.add(new Shard(id)));
     }
 

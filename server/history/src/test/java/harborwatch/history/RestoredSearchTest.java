@@ -61,9 +61,9 @@ final class RestoredSearchTest {
         restored.commit(START + 100 * MINUTE);
         old.copyTo(restored);
 
-        Archive archive = restored.shards.getFirst().recorder.archive;
-        assertThat(archive.erasNewestFirst(0, Long.MAX_VALUE))
-                .map(era -> archive.departuresIn(era).size())
+        StoredMinutes stored = restored.shards.getFirst().recorder.stored;
+        assertThat(stored.erasNewestFirst(0, Long.MAX_VALUE))
+                .map(era -> stored.departuresIn(era).size())
                 .containsExactly(1, 0, 0, 0, 0, 0);
     }
 

@@ -84,6 +84,18 @@ public record Bbox(int westE7, int southE7, int eastE7, int northE7) {
         return southE7 <= other.northE7 && northE7 >= other.southE7 && (spans(other.westE7) || other.spans(westE7));
     }
 
+    /** By as far on every side as some degrees of latitude reach. */
+    public Bbox widened(double degrees) {
+        double south = Math.max(-90, Degrees.fromE7(southE7) - degrees);
+        double north = Math.min(90, Degrees.fromE7(northE7) + degrees);
+        double margin = degrees / Math.cos(Math.toRadians(Math.max(-south, north)));
+        double west = Degrees.fromE7(westE7) - margin;
+        double east = Degrees.fromE7(eastE7) + margin;
+        return east - west + (crossesAntimeridian() ? 360 : 0) >= 360
+                ? ofDegrees(-180, south, 180, north)
+                : ofDegrees(west < -180 ? west + 360 : west, south, east > 180 ? east - 360 : east, north);
+    }
+
     public void write(ByteWriter out) {
         out.putInt(westE7).putInt(southE7).putInt(eastE7).putInt(northE7);
     }

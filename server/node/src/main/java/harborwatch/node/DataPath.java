@@ -1,5 +1,9 @@
 package harborwatch.node;
 
+import harborwatch.history.Archiver;
+import java.util.Comparator;
+import java.time.Duration;
+import java.util.stream.Stream;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.api.zones.Editions;
@@ -63,9 +67,10 @@ record DataPath(
         names.watch(identities -> later.execute(() -> shards.onRenamed(identities)));
         // History takes up to 1.4 times its budget, and a disk that it had filled would refuse observations for days.
         long mostForHistory = DiskSpace.at(config.data()).totalBytes() / 5 * 3;
-        var retention = new Retention(
-                config.tuning().historyAge(), Math.min(config.tuning().historyBytes(), mostForHistory));
-        var history = new History(peers, directory, router::barrier, retention);
+        // What has expired in the archive must not stay here.
+        Duration age = Stream.concat(Stream.of(config.tuning().historyAge()), config.archive().stream().flatMap(archive -> Stream.of(archive.observations(), archive.trails()))).min(Comparator.naturalOrder()).orElseThrow();
+        var retention = new Retention(age, Math.min(config.tuning().historyBytes(), mostForHistory));
+        var history = new History(peers, directory, router::barrier, retention, config.archive().map(archive -> new Archiver(archive, config.clusterId(), mostForHistory)));
         var backups = new Backups(history, peers, directory, shards);
         return new DataPath(network, shards, picture, alerts, history, backups, names, rules);
     }

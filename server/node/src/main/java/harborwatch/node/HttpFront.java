@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.api.history.ArchiveKeeper;
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
@@ -83,6 +84,7 @@ final class HttpFront implements AutoCloseable {
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
     private final WebhookSender webhooks;
+    private final ArchiveKeeper archive;
     private final List<Endpoints> endpoints;
     private volatile @Nullable ApiServer server;
 
@@ -124,6 +126,7 @@ final class HttpFront implements AutoCloseable {
         listedCalls = new ListedCalls(cluster.controller(), desk);
         DiskSpace disk = DiskSpace.at(config.data());
         webhooks = new WebhookSender(data.alerts(), cluster.controller(), data.names(), clock);
+        archive = new ArchiveKeeper(data.history(), data.alerts(), desk, cluster.controller(), clock);
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
@@ -161,11 +164,11 @@ final class HttpFront implements AutoCloseable {
                         cluster.controller(),
                         tokens,
                         clock),
-                new ObservationEndpoints(data.history()),
+                new ObservationEndpoints(data.history()), archive,
                 new HistoryEndpoints(data.history(), data.picture(), data.names()),
                 sensors,
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
-                new AlertEndpoints(data.alerts(), desk, data.names(), clock),
+                new AlertEndpoints(data.alerts(), data.history()::archivedAlerts, desk, data.names(), clock),
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),
                 new SectorEndpoints(cluster.controller(), clock),
@@ -209,6 +212,8 @@ final class HttpFront implements AutoCloseable {
                 var _ = sessions.review();
             }
         });
+        vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> archive.review(lowerNodesUp() == 0));
+        archive.start();
         recordFoundingToken();
     }
 
@@ -237,6 +242,7 @@ final class HttpFront implements AutoCloseable {
     @Override
     public void close() {
         Optional.ofNullable(server).ifPresent(ApiServer::shedClients);
+        archive.close();
         vertx.close().await();
     }
 

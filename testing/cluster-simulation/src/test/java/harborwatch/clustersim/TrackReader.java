@@ -39,7 +39,7 @@ final class TrackReader {
 
     static History history(Peers peers, Directory directory, IntFunction<CompletableFuture<Long>> barrier) {
         ExecutorService direct = MoreExecutors.newDirectExecutorService();
-        return new History(peers, directory, barrier, Retention.DEFAULT, direct, direct, direct);
+        return new History(peers, directory, barrier, Retention.DEFAULT, Optional.empty(), direct, direct, direct);
     }
 
     /** Tracks that have changed shard and left the screens are the hard ones, and few. */

@@ -1,5 +1,10 @@
 package harborwatch.api.alerts;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import harborwatch.history.gaps.Period;
+import java.util.stream.Stream;
+import harborwatch.alerts.Watch;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
@@ -53,14 +58,20 @@ public final class AlertEndpoints implements Endpoints {
 
     private record Handled(List<PublishedAlert> alerts, Map<String, String> refused) {}
 
+    /** {@link harborwatch.history.History#archivedAlerts}. */
+    public interface Archived {
+        CompletableFuture<List<Alert>> openIn(Period span, int limit);
+    }
+
     private final AlertSource alerts;
+    private final Archived archived;
     private final AlertDesk desk;
     private final AlertJson json;
     private final InstantSource clock;
 
-    public AlertEndpoints(AlertSource alerts, AlertDesk desk, Names names, InstantSource clock) {
+    public AlertEndpoints(AlertSource alerts, Archived archived, AlertDesk desk, Names names, InstantSource clock) {
         this.clock = clock;
-        this.alerts = alerts;
+        this.alerts = alerts; this.archived = archived;
         this.desk = desk;
         json = new AlertJson(names);
     }
@@ -79,9 +90,8 @@ public final class AlertEndpoints implements Endpoints {
         if (from.isPresent() != to.isPresent() || from.orElse(0) > to.orElse(0)) {
             throw new ApiException(400, "give both from and to, or neither; from must not be after to");
         }
-        Predicate<Alert> isWanted =
-                from.isEmpty() ? alert -> !alert.isClosed() : alert -> alert.wasOpenIn(from.orElse(0), to.orElse(0));
-        Replies.whileWanted(request, alerts.read(isWanted), found -> {
+        CompletableFuture<AlertList> read = from.isEmpty() ? alerts.read(alert -> !alert.isClosed()) : openIn(new Period(from.orElse(0), to.orElse(0)), alerts, archived);
+        Replies.whileWanted(request, read, found -> {
             if (from.isPresent() && found.alerts().size() > MOST_IN_A_SPAN) {
                 throw new ApiException(
                         400, "over " + MOST_IN_A_SPAN + " alerts were open then; ask for a shorter span");
@@ -91,6 +101,19 @@ public final class AlertEndpoints implements Endpoints {
                     Replies.IN_TURN,
                     () -> Replies.JSON.writeValueAsBytes(listingOf(found)),
                     body -> Replies.bytes(request, "application/json", body));
+        });
+    }
+
+    /** The archive is asked only if a shard may have crowded out an alert of the span. Each shard keeps its newest. */
+    public static CompletableFuture<AlertList> openIn(Period span, AlertSource alerts, Archived archived) {
+        return alerts.read(alert -> alert.wasOpenIn(span.from(), Long.MAX_VALUE)).thenCompose(since -> {
+            boolean isWhole = since.alerts().size() < Watch.MOST_CLOSED / 2;
+            return (isWhole ? CompletableFuture.completedFuture(List.<Alert>of()) : archived.openIn(span, MOST_IN_A_SPAN + 1)).thenApply(older -> {
+                Map<Long, Alert> newest = Stream.concat(since.alerts().stream(), older.stream())
+                        .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
+                        .collect(Collectors.toMap(Alert::id, alert -> alert, (own, _) -> own));
+                return new AlertList(List.copyOf(newest.values()), since.missingShards(), since.lastKnown().stream().filter(alert -> alert.wasOpenIn(span.from(), span.to())).toList(), since.cursor());
+            });
         });
     }
 

@@ -1,5 +1,8 @@
 package harborwatch.api.history;
 
+import harborwatch.model.Bbox;
+import java.util.Map;
+import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
@@ -25,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads saved observations back. */
 public final class ObservationEndpoints implements Endpoints {
     /** About 10 MB. */
-    private static final int MAX_LINES = 50_000;
+    public static final int MAX_LINES = 50_000;
 
+    private static final List<String> PARAMETERS = List.of("from", "to", "after", "track", "identity", "sensor", "bbox");
     private static final int READS_AT_ONCE = 16;
     private static final long END_OF_TIME = Long.MAX_VALUE / 2;
 
@@ -48,7 +52,7 @@ public final class ObservationEndpoints implements Endpoints {
     }
 
     private void read(RoutingContext request) {
-        ObservationQuery query = queryOf(request);
+        ObservationQuery query = queryOf(Maps.toMap(PARAMETERS.stream().filter(request.queryParams()::contains).iterator(), request.queryParams()::get), (int) Params.number(request, "limit", 1, MAX_LINES, MAX_LINES));
         Replies.bounded(
                 request,
                 reads,
@@ -56,32 +60,32 @@ public final class ObservationEndpoints implements Endpoints {
                 () -> history.observations(query).thenApplyAsync(page -> lines(page, query), Replies.SPARE_TIME));
     }
 
-    private static ObservationQuery queryOf(RoutingContext request) {
-        long from = Math.max(0, Params.time(request, "from").orElse(0));
-        long to = Params.time(request, "to").orElse(END_OF_TIME);
+    /** Throws {@link ApiException} or {@link FormatException} for a bad parameter. */
+ public static ObservationQuery queryOf(Map<String, String> parameters, int limit) {
+        long from = Math.max(0, Params.time("from", parameters.get("from")).orElse(0));
+        long to = Params.time("to", parameters.get("to")).orElse(END_OF_TIME);
         if (from > to) {
             throw new ApiException(400, "from is after to");
         }
-        String after = request.queryParams().get("after");
+        String after = parameters.get("after");
         Cursor start = after == null ? Cursor.before(from) : Cursor.parse(after);
-        String track = text(request, "track");
+        String track = text(parameters, "track");
         if (!track.matches("\\p{XDigit}{0,16}") || track.matches("0+")) {
             throw new ApiException(400, "track must be a track's id, as in 7f3a01c2");
         }
-        String identity = text(request, "identity");
+        String identity = text(parameters, "identity");
         return new ObservationQuery(
                 start.time() < from ? Cursor.before(from) : start,
                 Cursor.before(to + 1),
                 track.isEmpty() ? LongSet.of() : LongSet.of(TrackRows.parseId(track)),
                 identity.isEmpty() ? Identity.NONE : Identity.keyOf(identity),
-                text(request, "sensor"),
-                Params.bbox(request),
-                (int) Params.number(request, "limit", 1, MAX_LINES, MAX_LINES));
+                text(parameters, "sensor"),
+                parameters.containsKey("bbox") ? Bbox.parse(parameters.get("bbox")) : Bbox.WORLD, limit);
     }
 
     /** Empty if absent. */
-    private static String text(RoutingContext request, String name) {
-        String text = request.queryParams().get(name);
+    private static String text(Map<String, String> parameters, String name) {
+        String text = parameters.get(name);
         if (text == null) {
             return "";
         }

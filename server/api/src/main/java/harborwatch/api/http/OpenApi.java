@@ -19,7 +19,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  */
 final class OpenApi {
     private static final List<String> PARTS =
-            List.of("core", "picture", "alerts", "zones", "sensors", "people", "cluster", "standards");
+            List.of("core", "picture", "alerts", "zones", "archive", "sensors", "people", "cluster", "standards");
 
     record Route(HttpMethod method, String path, Access access) {}
 

@@ -1,5 +1,6 @@
 package harborwatch.api.http;
 
+import org.jspecify.annotations.Nullable;
 import harborwatch.model.Bbox;
 import harborwatch.model.Rfc3339;
 import io.vertx.ext.web.RoutingContext;
@@ -47,7 +48,10 @@ public final class Params {
 
     /** Milliseconds since 1970, given as such or in RFC 3339. */
     public static OptionalLong time(RoutingContext request, String name) {
-        String text = request.queryParams().get(name);
+        return time(name, request.queryParams().get(name));
+    }
+
+    public static OptionalLong time(String name, @Nullable String text) {
         if (text == null) {
             return OptionalLong.empty();
         }

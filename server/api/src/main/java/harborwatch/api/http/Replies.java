@@ -1,5 +1,6 @@
 package harborwatch.api.http;
 
+import harborwatch.history.archive.ArchiveException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import harborwatch.control.Refusal;
 import harborwatch.model.FormatException;
@@ -188,6 +189,7 @@ public final class Replies {
             case ApiException e -> e;
             case CompletionException e -> explain(request, e.getCause());
             case FormatException e -> new ApiException(400, String.valueOf(e.getMessage()));
+            case ArchiveException e -> new ApiException(e.isDamage() ? 500 : 503, String.valueOf(e.getMessage()));
             case Refusal e -> new ApiException(409, String.valueOf(e.getMessage()));
             case UnavailableException e -> new ApiException(503, e.getMessage() + "; send this again, to any node");
             case PictureException e -> new ApiException(status(e.reason()), String.valueOf(e.getMessage()));

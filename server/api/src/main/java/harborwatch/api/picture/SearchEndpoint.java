@@ -158,7 +158,7 @@ public final class SearchEndpoint implements Endpoints {
             }
         }
         hits.sort(Comparator.comparing(Hit::match));
-        String missing = past.isEmpty() ? ",\"missing_history\":true" : "";
+        String missing = past.map(History.Matches::lacksArchive).orElse(true) ? ",\"missing_history\":true" : "";
         long searchedFrom =
                 Math.min(now.logTime(), past.map(History.Matches::searchedFrom).orElse(0L));
         String reach = searchedFrom > 0 ? ",\"searched_from\":" + searchedFrom : "";

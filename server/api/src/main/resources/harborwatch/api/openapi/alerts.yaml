@@ -245,7 +245,7 @@ components:
       properties:
         alert: {type: string, description: One id for one occurrence.}
         version: {type: integer, format: int64}
-        'on': {type: string, enum: [distress, sensor, enter, exit, cross, dwell, drag, collision, dark, spoof, listed, meet, loiter]}
+        'on': {type: string, enum: [distress, sensor, enter, exit, cross, dwell, drag, collision, dark, spoof, listed, meet, loiter, archive]}
         priority: {type: string, enum: [emergency, alarm, warning, caution]}
         emergency: {type: string, description: Absent if a text only mentions distress.}
         track: {type: string}

@@ -54,6 +54,7 @@ paths:
                     description: How long observations will be kept at the present load. Absent in its first 3 minutes.
                     type: integer
                     format: int64
+                  archive: {$ref: '#/components/schemas/Archive'}
                   last_backup: {type: integer, format: int64, description: Absent if there was none.}
         default: {$ref: '#/components/responses/Error'}
   /v1/exports:

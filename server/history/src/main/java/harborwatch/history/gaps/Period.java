@@ -42,6 +42,11 @@ public record Period(long from, long to) {
         return from <= other.to && other.from <= to;
     }
 
+    /** The shortest that encloses both. */
+    public Period spanning(Period other) {
+        return new Period(Math.min(from, other.from), Math.max(to, other.to));
+    }
+
     public boolean encloses(Period other) {
         return from <= other.from && other.to <= to;
     }

@@ -1,5 +1,9 @@
 package harborwatch.history.observations;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import harborwatch.history.archive.Catalog;
 import static harborwatch.model.TrackedObservations.NO_TRACK;
 
 import harborwatch.history.gaps.Gaps;
@@ -44,6 +48,28 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
         Cursor through =
                 Collections.min(pages.stream().map(ObservationPage::through).toList());
         return new ObservationPage(all, through, completeFrom, holes, earliest).first(limit);
+    }
+
+    /** Reads page after page, and returns the {@link #gaps} of all. */
+    public static List<Period> forEach(ObservationQuery query, Function<ObservationQuery, ObservationPage> read, Consumer<TrackedObservations> visitor) {
+        List<Period> gaps = List.of();
+        for (Cursor after = query.after(); after.compareTo(query.through()) < 0; ) {
+            ObservationPage page = read.apply(query.between(after, query.through()));
+            visitor.accept(page.found);
+            gaps = Period.union(Stream.concat(gaps.stream(), page.gaps().stream()));
+            after = page.through;
+        }
+        return gaps;
+    }
+
+    /** A replica's page, with what it lacks now that the archive adds to it. */
+    public ObservationPage beside(Catalog archived) {
+        var missing = new Gaps(archived.missingBeside(completeFrom), List.of());
+        return new ObservationPage(found, through, 0, holes.and(missing), Math.min(earliest, archived.earliest()));
+    }
+
+    ObservationPage through(Cursor end) {
+        return new ObservationPage(found, end, completeFrom, holes, earliest);
     }
 
     /** The time from which all observations are kept, but for those between a backup and its restore. */

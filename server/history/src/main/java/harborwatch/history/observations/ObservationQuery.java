@@ -27,9 +27,18 @@ public record ObservationQuery(
         return new ObservationQuery(after, through, otherTracks, identity, sensor, box, otherLimit);
     }
 
+    public ObservationQuery between(Cursor otherAfter, Cursor otherThrough) {
+        return new ObservationQuery(otherAfter, otherThrough, tracks, identity, sensor, box, limit);
+    }
+
+    /** Empty for any. */
+    LongSet identities() {
+        return identity == Identity.NONE ? LongSet.of() : LongSet.of(identity);
+    }
+
     /** The same for all pages of a read. */
     ObservationQuery fromTheStart() {
-        return new ObservationQuery(Cursor.before(0), through, tracks, identity, sensor, box, limit);
+        return between(Cursor.before(0), through);
     }
 
     /** Apart from {@link #through}, which a scan lowers as it goes. */

@@ -1,5 +1,6 @@
 package harborwatch.history.observations;
 
+import java.util.function.LongPredicate;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.history.gaps.Period;
@@ -198,10 +199,11 @@ public final class ObservationStore {
      *
      * @param before those go whose observations are all earlier than this
      * @param ageMs and so do those that are at least this old, as in {@link #addSizesTo}
+     * @param mayGo by a segment's id in the archive. Any other stays, with all that follow it.
      */
-    public void expire(long before, long ageMs, ShardClock clock) {
+    public void expire(long before, long ageMs, LongPredicate mayGo, ShardClock clock) {
         readAhead.cleanUp();
-        if (forget(segment -> segment.span().latest() < before || runningMs - segment.writtenAt() >= ageMs, clock)) {
+        if (forget(segment -> (segment.span().latest() < before || runningMs - segment.writtenAt() >= ageMs) && mayGo.test(segment.id()), clock)) {
             shelf.expireBelow(expired.below());
         }
     }

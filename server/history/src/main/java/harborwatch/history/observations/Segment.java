@@ -1,5 +1,6 @@
 package harborwatch.history.observations;
 
+import harborwatch.history.archive.Inventory;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.segment.Span;
@@ -14,6 +15,11 @@ import harborwatch.stream.segment.Span;
  */
 record Segment(long number, long startedAt, long writtenAt, Span span, long bytes, long digest) {
     static final Segment NONE = new Segment(0, 0, 0, Span.EMPTY, 0, 0);
+
+    /** A shard that has lost records uses its numbers again. */
+    long id() {
+        return Inventory.Item.idOf(number, startedAt, bytes, digest);
+    }
 
     Segment grown(Span more, long moreBytes) {
         return new Segment(number, startedAt, writtenAt, span.union(more), bytes + moreBytes, digest);

@@ -55,6 +55,14 @@ public sealed interface AlertCommand {
         }
     }
 
+    /** What is wrong with the archive, if anything. */
+    record ArchiveTrouble(@Nullable String problem) implements AlertCommand {
+        @Override
+        public int level() {
+            return Levels.SECOND;
+        }
+    }
+
     /** Has every shard judge by this edition of the rules, or a later one, from now on. */
     record Heed(long edition) implements AlertCommand {
         @Override

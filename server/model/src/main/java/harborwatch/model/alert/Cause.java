@@ -16,11 +16,12 @@ public enum Cause {
     SPOOF,
     LISTED,
     MEET,
-    LOITER;
+    LOITER,
+    ARCHIVE;
 
     /** A zone or a watch list raises it. */
     public boolean isRule() {
-        return this != DISTRESS && this != SENSOR;
+        return this != DISTRESS && this != SENSOR && this != ARCHIVE;
     }
 
     /** The name in the public interface. */

@@ -28,6 +28,7 @@ public final class QueryCodec {
     private static final int UNTIL = 8;
     private static final int DEAD_SENSORS = 9;
     private static final int HEED = 10;
+    private static final int ARCHIVE_TROUBLE = 11;
 
     // Of a finding.
     private static final int HOLDING = 1;
@@ -67,6 +68,7 @@ public final class QueryCodec {
                     body.putVarint(sensors.size());
                     sensors.forEach((sensor, heardMs) -> body.putString(sensor).putLong(heardMs));
                 });
+            case AlertCommand.ArchiveTrouble(var problem) -> AlertCodec.putText(out.putSection(ARCHIVE_TROUBLE, body -> body.putByte(0)), TEXT, problem);
             case AlertCommand.Heed(long edition) -> out.putSection(HEED, body -> body.putVarint(edition));
             case Restore(Alert alert) -> out.putSection(RESTORE, body -> body.putBlob(AlertCodec.encode(alert)));
         }
@@ -74,7 +76,7 @@ public final class QueryCodec {
     }
 
     public static Query decodeQuery(byte[] bytes) {
-        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), HEED);
+        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), ARCHIVE_TROUBLE);
         return new Query(commandIn(sections), oneOf(Query.Mode.values(), sections.reader(MODE)));
     }
 
@@ -107,6 +109,9 @@ public final class QueryCodec {
     private static AlertCommand commandIn(Sections sections) {
         if (sections.has(RESTORE)) {
             return new Restore(AlertCodec.decode(sections.reader(RESTORE).getBlob()));
+        }
+        if (sections.has(ARCHIVE_TROUBLE)) {
+            return new AlertCommand.ArchiveTrouble(AlertCodec.text(sections, TEXT));
         }
         if (sections.has(HEED)) {
             return new AlertCommand.Heed(sections.reader(HEED).getVarint());

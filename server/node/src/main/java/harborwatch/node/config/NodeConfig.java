@@ -1,5 +1,6 @@
 package harborwatch.node.config;
 
+import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.topology.Member;
 import harborwatch.node.link.Address;
@@ -29,7 +30,7 @@ public record NodeConfig(
         int founders,
         int replaces,
         boolean servesInMinority,
-        Tuning tuning,
+        Tuning tuning, Optional<ArchiveSettings> archive,
         Chart chart,
         String adminTokenSha256,
         Credentials credentials,

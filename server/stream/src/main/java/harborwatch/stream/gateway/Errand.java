@@ -72,7 +72,7 @@ final class Errand {
             case Act act -> errand.act(act);
             case Restore restore -> errand.restore(restore);
             case AlertCommand.Heed heed -> errand.everywhere(heed);
-            case DeadSensors dead -> errand.at(HOME_OF_SENSORS, dead);
+            case DeadSensors _, AlertCommand.ArchiveTrouble _ -> errand.at(HOME_OF_SENSORS, command);
         };
         var _ = outcome.whenComplete((done, failure) -> {
             var _ = failure == null ? result.complete(done) : result.completeExceptionally(failure);

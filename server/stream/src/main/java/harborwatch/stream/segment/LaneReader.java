@@ -38,7 +38,11 @@ public final class LaneReader {
 
     /** Everything in a lane. */
     public static TrackedObservations readAll(ByteBuffer lane) {
-        var all = new TrackedObservations();
+        return readAll(lane, new TrackedObservations());
+    }
+
+    /** The same, added to a batch. */
+    public static TrackedObservations readAll(ByteBuffer lane, TrackedObservations all) {
         var reader = new LaneReader(lane, (sensor, block) -> block.addTo(all, sensor, -1, Bbox.WORLD));
         while (reader.next()) {
             reader.addTo(all);

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 public final class SegmentEncoder {
     // Longer segments compress better, but the open one is in every checkpoint, and a read starts at a segment's start.
     private static final int FULL_BYTES = 4 << 20;
+    /** Only a finished one is archived. */
+    private static final long FULL_MS = 180_000;
+    /** Of any release. */
     public static final long LONGEST_MS = 300_000;
     /** Numbers in a lane are held plus one, so that this is what tables start with. */
     private static final int NEW = 0;
@@ -79,7 +82,7 @@ public final class SegmentEncoder {
     public ByteBuffer encode(TrackedObservations batch, long logTime, byte[] restored) {
         boolean begins = restored.length > 0
                 || bytes >= FULL_BYTES
-                || (bytes > 0 && Math.abs(logTime - startedAt) >= LONGEST_MS);
+                || (bytes > 0 && Math.abs(logTime - startedAt) >= FULL_MS);
         if (begins) {
             beginSegment();
         }

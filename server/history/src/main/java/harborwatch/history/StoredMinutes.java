@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.archive.Settled;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -32,7 +33,9 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's final minutes, in its store. The shard's thread changes it, and any thread reads. */
-final class Archive {
+final class StoredMinutes implements FinalMinutes {
+    /** About half a second of reading. */
+    private static final int MOST_BLOCKS = 4_000;
     /** Follows a minute's size if its tracks are indexed by identity. */
     private static final int INDEXED = 1;
     /** In place of a minute's size: the eras before this one were dropped. It sorts after every minute. */
@@ -57,7 +60,7 @@ final class Archive {
     private int indexedEra = NO_ERA;
     private Long2LongMap indexed = new Long2LongOpenHashMap();
 
-    Archive(KeyValueStore store) {
+    StoredMinutes(KeyValueStore store) {
         this.store = store;
     }
 
@@ -152,6 +155,25 @@ final class Archive {
         return first == null ? Long.MAX_VALUE : first.getKey();
     }
 
+    /** Of all its generations. */
+    long sizeOf(long minute) {
+        return bytesByMinute.getOrDefault(minute, 0L);
+    }
+
+    /** Gives each minute with each of its generations, oldest first. Only for the shard's thread. */
+    void forEachWriting(BiConsumer<Long, Long> visitor) {
+        generations.forEach((minute, its) -> its.forEach(generation -> visitor.accept(minute, generation)));
+    }
+
+    /** The first of some eras that has a minute which the archive lacks, or else their end. */
+    int firstUnsettledEra(int first, int end, Settled settled) {
+        return generations.subMap((long) first * Keys.MINUTES_PER_ERA, (long) end * Keys.MINUTES_PER_ERA).entrySet().stream()
+                .filter(minute -> !minute.getValue().longStream().map(generation -> TrailLayout.idOf(minute.getKey(), generation)).allMatch(settled.items()))
+                .mapToInt(minute -> Keys.eraOfMinute(minute.getKey()))
+                .findFirst()
+                .orElse(end);
+    }
+
     void dropErasBefore(int era) {
         if (oldestMinute() < (long) era * Keys.MINUTES_PER_ERA) {
             firstKeptEra = era;
@@ -201,11 +223,11 @@ final class Archive {
     }
 
     /** False for the minutes of releases before 0.5.0. */
-    boolean indexesIdentities(long minute) {
+    @Override public boolean indexesIdentities(long minute) {
         return minute > lastUnindexedMinute;
     }
 
-    /** The tracks that had one of some identities at some time of an era; {@code limit} at most for each. */
+    @Override public
     LongSet tracksWith(long[] identities, int era, int limit) {
         var ids = new LongLinkedOpenHashSet();
         for (long identity : identities) {
@@ -233,7 +255,7 @@ final class Archive {
         return departures;
     }
 
-    /** The blocks of a minute that hold any of some tracks. */
+    @Override public
     LongSet blocksOf(LongSet ids, long minute) {
         var blocks = new LongLinkedOpenHashSet();
         for (long id : ids) {
@@ -243,7 +265,7 @@ final class Archive {
         return blocks;
     }
 
-    /** Oldest first. Both ends are included here and below. */
+    @Override public
     Iterable<Long> minutes(long first, long last) {
         return first > last
                 ? List.of()
@@ -256,7 +278,7 @@ final class Archive {
     }
 
     /** Releases before 0.7.0 did not note which blocks have an emergency. */
-    LongList blocksIn(long minute, Bbox box, boolean onlyEmergencies) {
+    @Override public LongList blocksIn(long minute, Bbox box, boolean onlyEmergencies) {
         int era = Keys.eraOfMinute(minute);
         var blocks = new LongArrayList();
         scan(Keys.of(era, Table.BOUNDS, minute), Keys.of(era, Table.BOUNDS, minute + 1), (key, value) -> {
@@ -268,7 +290,9 @@ final class Archive {
         return blocks;
     }
 
-    List<Chunk> block(long minute, long block, LongPredicate wanted) {
+    @Override public int mostBlocks() { return MOST_BLOCKS; }
+
+    @Override public List<Chunk> block(long minute, long block, LongPredicate wanted) {
         byte[] key = Keys.of(Keys.eraOfMinute(minute), Table.BLOCK, minute, block);
         var chunks = new ArrayList<Chunk>();
         scan(
@@ -362,17 +386,18 @@ final class Archive {
         return found[0];
     }
 
-    /** The cluster that a restored track was live in is gone, so the track has ended. */
     private List<Chunk> chunksAt(long track, long minute, long block) {
         List<Chunk> chunks = block(minute, block, id -> id == track);
-        for (Chunk chunk : chunks) {
-            TrackRows last = chunk.last();
+        chunks.forEach(chunk -> endIfRestored(chunk, block));
+        return chunks;
+    }
+
+    /** The cluster that a restored track was live in is gone, so the track has ended. */
+    static Chunk endIfRestored(Chunk chunk, long block) {
+        TrackRows last = chunk.last();
             if (isRestored(block) && !last.status(0).isFinal()) {
                 int lasting = last.flags(0) & (TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_IDENTITY_CORRECTED);
-                last.setHead(0, last.version(0), Status.ENDED, last.kind(0), lasting);
-            }
-        }
-        return chunks;
+                last.setHead(0, last.version(0), Status.ENDED, last.kind(0), lasting); } return chunk;
     }
 
     private void count(long minute, long generation, long size) {

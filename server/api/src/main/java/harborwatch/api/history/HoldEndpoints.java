@@ -1,0 +1,72 @@
+package harborwatch.api.history;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.model.Bbox;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import harborwatch.api.http.Endpoints;
+import harborwatch.history.archive.Extent;
+import java.time.InstantSource;
+import tools.jackson.databind.JsonNode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import harborwatch.api.http.Params;
+import harborwatch.history.gaps.Period;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import io.vertx.ext.web.RoutingContext;
+/** Lists, places and releases {@link Holds}. */
+record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) implements Endpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(HoldEndpoints.class);
+    private static final int MOST_BODY_BYTES = 4 << 10;
+    private static final long LAST_TIME = 999_999_999_999_999L;
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/holds", Access.READ, this::list);
+        routes.put("/v1/holds/:id", Access.CORRECT, MOST_BODY_BYTES, this::place);
+        routes.delete("/v1/holds/:id", Access.CORRECT, request -> listAfter(request, "released", holds.release(idIn(request))));
+    }
+
+    private void list(RoutingContext request) {
+        Replies.when(request, holds.all(), all -> Replies.json(request, Map.of("holds", all)));
+    }
+
+    private void place(RoutingContext request) {
+        JsonNode body = Params.order(request, "bbox", "from", "to", "note");
+        Bbox box = Bbox.parse(body.path("bbox").valueStream().map(JsonNode::toString).collect(Collectors.joining(",")));
+        var period = new Period(body.path("from").longValue(-1), body.path("to").longValue(-1));
+        if (period.from() < 0 || period.from() > period.to() || period.to() > LAST_TIME) {
+            throw new ApiException(400, "from and to must be milliseconds since 1970, and from must not be after to");
+        }
+        String note = body.path("note").stringValue(null);
+        if (body.hasNonNull("note") && (note == null || !note.matches("[^\\p{Cc}\\p{Cs}]{0,200}"))) {
+            throw new ApiException(400, "note must be one line of up to 200 characters");
+        }
+        String id = idIn(request);
+        if (!hasArchive) {
+            throw new ApiException(409, "this cluster has no archive, so nothing can be held; export the incident now");
+        }
+        if (!holds.hasRoomFor(id)) {
+            throw new ApiException(409, "there are " + Holds.MOST + " holds already");
+        }
+        listAfter(request, "placed", holds.put(new Holds.Hold(id, new Extent(box, period), note, Routes.caller(request).name(), clock.millis())));
+    }
+
+    private void listAfter(RoutingContext request, String deed, CompletableFuture<Void> done) {
+        Replies.when(request, done, _ -> {
+            LOG.info("hold-{} token={} id={}", deed, Routes.caller(request).id(), idIn(request));
+            list(request);
+        });
+    }
+
+    private static String idIn(RoutingContext request) {
+        String id = request.pathParam("id");
+        if (!id.matches("\\w[\\w.-]{0,63}")) {
+            throw new ApiException(400, "a hold's id has up to 64 letters, digits, dots and hyphens");
+        }
+        return id;
+    }
+}

@@ -1,0 +1,86 @@
+package harborwatch.history;
+
+import harborwatch.model.alert.Alert;
+import harborwatch.history.archive.AlertLayout;
+import harborwatch.history.archive.Archive;
+import harborwatch.history.archive.ArchiveException;
+import harborwatch.model.Bbox;
+import java.util.Collections;
+import harborwatch.history.archive.Kept;
+import java.util.List;
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.longs.LongList;
+import harborwatch.history.archive.Manifest;
+import java.util.Map;
+import harborwatch.history.archive.ObjectStore;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.archive.Series;
+import harborwatch.model.TrackedObservations;
+/** Reads an archive with no cluster. Thread-safe. Its methods block, and throw {@link ArchiveException}. */
+public final class ArchiveReader {
+    /** After any observation. */
+    private static final long END_OF_TIME = Long.MAX_VALUE / 4;
+
+    private final Archive archive;
+    private final List<Manifest> manifests;
+    private final String cluster;
+
+    public ArchiveReader(ObjectStore store) {
+        archive = new Archive(store);
+        manifests = archive.read(0, now -> now);
+        if (manifests.isEmpty()) {
+            throw ArchiveException.unusable("no cluster has archived anything there"); }
+ cluster = Collections.max(Lists.transform(manifests, Manifest::cluster));
+    }
+
+    /** From this time on, the cluster may have had more than it had archived. */
+    public long through(Series series) {
+        return Kept.of(series, manifests).through();
+    }
+
+    public ObservationPage observations(ObservationQuery query) {
+        return ObservationSearch.find(query, past());
+    }
+
+    public Playback playback(Bbox box, List<String> identities, long from, long to, long stepMs) {
+        return PlaybackSearch.find(box, identities, new Period(from, to), stepMs, past());
+    }
+
+    public List<Alert> closedAlerts(Period span, int limit) {
+        return AlertLayout.openIn(archive, cluster, span, limit);
+    }
+
+    private Past past() {
+        return new ArchivedPast(new NoReplicas(), archive, cluster, manifests);
+    }
+
+    /** Shards that hold nothing. */
+    private final class NoReplicas implements Past {
+        @Override
+        public int count() {
+            return manifests.size();
+        }
+
+        @Override
+        public List<Answer> ask(Question question) {
+            long to = question instanceof Question.Area area ? area.to() : Long.MAX_VALUE;
+            return manifests.stream()
+                    .map(shard -> new Answer(END_OF_TIME, 0, shard.origin().gaps(), shard.clock().logTime(), to, List.of(), LongList.of(), Map.of(), 0))
+                    .toList();
+        }
+
+        @Override
+        public List<ObservationPage> ask(ObservationQuery query) {
+            return manifests.stream()
+                    .map(shard -> new ObservationPage(new TrackedObservations(), query.through(), 0, shard.origin().gaps(), END_OF_TIME))
+                    .toList();
+        }
+
+        @Override
+        public Past renewed() {
+            return this;
+        }
+    }
+}

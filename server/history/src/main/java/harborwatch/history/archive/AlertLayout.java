@@ -1,0 +1,88 @@
+package harborwatch.history.archive;
+
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCodec;
+import java.util.ArrayList;
+import java.util.function.BinaryOperator;
+import java.nio.ByteBuffer;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.alert.Place;
+import java.util.stream.Stream;
+/** Closed alerts in the archive, where one shard's manifest has those of the whole cluster. A pack has one block. */
+public final class AlertLayout implements Layout {
+    public static final int HOME_SHARD = 0;
+
+    private static final int USUAL_BYTES = 300;
+
+    /** Shards keep closed alerts for any length of time, so their dates alone say which have expired in the archive. */
+    public static Inventory.Stock stockOf(List<Alert> closed, long logTime) {
+        return new Inventory.Stock(
+                new AlertLayout(),
+                closed.stream()
+                        .map(alert -> new Inventory.Item(
+                                Inventory.Item.idOf(alert.id(), alert.version(), alert.raisedMs()),
+                                spanOf(alert),
+                                USUAL_BYTES,
+                                0,
+                                () -> new ByteWriter().putBlob(AlertCodec.encode(alert)).view()))
+                        .sorted(Comparator.comparingLong(item -> item.span().to()))
+                        .toList(),
+                logTime,
+                0);
+    }
+
+    /** The newest version of each that was open in a span. It stops at a limit. */
+    public static List<Alert> openIn(Archive archive, String cluster, Period span, int limit) {
+        return archive.read(HOME_SHARD + 1, manifests -> {
+            var newest = new HashMap<Long, Alert>();
+            Archive.each(archive.blocks(archive.packs(manifests.get(HOME_SHARD).ownedBy(cluster).of(Series.ALERTS), span), Pack::blocks), found -> read(archive.content(found.block())))
+                    .flatMap(List::stream)
+                    .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
+                    .takeWhile(_ -> newest.size() < limit)
+                    .forEachOrdered(alert -> newest.merge(alert.id(), alert, BinaryOperator.maxBy(Comparator.comparingLong(Alert::version))));
+            return List.copyOf(newest.values());
+        });
+    }
+
+    /** One with no place, such as a dead sensor's, may bear on any area. */
+    public static boolean concerns(Alert alert, Extent extent) {
+        Place place = alert.place();
+        return alert.wasOpenIn(extent.period().from(), extent.period().to())
+                && (place == null || extent.box().contains(place.latE7(), place.lonE7()));
+    }
+
+    @Override
+    public Series series() {
+        return Series.ALERTS;
+    }
+
+    /** Wherever it was raised, since its craft may have come into a held area later. */
+    @Override
+    public void write(Stream<ByteBuffer> contents, List<Extent> kept, PackWriter out) {
+        List<Alert> alerts = contents.flatMap(content -> read(content).stream())
+                .filter(alert -> kept.stream().anyMatch(extent -> extent.period().overlaps(spanOf(alert))))
+                .toList();
+        var block = new ByteWriter();
+        alerts.forEach(alert -> block.putBlob(AlertCodec.encode(alert)));
+        alerts.stream().map(AlertLayout::spanOf).reduce(Period::spanning).ifPresent(span -> out.addBlock(block, new Footprint(), span, false));
+    }
+
+    private static Period spanOf(Alert alert) {
+        long closedMs = Objects.requireNonNull(alert.closed()).timeMs();
+        return new Period(Math.min(alert.raisedMs(), closedMs), Math.max(alert.raisedMs(), closedMs));
+    }
+
+    private static List<Alert> read(ByteBuffer block) {
+        var alerts = new ArrayList<Alert>();
+        for (var in = new ByteReader(block); in.remaining() > 0; ) {
+            alerts.add(AlertCodec.decode(in.getBlob()));
+        }
+        return alerts;
+    }
+}

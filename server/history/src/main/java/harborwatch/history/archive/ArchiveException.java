@@ -1,0 +1,28 @@
+package harborwatch.history.archive;
+
+/** The archive cannot be used now, or one of its objects cannot. The message is for the operator. */
+public final class ArchiveException extends RuntimeException {
+    private final boolean isDamage;
+
+    private ArchiveException(String message, boolean isDamage) {
+        super(message);
+        this.isDamage = isDamage;
+    }
+
+    public static ArchiveException unusable(String why) {
+        return new ArchiveException("the archive cannot be used: " + why, false);
+    }
+
+    public static ArchiveException missing(String object) {
+        return new ArchiveException("the archive's object " + object + " is missing", true);
+    }
+
+    static ArchiveException damaged(String object) {
+        return new ArchiveException("the archive's object " + object + " is damaged", true);
+    }
+
+    /** If so, the store works and waiting will not help. */
+    public boolean isDamage() {
+        return isDamage;
+    }
+}

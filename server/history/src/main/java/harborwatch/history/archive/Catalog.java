@@ -1,0 +1,73 @@
+package harborwatch.history.archive;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import harborwatch.history.gaps.Period;
+import java.util.stream.Stream;
+/**
+ * What the archive has of one shard's series.
+ *
+ * @param days in order. A day comes twice if its first listing was damaged.
+ * @param through all before this time has been archived, or lies in a gap
+ * @param droppedBefore how far the worker had dropped its own copy when that was last accounted for
+ * @param expiredBefore before this time, only what is held is left
+ * @param gaps what was dropped before it could be archived
+ */
+public record Catalog(Series series, List<Day> days, long through, long droppedBefore, long expiredBefore, List<Period> gaps) {
+    static Catalog empty(Series series) {
+        return new Catalog(series, List.of(), 0, 0, 0, List.of());
+    }
+
+    /** Or {@link Long#MAX_VALUE}. */
+    public long earliest() {
+        return days.stream().mapToLong(day -> day.span().from()).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** Or 0. */
+    public long latest() {
+        return days.stream().mapToLong(day -> day.span().to()).max().orElse(0);
+    }
+
+    public long bytes() {
+        return days.stream().mapToLong(Day::bytes).sum();
+    }
+
+    /** What neither the archive has, nor a replica that has dropped all before a time. */
+    public List<Period> missingBeside(long replicaDroppedBefore) {
+        return Period.union(Stream.concat(gapsBeside(replicaDroppedBefore).stream(), Stream.of(Period.before(expiredBefore))));
+    }
+
+    /** {@code hasSteppedBack} is of log time. Otherwise an earlier time is a former worker's, and says nothing. */
+    Catalog advancedTo(long nowThrough, long nowDroppedBefore, boolean hasSteppedBack) {
+        return new Catalog(series, days, hasSteppedBack ? nowThrough : Math.max(through, nowThrough),
+                nowDroppedBefore == 0 ? droppedBefore : nowDroppedBefore, expiredBefore, gapsBeside(nowDroppedBefore));
+    }
+
+    Catalog expiredTo(long time) {
+        return new Catalog(series, days, through, droppedBefore, Math.max(expiredBefore, time), gaps);
+    }
+
+    Catalog replacing(@Nullable Day old, @Nullable Day fresh) {
+        List<Day> all = Stream.concat(days.stream().filter(day -> !day.equals(old)), Stream.ofNullable(fresh))
+                .sorted(Comparator.comparingLong(Day::number))
+                .toList();
+        return new Catalog(series, all, through, droppedBefore, expiredBefore, gaps);
+    }
+
+    private List<Period> gapsBeside(long replicaDroppedBefore) {
+        var unrecorded = new Period(Math.max(through, droppedBefore), replicaDroppedBefore - 1);
+        return Period.union(Stream.concat(gaps.stream(), Stream.of(unrecorded)).filter(gap -> gap.to() >= expiredBefore));
+    }
+
+    void write(ByteWriter out) {
+        Encoding.writeAll(out.putByte(series.ordinal()), days, Day::write);
+        Period.write(out.putLong(through).putLong(droppedBefore).putLong(expiredBefore), gaps);
+    }
+
+    static Catalog read(ByteReader in) {
+        return new Catalog(Series.values()[in.getByte()], Encoding.readAll(in, Day::read), in.getLong(), in.getLong(), in.getLong(), Period.read(in));
+    }
+}

@@ -1,0 +1,73 @@
+package harborwatch.history.archive;
+
+import java.util.Arrays;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.List;
+import harborwatch.history.gaps.Origin;
+
+/**
+ * The pointer to all that the archive has of one shard. Creating the next version is the commit, and only one writer can.
+ *
+ * @param version from 1; 0 stands for a shard that has none yet
+ * @param shards how many the cluster had
+ * @param catalogs by {@link Series}
+ */
+public record Manifest(int shard, long version, String cluster, int shards, Clock clock, List<Catalog> catalogs, Origin origin) {
+    static final String FOLDER = "manifests/";
+
+    private static final int FORMAT = 1;
+
+    /**
+     * The worker's {@link ShardClock}.
+     *
+     * @param keptMs all its running time that the archive has seen. That goes on if the shard is wiped, and ages the packs.
+     */
+    public record Clock(long logTime, long runningMs, long stepsBack, long keptMs) {
+        Clock at(Inventory now) {
+            return new Clock(now.logTime(), now.runningMs(), now.stepsBack(), keptMs + Math.max(0, now.runningMs() - runningMs));
+        }
+    }
+
+    static Manifest none(int shard) {
+        return new Manifest(shard, 0, "", 0, new Clock(0, 0, 0, 0), Arrays.stream(Series.values()).map(Catalog::empty).toList(), Origin.NONE);
+    }
+
+    public Catalog of(Series series) {
+        return catalogs.get(series.ordinal());
+    }
+
+    public Manifest ownedBy(String ownCluster) {
+        if (version > 0 && !cluster.equals(ownCluster)) {
+            throw ArchiveException.unusable("it is another cluster's; give this one a folder or a prefix of its own");
+        }
+        return this;
+    }
+
+    static String name(int shard, long version) {
+        return FOLDER + shard + "/" + version;
+    }
+
+    byte[] encode() {
+        var out = new ByteWriter().putByte(FORMAT).putVarint(shard).putVarint(version).putString(cluster).putVarint(shards);
+        out.putLong(clock.logTime).putLong(clock.runningMs).putLong(clock.stepsBack).putLong(clock.keptMs);
+        Encoding.writeAll(out, catalogs, Catalog::write);
+        origin.write(out);
+        byte[] compressed = Piece.compress(out.toBytes());
+        return new ByteWriter().putInt(Piece.checksumOf(compressed)).putBytes(compressed, compressed.length).toBytes();
+    }
+
+    static Manifest decode(String name, byte[] stored) {
+        byte[] compressed = Arrays.copyOfRange(stored, Math.min(Integer.BYTES, stored.length), stored.length);
+        if (compressed.length == 0 || new ByteReader(stored).getInt() != Piece.checksumOf(compressed)) {
+            throw ArchiveException.damaged(name);
+        }
+        var in = new ByteReader(Piece.expand(compressed)).expectVersion("the archive's " + name, FORMAT);
+        var manifest = new Manifest(in.getVarintAsInt(), in.getVarint(), in.getString(), in.getVarintAsInt(),
+                new Clock(in.getLong(), in.getLong(), in.getLong(), in.getLong()), Encoding.readAll(in, Catalog::read), Origin.read(in));
+        if (!name.equals(name(manifest.shard, manifest.version))) {
+            throw ArchiveException.damaged(name);
+        }
+        return manifest;
+    }
+}

@@ -1,0 +1,41 @@
+package harborwatch.history.archive;
+
+import harborwatch.model.FormatException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.net.URI;
+import java.net.URLDecoder;
+/** Named objects that never change. Thread-safe. Every call blocks, and throws {@link ArchiveException} if it fails. */
+public interface ObjectStore {
+    /** Durably, and all or nothing. False if the name is taken, and then nothing changes. */
+    boolean create(String name, byte[] content);
+
+    byte[] read(String name);
+
+    /** Fewer bytes if the object ends sooner. */
+    byte[] read(String name, long offset, int length);
+
+    /** All the names under a prefix that ends in a slash, in no order. */
+    List<String> list(String prefix);
+
+    /** It need not exist. */
+    void delete(String name);
+
+    /**
+     * Does not touch the store yet.
+     *
+     * @throws FormatException if the URL is wrong, or the environment lacks what a bucket needs
+     */
+    static ObjectStore at(String url, Map<String, String> environment) {
+        if (url.matches("file:///.+")) {
+            String path = url.substring("file://".length());
+            return new FolderStore(Path.of(URLDecoder.decode(path.replace("+", "%2B"), StandardCharsets.UTF_8)));
+        }
+        if (url.matches("s3://[\\w.-]+(/[\\w.=-]+)*/?")) {
+            return new S3Store(URI.create(url), environment);
+        }
+        throw new FormatException("an archive is named file:///folder or s3://bucket/prefix, with only letters, digits and _.=- in a prefix's parts");
+    }
+}

@@ -1,0 +1,40 @@
+package harborwatch.history.archive;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import harborwatch.history.gaps.Period;
+/**
+ * The head of an object of history. That consists of pieces: blocks, then the pages of its indexes, and then this.
+ *
+ * @param pages by {@link Index}; a key's hash picks its page
+ */
+public record Pack(List<Block> blocks, List<List<Piece>> pages) {
+    private static final int VERSION = 1;
+
+    /** All that it holds lies in the box and the span. */
+    public record Block(Piece piece, Bbox box, Period span, boolean hasEmergency) {}
+
+    static int pageOf(long key, int pages) {
+        return Math.floorMod(HashCommon.murmurHash3(key), pages);
+    }
+
+    void write(ByteWriter head) {
+        Encoding.writeAll(head.putByte(VERSION), blocks, (block, out) -> {
+            block.piece.writeWithoutName(out);
+            block.box.write(out);
+            Encoding.writePeriod(block.span, out);
+            out.putByte(block.hasEmergency ? 1 : 0);
+        });
+        Encoding.writeAll(head, pages, (ofIndex, out) -> Encoding.writeAll(out, ofIndex, Piece::writeWithoutName));
+    }
+
+    static Pack read(String object, ByteReader head) {
+        head.expectVersion("an object of the archive", VERSION);
+        return new Pack(
+                Encoding.readAll(head, in -> new Block(Piece.read(object, in), Bbox.read(in), Encoding.readPeriod(in), in.getByte() != 0)),
+                Encoding.readAll(head, ofIndex -> Encoding.readAll(ofIndex, in -> Piece.read(object, in))));
+    }
+}

@@ -1,0 +1,151 @@
+package harborwatch.history.archive;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import harborwatch.model.Bbox;
+import harborwatch.model.ByteReader;
+import java.time.Duration;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Optional;
+import harborwatch.history.gaps.Period;
+/** What becomes of one series' packs after their upload: they are merged by the hour, indexed by the day, and expire. */
+record Upkeep(Revision revision, Layout layout) {
+    private static final long HOUR_MS = 3_600_000;
+    /** A merge has all its blocks in memory. */
+    private static final long MERGED_RAW_BYTES = 64 << 20;
+
+    static long hourOf(Period span) {
+        return Math.floorDiv(span.to(), HOUR_MS);
+    }
+
+    /** One track's hour then lies in a block or two, and not in sixty objects. */
+    void mergeOrIndex(Day day) {
+        Catalog catalog = revision.of(layout.series());
+        if (day.index() != null || day.span().from() < catalog.expiredBefore() || layout.series() == Series.ALERTS) { return;
+        }
+        List<PackEntry> run = layout.series() == Series.TRAILS ? runToMerge(day, catalog.through() / HOUR_MS) : List.of();
+        if (!run.isEmpty()) {
+            merge(day, run); } else if (day.number() < Day.of(catalog.through())) { index(day); }
+    }
+
+    /** Of an expired pack, only what is held stays. */
+    void expire(Day day, Duration retention, List<Extent> allHolds) {
+        Series series = layout.series();
+        long now = revision.clock.logTime();
+        if (day.span().from() >= now - retention.toMillis() && day.span().from() <= now) {
+            return;
+        }
+        List<Extent> holds = near(day.span(), allHolds);
+        if (holds.isEmpty() && isOver(day.span(), day.writtenAt(), retention)) {
+            // Unread, so that a day with a damaged listing goes too.
+            noteExpired(day.span());
+            revision.list(series, day.number(), day, List.of());
+            return;
+        }
+        List<PackEntry> packs = revision.archive.packsOf(day);
+        var kept = new ArrayList<PackEntry>();
+        for (PackEntry pack : packs) {
+            if (isOver(pack.span(), pack.writtenAt(), retention)) {
+                noteExpired(pack.span());
+                remnantOf(day, pack, near(pack.span(), holds)).ifPresent(kept::add);
+            } else {
+                kept.add(pack);
+            }
+        }
+        if (!kept.equals(packs)) {
+            revision.list(series, day.number(), day, kept);
+        }
+    }
+
+    /** A wrong clock must delete nothing, so the shard must also have run for that long. What one has dated ahead goes by that alone. */
+    private boolean isOver(Period span, long writtenAt, Duration retention) {
+        Manifest.Clock clock = revision.clock;
+        return clock.keptMs() - writtenAt >= retention.toMillis()
+                && (span.to() < clock.logTime() - retention.toMillis() || span.from() > clock.logTime());
+    }
+
+    private void noteExpired(Period span) {
+        if (span.to() < revision.clock.logTime()) {
+            revision.change(layout.series(), catalog -> catalog.expiredTo(span.to() + 1));
+        }
+    }
+
+    /** A layout may keep a little more than is held. */
+    private static List<Extent> near(Period span, List<Extent> holds) {
+        var around = new Period(span.from() - HOUR_MS, span.to() + HOUR_MS);
+        return holds.stream().filter(hold -> hold.period().overlaps(around)).toList();
+    }
+
+    private Optional<PackEntry> remnantOf(Day day, PackEntry pack, List<Extent> holds) {
+        long hash = holds.stream().mapToLong(Upkeep::hashOf).sum() | 1;
+        if (holds.isEmpty() || pack.holds() == hash) {
+            return holds.isEmpty() ? Optional.empty() : Optional.of(pack);
+        }
+        PackWriter out = rewrite(List.of(pack), holds);
+        return out.span().map(span -> new PackEntry(
+                revision.upload(layout.series(), day.number(), out), span, out.rawBytes(), pack.writtenAt(), pack.items(), true, hash));
+    }
+
+    private static long hashOf(Extent hold) {
+        Bbox box = hold.box();
+        return Inventory.Item.idOf(box.westE7(), box.southE7(), box.eastE7(), box.northE7(), hold.period().from(), hold.period().to());
+    }
+
+    /** Two or more packs of an hour before the given one, or none. */
+    private List<PackEntry> runToMerge(Day day, long beforeHour) {
+        var run = new ArrayList<PackEntry>();
+        for (PackEntry pack : revision.archive.packsOf(day)) {
+            if (pack.isMerged() || hourOf(pack.span()) >= beforeHour) {
+                continue;
+            }
+            boolean fits = run.isEmpty() || (hourOf(run.getFirst().span()) == hourOf(pack.span())
+                    && run.stream().mapToLong(PackEntry::rawBytes).sum() + pack.rawBytes() <= MERGED_RAW_BYTES);
+            if (!fits && run.size() > 1) {
+                break;
+            } else if (!fits) {
+                run.clear();
+            }
+            run.add(pack);
+        }
+        return run.size() > 1 ? run : List.of();
+    }
+
+    private void merge(Day day, List<PackEntry> run) {
+        PackWriter out = rewrite(run, List.of(Extent.ALL));
+        var packs = new ArrayList<>(revision.archive.packsOf(day));
+        packs.removeAll(run);
+        packs.add(new PackEntry(
+                revision.upload(layout.series(), day.number(), out),
+                run.stream().map(PackEntry::span).reduce(Period::spanning).orElseThrow(),
+                out.rawBytes(),
+                run.stream().mapToLong(PackEntry::writtenAt).max().orElseThrow(),
+                run.stream().flatMap(pack -> pack.items().stream()).toList(),
+                true,
+                0));
+        revision.list(layout.series(), day.number(), day, packs);
+    }
+
+    private PackWriter rewrite(List<PackEntry> packs, List<Extent> kept) {
+        var out = new PackWriter();
+        layout.write(revision.contentsOf(packs.stream().flatMap(pack -> revision.archive.open(pack.head()).blocks().stream()).map(Pack.Block::piece)), kept, out);
+        return out;
+    }
+
+    private void index(Day day) {
+        List<Pack> packs = Archive.each(revision.archive.packsOf(day).stream(), pack -> revision.archive.open(pack.head())).toList();
+        var out = new PackWriter();
+        for (Index index : Index.values()) {
+            var slotsByKey = new Long2LongOpenHashMap();
+            for (int pack = 0; pack < packs.size() && Day.indexes(layout.series(), index); pack++) {
+                long slot = 1L << Day.slotOf(pack, packs.size());
+                revision.contentsOf(packs.get(pack).pages().get(index.ordinal()).stream())
+                        .flatMapToLong(page -> Arrays.stream(Page.read(new ByteReader(page)).keys()))
+                        .forEach(key -> slotsByKey.put(key, slotsByKey.get(key) | slot));
+            }
+            slotsByKey.long2LongEntrySet().fastForEach(entry -> out.index(index, entry.getLongKey(), entry.getLongValue()));
+        }
+        Piece head = revision.upload(layout.series(), day.number(), out);
+        revision.change(layout.series(), catalog -> catalog.replacing(day, day.indexedBy(head)));
+    }
+}
