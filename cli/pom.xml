@@ -71,6 +71,18 @@
       <groupId>org.harborwatch</groupId>
       <artifactId>harbor-watch-test-support</artifactId>
     </dependency>
+    <dependency>
+      <!-- Apache Parquet, without Hadoop. -->
+      <groupId>blue.strategic.parquet</groupId>
+      <artifactId>parquet-floor</artifactId>
+      <version>2.3</version>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <version>1.5.6.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

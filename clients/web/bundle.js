@@ -21,7 +21,7 @@ function runIfChanged(command, inputs, stamp) {
 
 runIfChanged('npm ci --ignore-scripts --loglevel=error', ['package-lock.json'], 'node_modules/.installed');
 runIfChanged(
-  'npx vite build --logLevel warn',
+  'npx vite build --logLevel warn && npx vite build --logLevel warn --mode player',
   ['src', 'vite.config.ts', 'tsconfig.json', 'package-lock.json'],
   'target/classes/.bundled',
 );

@@ -1,19 +1,30 @@
 import { readFileSync } from 'node:fs';
+import type { BuildOptions } from 'vite';
 import { defineConfig } from 'vitest/config';
 
 const release = /<version>(.*)<\/version>/.exec(readFileSync(new URL('pom.xml', import.meta.url), 'utf8'))?.[1];
 
-export default defineConfig({
+/** One script, which a node puts into the page of an incident's bundle. */
+const player: BuildOptions = {
+  outDir: '../target/classes/harborwatch/player',
+  emptyOutDir: true,
+  lib: { entry: 'player/main.tsx', formats: ['iife'], name: 'player', fileName: () => 'player.js' },
+};
+
+export default defineConfig(({ mode }) => ({
   root: 'src',
   define: { RELEASE: JSON.stringify(release) },
-  build: {
-    outDir: '../target/classes/harborwatch/web',
-    emptyOutDir: true,
-    license: { fileName: 'assets/licences.txt' },
-    chunkSizeWarningLimit: 4000,
-    reportCompressedSize: false,
-  },
+  build:
+    mode === 'player'
+      ? player
+      : {
+          outDir: '../target/classes/harborwatch/web',
+          emptyOutDir: true,
+          license: { fileName: 'assets/licences.txt' },
+          chunkSizeWarningLimit: 4000,
+          reportCompressedSize: false,
+        },
   worker: { format: 'es' },
   // Each file of browser tests runs a cluster and a browser.
   test: { root: '.', maxWorkers: '15%' },
-});
+}));

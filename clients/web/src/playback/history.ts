@@ -61,17 +61,22 @@ function continued(earlier: RecordedTrack | undefined, track: RecordedTrack): Re
   };
 }
 
+export function addPage(byId: Map<string, RecordedTrack>, page: History): void {
+  for (const track of page.tracks) byId.set(track.track, continued(byId.get(track.track), track));
+}
+
 /** Fetches the kept part of a period, as finely as the number of tracks expected allows. */
 async function fetchTracks(ask: Ask, area: Bbox, period: Period, expectedTracks: number) {
   const box = bboxParameter(area);
   const kept = await ask(`${box}&from=0&to=0`);
   const { newest, gaps: [unkept, ...gaps] = [] } = kept;
   const oldest = unkept ? unkept.to + 1 : kept.oldest;
-  const fromMs = Math.max(period.fromMs, oldest);
+  // A hold may have kept some of a period that has expired.
+  const hasExpired = period.toMs <= oldest;
+  const fromMs = hasExpired ? period.fromMs : Math.max(period.fromMs, oldest);
   const toMs = Math.min(period.toMs, newest);
-  if (fromMs >= toMs) {
-    throw new Error(`Nothing is kept for that period. History runs from ${dateText(oldest)} to ${dateText(newest)}.`);
-  }
+  const nothing = `Nothing is kept for that period. History runs from ${dateText(oldest)} to ${dateText(newest)}.`;
+  if (fromMs >= toMs) throw new Error(nothing);
   const seconds = Math.ceil(((toMs - fromMs) * expectedTracks) / WANTED_POSITIONS / 1000);
   const stepMs = Math.max(FINEST_STEP_MS, seconds * 1000);
 
@@ -80,15 +85,14 @@ async function fetchTracks(ask: Ask, area: Bbox, period: Period, expectedTracks:
   let next: number | undefined = fromMs;
   for (let positions = 0; next !== undefined && positions < 3 * WANTED_POSITIONS;) {
     const part = await ask(`${box}&from=${next}&to=${toMs}&step_ms=${stepMs}`);
-    for (const track of part.tracks) {
-      byId.set(track.track, continued(byId.get(track.track), track));
-      positions += track.points.length;
-    }
+    addPage(byId, part);
+    for (const track of part.tracks) positions += track.points.length;
     for (const span of part.frozen ?? []) frozen.set(span.from, span);
     next = part.next;
   }
 
   const tracks = [...byId.values()];
+  if (hasExpired && !tracks.some(({ shown }) => shown.some(({ from }) => from <= toMs))) throw new Error(nothing);
   const endMs = next ?? toMs;
   const summary: Summary = {
     tracks: tracks.length,

@@ -5,15 +5,18 @@ import { bboxParameter } from '../picture/coverage';
 import type { ExportFormat } from '../playback/export';
 import type { AlertList } from '../server/shapes';
 import type { Period, Summary } from '../playback/history';
-import { explain } from '../server/request';
-import { askAny } from './ask';
+import { explain, request, requestAny } from '../server/request';
+import { askAny, nodesInOrder } from './ask';
 import { engine } from './engine';
 import { period, viewNotice } from './playback';
+import { token } from './session';
 import { camera, selectedId } from './store';
+
+const INCIDENT_TIMEOUT_MS = 30 * 60_000;
 
 export const exported = viewNotice();
 
-function screen(): Bbox {
+export function screen(): Bbox {
   const view = camera.peek();
   if (!view) throw new Error('The map has not started.');
   return bboxOf(view);
@@ -41,6 +44,17 @@ export const downloadAlerts = (list: AlertList, fromMs: number, toMs: number) =>
 
 /** All that is kept of the selected track, or else those of the period in the area on the screen. */
 export const downloadObservations = (summary: Summary) => report(saveObservations(period.peek() ?? summary));
+
+export const downloadIncident = (wanted: Period) => report(saveIncident(wanted));
+
+async function saveIncident(wanted: Period): Promise<string> {
+  const [query, asker] = [queryOf(screen(), wanted), token.peek()];
+  const reply = await requestAny(nodesInOrder(), (node) =>
+    request(`${node}/v1/incident?${query}`, asker, AbortSignal.timeout(INCIDENT_TIMEOUT_MS)),
+  );
+  await save(await reply.blob(), 'zip', wanted.fromMs, query);
+  return 'Saved this area and period. Open play.html in the file to play it; that page also names any gaps.';
+}
 
 async function saveTracks(format: ExportFormat, wanted: Period): Promise<string> {
   const area = screen();

@@ -14,11 +14,14 @@ import { importZones, MOST_ZONES_SHOWN, zones, type Zone } from '../state/zones'
 import { supervises, useEdits } from './editing';
 import { focusMap } from './keys';
 import { Modal } from './modal';
+import { Passages } from './passages';
 import { WatchLists } from './watch-lists';
 import { ZoneForm } from './zone-form';
 
 export const areasOpen = signal(false);
 const edited = signal<Zone>();
+const searched = signal<Zone>();
+onChangeOfOfficer(() => (searched.value = undefined));
 onChangeOfOfficer(() => ([areasOpen.value, edited.value, sketch.value] = [false, undefined, undefined]));
 
 const pathOf = (sector: string) => `/v1/sectors/${encodeURIComponent(sector)}`;
@@ -73,6 +76,7 @@ function Lists() {
                   {zone.properties.rules?.length ? zone.properties.rules.map(({ on }) => on).join(', ') : 'no rules'}
                 </small>
               </p>
+              <button onClick={() => ([searched.value, areasOpen.value] = [zone, false])}>Who was here?</button>
               {supervises.value && <button onClick={() => (edited.value = zone)}>Edit</button>}
             </li>
           ))}
@@ -133,5 +137,6 @@ export function SketchBar({ drawn }: { drawn: LonLat[] }) {
 
 export function Areas() {
   if (edited.value) return <ZoneForm zone={edited.value} onClose={() => (edited.value = undefined)} />;
+  if (searched.value) return <Passages zone={searched.value} onClose={() => (searched.value = undefined)} />;
   return areasOpen.value && <Lists />;
 }

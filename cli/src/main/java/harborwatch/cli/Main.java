@@ -1,7 +1,6 @@
 package harborwatch.cli;
 
 import harborwatch.api.http.ApiException;
-import harborwatch.history.archive.ArchiveException;
 import harborwatch.cli.access.AccessCommands;
 import harborwatch.cli.backup.BackupCommand;
 import harborwatch.cli.backup.RestoreCommand;
@@ -12,6 +11,7 @@ import harborwatch.cli.quality.ScoreCommand;
 import harborwatch.cli.quality.SkiesCommand;
 import harborwatch.cli.quality.WorldsCommand;
 import harborwatch.cli.trial.TrialCommands;
+import harborwatch.history.archive.ArchiveException;
 import harborwatch.model.FormatException;
 import harborwatch.node.Release;
 import java.io.IOException;

@@ -1,14 +1,14 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.history.Archiver;
-import java.time.Instant;
-import harborwatch.history.archive.Kept;
 import harborwatch.api.cluster.CellLoads;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.history.StorageEndpoint.Storage;
+import harborwatch.history.Archiver;
+import harborwatch.history.archive.Kept;
 import harborwatch.tracking.Tracking;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -85,14 +85,24 @@ final class StatusCommand extends AdminCommand {
         out.println("archive: " + archive.url());
         print(out, "observations", archive.observations(), archive.observationsLastMs(), now);
         print(out, "trails", archive.trails(), archive.trailsLastMs(), now);
-        Stream.concat(Stream.ofNullable(archive.problem()), archive.damaged().stream()).forEach(problem -> out.println("  WARNING: " + problem));
+        Stream.concat(Stream.ofNullable(archive.problem()), archive.damaged().stream())
+                .forEach(problem -> out.println("  WARNING: " + problem));
     }
 
     private static void print(PrintWriter out, String series, Kept kept, long lastMs, long now) {
-        String reach = kept.from() == null ? "none seen yet" : String.format(Locale.ROOT, "from %s ago to %s ago, in %,.2f GiB",
-                span(now - kept.from()), span(now - Math.max(kept.from(), kept.through())), kept.bytes() / (double) (1 << 30));
+        String reach = kept.from() == null
+                ? "none seen yet"
+                : String.format(
+                        Locale.ROOT,
+                        "from %s ago to %s ago, in %,.2f GiB",
+                        span(now - kept.from()),
+                        span(now - Math.max(kept.from(), kept.through())),
+                        kept.bytes() / (double) (1 << 30));
         out.printf("  %s: %s; they are kept for %s%n", series, reach, span(lastMs));
-        kept.gaps().forEach(gap -> out.printf("  GAP in %s, from %s to %s%n", series, Instant.ofEpochMilli(gap.from()), Instant.ofEpochMilli(gap.to())));
+        kept.gaps()
+                .forEach(gap -> out.printf(
+                        "  GAP in %s, from %s to %s%n",
+                        series, Instant.ofEpochMilli(gap.from()), Instant.ofEpochMilli(gap.to())));
     }
 
     private static String span(long ms) {

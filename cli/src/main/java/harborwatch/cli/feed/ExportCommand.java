@@ -1,31 +1,32 @@
 package harborwatch.cli.feed;
 
-import harborwatch.history.ArchiveReader;
-import java.util.ArrayList;
-import harborwatch.history.archive.ObjectStore;
 import harborwatch.api.history.ObservationEndpoints;
-import harborwatch.history.observations.ObservationPage;
-import harborwatch.history.observations.ObservationQuery;
-import harborwatch.history.gaps.Period;
-import harborwatch.history.archive.Series;
-import harborwatch.model.TrackedObservations;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
 import harborwatch.client.ObservationPages;
 import harborwatch.control.topology.Topology;
+import harborwatch.history.ArchiveReader;
+import harborwatch.history.archive.ObjectStore;
+import harborwatch.history.archive.Series;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Bbox;
 import harborwatch.model.ObservationJson;
+import harborwatch.model.TrackedObservations;
 import harborwatch.node.hosting.AbandonedObservations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,8 +86,16 @@ final class ExportCommand implements Callable<Integer> {
                     "Read one shard's logs/group_N/abandoned folder, with no cluster. All of it is printed, unsorted.")
     private @Nullable Path abandoned;
 
-    @Option(names = "--archive", paramLabel = "URL", description = "Read an archive, with no cluster: file:///folder or s3://bucket/prefix.")
+    @Option(
+            names = "--archive",
+            paramLabel = "URL",
+            description = "Read an archive, with no cluster: file:///folder or s3://bucket/prefix.")
     private @Nullable String archive;
+
+    @Option(names = "--parquet", paramLabel = "FILE", description = "Write a new GeoParquet file, and print no lines.")
+    private @Nullable Path parquet;
+
+    private ObjIntConsumer<byte[]> output = StandardOutput::write;
 
     private int exportAbandoned(Path folder) throws IOException {
         if (!query.isEmpty()) {
@@ -99,13 +108,28 @@ final class ExportCommand implements Callable<Integer> {
         if (folder.toRealPath().resolveSibling(".").normalize().endsWith("group_" + Topology.CONTROLLER)) {
             throw new UserError(folder + " is the controller's, which holds no observations");
         }
-        List<String> problems = AbandonedObservations.read(folder.toRealPath(), ExportCommand::print);
+        List<String> problems = AbandonedObservations.read(folder.toRealPath(), this::print);
         problems.forEach(problem -> System.err.println("Not read: " + problem));
         return problems.isEmpty() ? 0 : 1;
     }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (parquet == null) {
+            return export();
+        }
+        var file = new GeoParquetFile(parquet);
+        output = file::add;
+        try (file) {
+            return export();
+        } catch (IOException | RuntimeException e) {
+            // Part of the rows would pass for all.
+            Files.delete(parquet);
+            throw e;
+        }
+    }
+
+    private int export() throws IOException, InterruptedException {
         if (abandoned != null) {
             return exportAbandoned(abandoned);
         }
@@ -116,29 +140,33 @@ final class ExportCommand implements Callable<Integer> {
         }
         try (HarborClient client = cluster.connect()) {
             var gaps = new ArrayList<Period>();
-            long oldest = ObservationPages.read(client, query, StandardOutput::write, (from, to) -> gaps.add(new Period(from, to)));
+            long oldest = ObservationPages.read(client, query, output, (from, to) -> gaps.add(new Period(from, to)));
             tellOf(gaps.isEmpty() ? List.of(Period.before(oldest)) : Period.union(gaps.stream()));
         }
         return 0;
     }
 
     private void exportArchive(ArchiveReader reader) {
-        ObservationQuery asked = ObservationEndpoints.queryOf(query, ObservationEndpoints.MAX_LINES);
-        tellOf(ObservationPage.forEach(asked, reader::observations, ExportCommand::print));
-        System.err.println("The archive may lack some from " + Instant.ofEpochMilli(reader.through(Series.OBSERVATIONS)) + " on.");
+        ObservationQuery asked = ObservationEndpoints.queryOf(
+                query, Bbox.parse(query.getOrDefault("bbox", Bbox.WORLD.text())), ObservationEndpoints.MAX_LINES);
+        tellOf(ObservationPage.forEach(asked, reader::observations, this::print));
+        System.err.println(
+                "The archive may lack some from " + Instant.ofEpochMilli(reader.through(Series.OBSERVATIONS)) + " on.");
     }
 
-    private static void print(TrackedObservations found) {
+    private void print(TrackedObservations found) {
         var lines = new ByteArrayOutputStream();
         ObservationJson.write(found, lines);
-        StandardOutput.write(lines.toByteArray(), lines.size());
+        output.accept(lines.toByteArray(), lines.size());
     }
 
     /** The first is all before what is kept. */
     private static void tellOf(List<Period> gaps) {
-        System.err.println("Observations are kept from " + Instant.ofEpochMilli(gaps.getFirst().to() + 1) + ".");
+        System.err.println("Observations are kept from "
+                + Instant.ofEpochMilli(gaps.getFirst().to() + 1) + ".");
         for (Period gap : gaps.subList(1, gaps.size())) {
-            System.err.println("Some or all from %s to %s are missing.".formatted(Instant.ofEpochMilli(gap.from()), Instant.ofEpochMilli(gap.to())));
+            System.err.println("Some or all from %s to %s are missing."
+                    .formatted(Instant.ofEpochMilli(gap.from()), Instant.ofEpochMilli(gap.to())));
         }
     }
 }

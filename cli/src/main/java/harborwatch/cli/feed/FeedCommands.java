@@ -12,6 +12,7 @@ public final class FeedCommands {
                 DecodeCommand.class,
                 TrackCommand.class,
                 ExportCommand.class,
+                IncidentCommand.class,
                 TransmitCommand.class,
                 CotCommand.class,
                 NmeaCommand.class,

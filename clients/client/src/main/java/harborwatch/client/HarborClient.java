@@ -127,6 +127,11 @@ public final class HarborClient implements AutoCloseable {
         }
     }
 
+    /** Like {@link #get}, for a long reply that is compressed already, such as an incident's. It replaces the file. */
+    public void download(String pathAndQuery, Duration patience, Path file) throws IOException {
+        nodes.firstToAnswer(node -> nodes.download(node, pathAndQuery, patience, file));
+    }
+
     /** Like {@link #get}, for an endless reply. A read fails when the reply ends, or after 15 s of silence. */
     public InputStream open(String pathAndQuery) throws IOException {
         return open(pathAndQuery, CALL_TIMEOUT);

@@ -8,6 +8,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -208,6 +211,15 @@ final class Nodes {
     /** The whole body of a reply. */
     byte[] call(URI node, HttpRequest.Builder request, Duration patience) throws IOException, InterruptedException {
         return readAll(exchange(node, request, patience));
+    }
+
+    /** Returns its size. */
+    long download(URI node, String pathAndQuery, Duration patience, Path file)
+            throws IOException, InterruptedException {
+        try (InputStream body =
+                exchange(node, request(node, pathAndQuery), patience).body()) {
+            return Files.copy(body, file, StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     /** Throws unless the reply is a success. A request's own timeout ends with the headers, so the body has its own. */

@@ -1,17 +1,17 @@
 package harborwatch.alerts;
 
-import harborwatch.model.alert.AlertCommand;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import harborwatch.model.alert.Alert.Origin;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each dead sensor one alert, which is active until it is heard again, muted or forgotten. A failing archive gets one too. */
 final class SensorAlerts {
@@ -32,7 +32,8 @@ final class SensorAlerts {
                 cases.touch(one);
             }
         } else if (active.isEmpty()) {
-            var alert = new AlertDraft(newIds.getAsLong(), Cause.ARCHIVE, Priority.WARNING, nowMs, new Origin(0, 0, nowMs));
+            var alert =
+                    new AlertDraft(newIds.getAsLong(), Cause.ARCHIVE, Priority.WARNING, nowMs, new Origin(0, 0, nowMs));
             alert.text = problem.substring(0, Math.min(problem.length(), AlertCommand.LONGEST_TEXT));
             cases.add(new Case(alert));
         }

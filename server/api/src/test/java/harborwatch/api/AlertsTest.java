@@ -64,7 +64,12 @@ final class AlertsTest {
         };
         server = new TestServer(
                 TestServer.ROOMY,
-                new AlertEndpoints(source, (_, _) -> CompletableFuture.completedFuture(List.of()), this::submit, _ -> null, () -> Instant.ofEpochMilli(NOW)),
+                new AlertEndpoints(
+                        source,
+                        (_, _) -> CompletableFuture.completedFuture(List.of()),
+                        this::submit,
+                        _ -> null,
+                        () -> Instant.ofEpochMilli(NOW)),
                 new EmergencyEndpoint(source, _ -> null),
                 new CallEndpoint(this::submit, "muted"::equals, () -> Instant.ofEpochMilli(NOW)));
     }

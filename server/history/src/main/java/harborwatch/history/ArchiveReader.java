@@ -1,23 +1,24 @@
 package harborwatch.history;
 
-import harborwatch.model.alert.Alert;
+import com.google.common.collect.Lists;
 import harborwatch.history.archive.AlertLayout;
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.ArchiveException;
-import harborwatch.model.Bbox;
-import java.util.Collections;
 import harborwatch.history.archive.Kept;
-import java.util.List;
-import com.google.common.collect.Lists;
-import it.unimi.dsi.fastutil.longs.LongList;
 import harborwatch.history.archive.Manifest;
-import java.util.Map;
 import harborwatch.history.archive.ObjectStore;
+import harborwatch.history.archive.Series;
+import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
-import harborwatch.history.gaps.Period;
-import harborwatch.history.archive.Series;
+import harborwatch.model.Bbox;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.alert.Alert;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
 /** Reads an archive with no cluster. Thread-safe. Its methods block, and throw {@link ArchiveException}. */
 public final class ArchiveReader {
     /** After any observation. */
@@ -31,8 +32,9 @@ public final class ArchiveReader {
         archive = new Archive(store);
         manifests = archive.read(0, now -> now);
         if (manifests.isEmpty()) {
-            throw ArchiveException.unusable("no cluster has archived anything there"); }
- cluster = Collections.max(Lists.transform(manifests, Manifest::cluster));
+            throw ArchiveException.unusable("no cluster has archived anything there");
+        }
+        cluster = Collections.max(Lists.transform(manifests, Manifest::cluster));
     }
 
     /** From this time on, the cluster may have had more than it had archived. */
@@ -67,14 +69,28 @@ public final class ArchiveReader {
         public List<Answer> ask(Question question) {
             long to = question instanceof Question.Area area ? area.to() : Long.MAX_VALUE;
             return manifests.stream()
-                    .map(shard -> new Answer(END_OF_TIME, 0, shard.origin().gaps(), shard.clock().logTime(), to, List.of(), LongList.of(), Map.of(), 0))
+                    .map(shard -> new Answer(
+                            END_OF_TIME,
+                            0,
+                            shard.origin().gaps(),
+                            shard.clock().logTime(),
+                            to,
+                            List.of(),
+                            LongList.of(),
+                            Map.of(),
+                            0))
                     .toList();
         }
 
         @Override
         public List<ObservationPage> ask(ObservationQuery query) {
             return manifests.stream()
-                    .map(shard -> new ObservationPage(new TrackedObservations(), query.through(), 0, shard.origin().gaps(), END_OF_TIME))
+                    .map(shard -> new ObservationPage(
+                            new TrackedObservations(),
+                            query.through(),
+                            0,
+                            shard.origin().gaps(),
+                            END_OF_TIME))
                     .toList();
         }
 

@@ -1,23 +1,24 @@
 package harborwatch.history;
 
-import harborwatch.history.archive.Archive;
-import harborwatch.history.observations.ArchivedObservations;
-import java.util.ArrayList;
-import harborwatch.history.archive.Catalog;
-import java.util.function.Function;
-import harborwatch.history.gaps.Gaps;
-import java.util.stream.Gatherers;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import com.google.common.primitives.Longs;
+import harborwatch.history.archive.Archive;
+import harborwatch.history.archive.Catalog;
 import harborwatch.history.archive.Manifest;
+import harborwatch.history.archive.Series;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.ArchivedObservations;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import harborwatch.history.gaps.Period;
-import harborwatch.history.archive.Series;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
 /**
  * Adds to the replicas' answers what they have dropped and the archive has. To a search, that is one more shard from which
  * tracks were handed over. The store is asked only if a question reaches back so far, and only after the replicas, so
@@ -54,14 +55,22 @@ final class ArchivedPast implements Past {
     public List<ObservationPage> ask(ObservationQuery query) {
         List<ObservationPage> own = replicas.ask(query);
         long[] before = IntStream.range(0, count())
-                .mapToLong(shard -> lacksBefore(shard, Series.OBSERVATIONS, own.get(shard).completeFrom(), own.get(shard).earliest(), Gaps.LATEST_MS))
+                .mapToLong(shard -> lacksBefore(
+                        shard,
+                        Series.OBSERVATIONS,
+                        own.get(shard).completeFrom(),
+                        own.get(shard).earliest(),
+                        Gaps.LATEST_MS))
                 .toArray();
         var pages = new ArrayList<>(fromArchive(
                 shard -> query.after().time() < before[shard],
                 !query.isIndexed(),
-                manifest -> ArchivedObservations.answer(archive, manifest.of(Series.OBSERVATIONS), query, before[manifest.shard()])));
+                manifest -> ArchivedObservations.answer(
+                        archive, manifest.of(Series.OBSERVATIONS), query, before[manifest.shard()])));
         for (int shard = 0; shard < count(); shard++) {
-            pages.add(catalog(shard, Series.OBSERVATIONS).map(own.get(shard)::beside).orElse(own.get(shard)));
+            pages.add(catalog(shard, Series.OBSERVATIONS)
+                    .map(own.get(shard)::beside)
+                    .orElse(own.get(shard)));
         }
         return pages;
     }
@@ -70,30 +79,48 @@ final class ArchivedPast implements Past {
     public List<Answer> ask(Question asked) {
         List<Answer> own = replicas.ask(asked);
         long[] before = IntStream.range(0, count())
-                .mapToLong(shard -> lacksBefore(shard, Series.TRAILS, own.get(shard).droppedBefore(), own.get(shard).oldest(), 0))
+                .mapToLong(shard -> lacksBefore(
+                        shard,
+                        Series.TRAILS,
+                        own.get(shard).droppedBefore(),
+                        own.get(shard).oldest(),
+                        0))
                 .toArray();
-        Function<Manifest, ArchivedTrails> trails = manifest -> new ArchivedTrails(archive, manifest, before[manifest.shard()]);
-        var answers = new ArrayList<>(switch (asked) {
-            case Question.Tracks all -> {
-                Question.Tracks left = unanswered(all, own, Longs.max(before));
-                yield fromArchive(
-                        shard -> left.ids().length > 0 && Math.max(0, left.from() - TrailSearch.LEAD_MS) < before[shard],
-                        false,
-                        trails.andThen(archived -> archived.tracks(left)));
-            }
-            case Question.Area area -> fromArchive(
-                    shard -> Math.max(0, AreaScan.earliestFor(area.from())) < before[shard],
-                    area.identities().isEmpty(),
-                    
-// With a minute more, to see when a track left the box on its way to the replica's first point.
-manifest -> new ArchivedTrails(archive, manifest, before[manifest.shard()] + Minute.LENGTH_MS).area(area));
-            case Question.Identified identified -> fromArchive(shard -> before[shard] > 0, false, trails.andThen(archived -> archived.identified(identified)));
-            default -> List.<Answer>of();
-        });
+        Function<Manifest, ArchivedTrails> trails =
+                manifest -> new ArchivedTrails(archive, manifest, before[manifest.shard()]);
+        var answers = new ArrayList<>(
+                switch (asked) {
+                    case Question.Tracks all -> {
+                        Question.Tracks left = unanswered(all, own, Longs.max(before));
+                        yield fromArchive(
+                                shard -> left.ids().length > 0
+                                        && Math.max(0, left.from() - TrailSearch.LEAD_MS) < before[shard],
+                                false,
+                                trails.andThen(archived -> archived.tracks(left)));
+                    }
+                    case Question.Area area ->
+                        fromArchive(
+                                shard -> Math.max(0, AreaScan.earliestFor(area.from())) < before[shard],
+                                area.identities().isEmpty(),
+
+                                // With a minute more, to see when a track left the box on its way to the replica's
+                                // first point.
+                                manifest -> new ArchivedTrails(
+                                                archive, manifest, before[manifest.shard()] + Minute.LENGTH_MS)
+                                        .area(area));
+                    case Question.Identified identified ->
+                        fromArchive(
+                                shard -> before[shard] > 0,
+                                false,
+                                trails.andThen(archived -> archived.identified(identified)));
+                    default -> List.<Answer>of();
+                });
         for (int shard = 0; shard < count(); shard++) {
             Answer answer = own.get(shard);
             long lacked = before[shard];
-            answers.add(catalog(shard, Series.TRAILS).map(catalog -> beside(catalog, asked, answer, lacked)).orElse(answer));
+            answers.add(catalog(shard, Series.TRAILS)
+                    .map(catalog -> beside(catalog, asked, answer, lacked))
+                    .orElse(answer));
         }
         return answers;
     }
@@ -104,7 +131,10 @@ manifest -> new ArchivedTrails(archive, manifest, before[manifest.shard()] + Min
 
     /** A shard that has dropped nothing can still lack what the archive has, if all its copies were wiped. */
     private long lacksBefore(int shard, Series series, long droppedBefore, long earliest, long overlapMs) {
-        boolean wasWiped = droppedBefore == 0 && catalog(shard, series).filter(catalog -> catalog.earliest() < earliest).isPresent();
+        boolean wasWiped = droppedBefore == 0
+                && catalog(shard, series)
+                        .filter(catalog -> catalog.earliest() < earliest)
+                        .isPresent();
         return wasWiped ? earliest + overlapMs : droppedBefore;
     }
 
@@ -124,7 +154,8 @@ manifest -> new ArchivedTrails(archive, manifest, before[manifest.shard()] + Min
         List<Period> missing = catalog.missingBeside(answer.droppedBefore());
         return new Answer(
                 Math.min(answer.oldest(), catalog.earliest()),
-                // A playback gives what there is, with its gaps. A track's update from before a gap may not be its newest.
+                // A playback gives what there is, with its gaps. A track's update from before a gap may not be its
+                // newest.
                 question instanceof Question.Area ? 0 : Period.after(missing),
                 answer.holes().and(new Gaps(List.of(), missing)),
                 answer.logTime(),
@@ -136,12 +167,19 @@ manifest -> new ArchivedTrails(archive, manifest, before[manifest.shard()] + Min
     }
 
     private <T> List<T> fromArchive(IntPredicate isNeeded, boolean isScan, Function<Manifest, T> read) {
-        List<Integer> shards = IntStream.range(0, count()).filter(isNeeded).boxed().toList();
-        return shards.isEmpty() ? List.of() : archive.read(count(), now -> {
-            manifests = now.stream().map(manifest -> manifest.ownedBy(cluster)).toList();
-            return shards.stream()
-                    .gather(Gatherers.mapConcurrent(isScan ? SCANS_AT_ONCE : Archive.REQUESTS_AT_ONCE, shard -> read.apply(now.get(shard))))
-                    .toList();
-        });
+        List<Integer> shards =
+                IntStream.range(0, count()).filter(isNeeded).boxed().toList();
+        return shards.isEmpty()
+                ? List.of()
+                : archive.read(count(), now -> {
+                    manifests = now.stream()
+                            .map(manifest -> manifest.ownedBy(cluster))
+                            .toList();
+                    return shards.stream()
+                            .gather(Gatherers.mapConcurrent(
+                                    isScan ? SCANS_AT_ONCE : Archive.REQUESTS_AT_ONCE,
+                                    shard -> read.apply(now.get(shard))))
+                            .toList();
+                });
     }
 }

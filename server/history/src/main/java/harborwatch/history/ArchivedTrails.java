@@ -1,26 +1,27 @@
 package harborwatch.history;
 
 import harborwatch.history.archive.Archive;
-import java.util.Arrays;
-import harborwatch.model.Bbox;
 import harborwatch.history.archive.Catalog;
-import java.util.Comparator;
-import java.util.function.Function;
 import harborwatch.history.archive.Index;
-import java.util.List;
+import harborwatch.history.archive.Manifest;
+import harborwatch.history.archive.Pack;
+import harborwatch.history.archive.PackEntry;
+import harborwatch.history.archive.Series;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.function.LongPredicate;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import harborwatch.history.archive.Manifest;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
-import harborwatch.history.archive.Pack;
-import harborwatch.history.archive.PackEntry;
-import harborwatch.history.gaps.Period;
-import harborwatch.history.archive.Series;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+
 /** Answers one question from the minutes that the archive has of one shard, before a time. It blocks on the store. */
 final class ArchivedTrails {
     private static final long BYTES_PER_PLAYBACK = 32 << 20;
@@ -46,11 +47,14 @@ final class ArchivedTrails {
         LongSet ids = new LongOpenHashSet(question.ids());
         Period span = span(Minute.of(question.from() - TrailSearch.LEAD_MS), Minute.of(question.to()));
         boolean wantsAll = question.chunksEach() == Integer.MAX_VALUE;
-        (wantsAll ? chunksOf(ids, span) : ids.longStream().boxed().flatMap(id -> newestOf(id, span, question.chunksEach())))
+        (wantsAll
+                        ? chunksOf(ids, span)
+                        : ids.longStream().boxed().flatMap(id -> newestOf(id, span, question.chunksEach())))
                 .forEach(filed -> paths.add(ShardReader.within(question.from(), question.to(), updateOf(filed))));
         if (wantsAll) {
             Period since = span(Minute.of(question.from()), lastMinute);
-            lookUp(Index.SURVIVOR, ids, since).longStream()
+            lookUp(Index.SURVIVOR, ids, since)
+                    .longStream()
                     .filter(id -> newestOf(id, since, 1).findAny().isPresent())
                     .forEach(merged::add);
         }
@@ -61,8 +65,12 @@ final class ArchivedTrails {
         var paths = new Paths();
         LongSet keys = keysOf(question.identities());
         Period span = span(0, lastMinute);
-        Archive.each(archive.packs(catalog, span, Index.IDENTITY, keys).toList().reversed().stream(), pack ->
-                        newestFirst(pack, LongSet.of(archive.lookUp(archive.open(pack.head()), Index.IDENTITY, keys)), span))
+        Archive.each(
+                        archive.packs(catalog, span, Index.IDENTITY, keys).toList().reversed().stream(),
+                        pack -> newestFirst(
+                                pack,
+                                LongSet.of(archive.lookUp(archive.open(pack.head()), Index.IDENTITY, keys)),
+                                span))
                 .flatMap(List::stream)
                 .takeWhile(_ -> paths.tracks() < question.tracks())
                 .filter(filed -> !paths.has(filed.track()))
@@ -81,7 +89,13 @@ final class ArchivedTrails {
         LongSet followed = new LongOpenHashSet(asked.followed());
         Stream<Read> reads;
         if (asked.identities().isEmpty()) {
-            read(archive.packs(catalog, earlier, box), pack -> archive.blocksIn(pack, box).stream().filter(Pack.Block::hasEmergency).toList(), earlier, _ -> true)
+            read(
+                            archive.packs(catalog, earlier, box),
+                            pack -> archive.blocksIn(pack, box).stream()
+                                    .filter(Pack.Block::hasEmergency)
+                                    .toList(),
+                            earlier,
+                            _ -> true)
                     .flatMap(read -> read.chunks.stream())
                     .filter(filed -> filed.decode().hasEmergency())
                     .forEach(filed -> followed.add(filed.track()));
@@ -95,12 +109,17 @@ final class ArchivedTrails {
         chunksOf(followed, earlier).forEach(excerpt::add);
         long[] to = {asked.to()};
         reads.takeWhile(read -> {
-                    boolean isEnough = excerpt.bytes() > BYTES_PER_PLAYBACK && read.packFrom - after > Minute.of(asked.from());
+                    boolean isEnough =
+                            excerpt.bytes() > BYTES_PER_PLAYBACK && read.packFrom - after > Minute.of(asked.from());
                     to[0] = isEnough ? Math.min(to[0], (read.packFrom - after) * Minute.LENGTH_MS - 1) : to[0];
                     return !isEnough;
                 })
                 .forEachOrdered(read -> read.chunks.forEach(excerpt::add));
-        var scan = new AreaScan(excerpt, manifest.origin(), ShardHistory.View.endingWith(lastMinute), asked.during(asked.from(), to[0]));
+        var scan = new AreaScan(
+                excerpt,
+                manifest.origin(),
+                ShardHistory.View.endingWith(lastMinute),
+                asked.during(asked.from(), to[0]));
         return answer(scan.run(), scan.paths, LongList.of(), scan.presences, excerpt.restoredUntil());
     }
 
@@ -117,9 +136,10 @@ final class ArchivedTrails {
     }
 
     private LongSet lookUp(Index index, LongSet keys, Period span) {
-        return LongLinkedOpenHashSet.toSet(
-                Archive.each(archive.packs(catalog, span, index, keys), pack -> archive.lookUp(archive.open(pack.head()), index, keys))
-                        .flatMapToLong(Arrays::stream));
+        return LongLinkedOpenHashSet.toSet(Archive.each(
+                        archive.packs(catalog, span, index, keys),
+                        pack -> archive.lookUp(archive.open(pack.head()), index, keys))
+                .flatMapToLong(Arrays::stream));
     }
 
     private Stream<FiledChunk> chunksOf(LongSet ids, Period span) {
@@ -128,9 +148,12 @@ final class ArchivedTrails {
 
     /** Once time has stepped back, here or before a restore, the newest update can be in any minute. */
     private Stream<FiledChunk> newestOf(long id, Period span, int count) {
-        boolean isInOrder = manifest.clock().stepsBack() == 0 && manifest.origin().asOf() == 0;
+        boolean isInOrder =
+                manifest.clock().stepsBack() == 0 && manifest.origin().asOf() == 0;
         LongSet ids = LongSet.of(id);
-        return Archive.each(archive.packs(catalog, span, Index.TRACK, ids).toList().reversed().stream(), pack -> newestFirst(pack, ids, span))
+        return Archive.each(
+                        archive.packs(catalog, span, Index.TRACK, ids).toList().reversed().stream(),
+                        pack -> newestFirst(pack, ids, span))
                 .flatMap(chunks -> chunks.stream().limit(count))
                 .limit(isInOrder ? count : Long.MAX_VALUE);
     }
@@ -145,16 +168,33 @@ final class ArchivedTrails {
     }
 
     private Stream<Read> read(LongSet ids, Period span) {
-        return read(archive.packs(catalog, span, Index.TRACK, ids), pack -> archive.blocksWith(pack, Index.TRACK, ids), span, ids::contains);
+        return read(
+                archive.packs(catalog, span, Index.TRACK, ids),
+                pack -> archive.blocksWith(pack, Index.TRACK, ids),
+                span,
+                ids::contains);
     }
 
-    private Stream<Read> read(Stream<PackEntry> packs, Function<Pack, List<Pack.Block>> blocks, Period span, LongPredicate tracks) {
+    private Stream<Read> read(
+            Stream<PackEntry> packs, Function<Pack, List<Pack.Block>> blocks, Period span, LongPredicate tracks) {
         return Archive.each(
-                archive.blocks(packs, blocks).filter(found -> found.block().span().overlaps(span)),
-                found -> new Read(Minute.of(found.packFrom()), FiledChunk.read(archive.content(found.block()), span, tracks)));
+                archive.blocks(packs, blocks)
+                        .filter(found -> found.block().span().overlaps(span)),
+                found -> new Read(
+                        Minute.of(found.packFrom()), FiledChunk.read(archive.content(found.block()), span, tracks)));
     }
 
-    private Answer answer(long coveredTo, Paths paths, LongList merged, Map<Long, Presence> presences, long newestRestored) {
-        return new Answer(catalog.earliest(), 0, manifest.origin().gaps(), 0, coveredTo, paths.joined(), merged, presences, newestRestored);
+    private Answer answer(
+            long coveredTo, Paths paths, LongList merged, Map<Long, Presence> presences, long newestRestored) {
+        return new Answer(
+                catalog.earliest(),
+                0,
+                manifest.origin().gaps(),
+                0,
+                coveredTo,
+                paths.joined(),
+                merged,
+                presences,
+                newestRestored);
     }
 }

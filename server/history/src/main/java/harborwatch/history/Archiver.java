@@ -1,29 +1,30 @@
 package harborwatch.history;
 
-import java.util.stream.Stream;
-import harborwatch.model.alert.Alert;
 import harborwatch.history.archive.AlertLayout;
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.ArchiveException;
 import harborwatch.history.archive.ArchiveSettings;
-import java.util.function.BooleanSupplier;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Kept;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import harborwatch.history.archive.Manifest;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import harborwatch.history.gaps.Period;
 import harborwatch.history.archive.Series;
 import harborwatch.history.archive.ShardArchiver;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.alert.Alert;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * One node's part in the archive. Its workers upload, and all its replicas learn what they may drop. Only {@link #work} waits
  * for the store, and it needs a thread of its own.
@@ -50,14 +51,23 @@ public final class Archiver {
      * @param isInDoubt the problem may yet pass, or this node has not looked for long enough to say that there is none
      * @param damaged what this node's workers have come across
      */
-    public record Report(String url, Kept observations, Kept trails, long observationsLastMs, long trailsLastMs,
-            @Nullable String problem, boolean isInDoubt, List<String> damaged) {}
+    public record Report(
+            String url,
+            Kept observations,
+            Kept trails,
+            long observationsLastMs,
+            long trailsLastMs,
+            @Nullable String problem,
+            boolean isInDoubt,
+            List<String> damaged) {}
 
     private record Failure(String why, long sinceMs, long lastMs) {}
 
     private static final class Replica {
         final ShardArchiver archiver;
-        @Nullable Inventory done;
+
+        @Nullable
+        Inventory done;
 
         Replica(ShardArchiver archiver) {
             this.archiver = archiver;
@@ -84,17 +94,28 @@ public final class Archiver {
     }
 
     public Report report(long nowMs) {
-        
+
         Optional<Failure> failure = failures.values().stream().min(Comparator.comparingLong(Failure::sinceMs));
         boolean staysBehind = upToDateAtMs != 0 && nowMs - upToDateAtMs > MOST_BEHIND_MS;
         return new Report(
-                settings.url(), Kept.of(Series.OBSERVATIONS, manifests),
+                settings.url(),
+                Kept.of(Series.OBSERVATIONS, manifests),
                 Kept.of(Series.TRAILS, manifests),
                 settings.observations().toMillis(),
                 settings.trails().toMillis(),
-                failure.map(Failure::why).orElse(staysBehind ? "the archive is over five minutes behind; see that every node has the same one, and can write to it" : null),
-                !staysBehind && failure.map(first -> first.lastMs - first.sinceMs < FAILING_FOR_ALARM_MS).orElseGet(() -> isBehind(nowMs)),
-                replicas.values().stream().flatMap(replica -> replica.archiver.damage().stream()).distinct().sorted().toList());
+                failure.map(Failure::why)
+                        .orElse(
+                                staysBehind
+                                        ? "the archive is over five minutes behind; see that every node has the same one, and can write to it"
+                                        : null),
+                !staysBehind
+                        && failure.map(first -> first.lastMs - first.sinceMs < FAILING_FOR_ALARM_MS)
+                                .orElseGet(() -> isBehind(nowMs)),
+                replicas.values().stream()
+                        .flatMap(replica -> replica.archiver.damage().stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     Past behind(Past shards) {
@@ -108,7 +129,8 @@ public final class Archiver {
     /** Does what is due. False if more is due at once. */
     boolean work(Collection<ShardHistory> hosted, int shards, Sources sources, long nowMs) {
         replicas.keySet().retainAll(hosted);
-        failures.keySet().removeIf(shard -> shard != SURVEY && hosted.stream().noneMatch(history -> history.shard == shard));
+        failures.keySet()
+                .removeIf(shard -> shard != SURVEY && hosted.stream().noneMatch(history -> history.shard == shard));
         boolean isDone = true;
         for (ShardHistory history : hosted) {
             isDone &= attempt(history.shard, nowMs, () -> serve(history, shards, sources));
@@ -124,12 +146,14 @@ public final class Archiver {
 
     @SuppressWarnings("ReferenceEquality") // A replica makes each inventory once.
     private boolean serve(ShardHistory history, int shards, Sources sources) {
-        Replica replica = replicas.computeIfAbsent(history, _ -> new Replica(new ShardArchiver(history.shard, cluster, archive, settings)));
+        Replica replica = replicas.computeIfAbsent(
+                history, _ -> new Replica(new ShardArchiver(history.shard, cluster, archive, settings)));
         Inventory inventory = history.inventory();
         if (inventory == null || inventory == replica.done) {
             return true;
         }
-        boolean isDone = !history.isWorker() || replica.archiver.advance(withAlerts(history.shard, inventory, sources), shards, sources::holds);
+        boolean isDone = !history.isWorker()
+                || replica.archiver.advance(withAlerts(history.shard, inventory, sources), shards, sources::holds);
         history.settle(replica.archiver.settled(inventory));
         replica.done = isDone ? inventory : null;
         return isDone;
@@ -138,11 +162,15 @@ public final class Archiver {
     private static Inventory withAlerts(int shard, Inventory inventory, Sources sources) {
         return shard != AlertLayout.HOME_SHARD
                 ? inventory
-                : sources.closedAlerts().map(closed -> inventory.and(AlertLayout.stockOf(closed, inventory.logTime()))).orElse(inventory);
+                : sources.closedAlerts()
+                        .map(closed -> inventory.and(AlertLayout.stockOf(closed, inventory.logTime())))
+                        .orElse(inventory);
     }
 
     private boolean survey(int shards, long nowMs) {
-        manifests = archive.read(shards, now -> now.stream().map(manifest -> manifest.ownedBy(cluster)).toList());
+        manifests = archive.read(
+                shards,
+                now -> now.stream().map(manifest -> manifest.ownedBy(cluster)).toList());
         if (!isBehind(nowMs)) {
             upToDateAtMs = nowMs;
         }
@@ -150,7 +178,8 @@ public final class Archiver {
     }
 
     private boolean isBehind(long nowMs) {
-        return Stream.of(Series.OBSERVATIONS, Series.TRAILS).anyMatch(series -> nowMs - Kept.of(series, manifests).through() > MOST_BEHIND_MS);
+        return Stream.of(Series.OBSERVATIONS, Series.TRAILS)
+                .anyMatch(series -> nowMs - Kept.of(series, manifests).through() > MOST_BEHIND_MS);
     }
 
     /** Whatever goes wrong here must not stop the node. It is tried again, and nothing is dropped meanwhile. */

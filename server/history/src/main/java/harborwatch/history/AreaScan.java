@@ -5,7 +5,6 @@ import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Origin;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
-import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
 import harborwatch.model.Sources;
 import harborwatch.model.TrackRows;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class AreaScan {
     /** A track's own fields take as much room in an answer as this many points. */
     private static final int POINTS_PER_TRACK = 10;
-    
+
     /** Enough for the next point of whatever moves. */
     private static final int MINUTES_AFTER_A_SPAN = 1;
     /** And of a ship that reports seldom, which may have crossed the box on its way there. */
@@ -38,7 +37,7 @@ final class AreaScan {
     final Map<Long, Presence> presences = new HashMap<>();
 
     private final FinalMinutes minutes;
- private final Origin origin;
+    private final Origin origin;
     private final ShardHistory.View view;
     private final Question.Area question;
     private final Bbox surroundings;
@@ -49,12 +48,14 @@ final class AreaScan {
     private int noted;
 
     AreaScan(FinalMinutes minutes, Origin origin, ShardHistory.View view, Question.Area question) {
-        this.minutes = minutes; this.origin = origin;
+        this.minutes = minutes;
+        this.origin = origin;
         this.view = view;
         this.question = question;
         paths = Paths.toBeSpaced(question.from(), question.to(), question.stepMs());
         surroundings = widened(question.box());
-        stalls = ShardHistory.stallsNear(origin, 
+        stalls = ShardHistory.stallsNear(
+                origin,
                 Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS,
                 Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
     }
@@ -81,7 +82,9 @@ final class AreaScan {
     /** All that a playback of an extent reads. */
     static Extent neededFor(Extent extent) {
         Period period = extent.period();
-        return new Extent(widened(extent.box()), new Period(earliestFor(period.from()), period.to() + MINUTES_OF_A_CROSSING * Minute.LENGTH_MS));
+        return new Extent(
+                widened(extent.box()),
+                new Period(earliestFor(period.from()), period.to() + MINUTES_OF_A_CROSSING * Minute.LENGTH_MS));
     }
 
     static long earliestFor(long from) {
@@ -95,7 +98,9 @@ final class AreaScan {
 
     /** Only a later update shows that a silent track did not end in a gap. */
     private static int wholeMinutesAfter(Gaps holes, Question.Area question) {
-        return gapsBefore(holes, question.from(), question.to()).isEmpty() ? MINUTES_AFTER_A_SPAN : Presence.SILENT_MINUTES_IN_DISTRESS;
+        return gapsBefore(holes, question.from(), question.to()).isEmpty()
+                ? MINUTES_AFTER_A_SPAN
+                : Presence.SILENT_MINUTES_IN_DISTRESS;
     }
 
     /** Only a track in distress stays on the screens for so long after its last report. */
@@ -118,8 +123,7 @@ final class AreaScan {
 
     private long read(long first, long last) {
         long lastBefore = Math.min(Minute.of(question.from()) - 1, view.lastStoredMinute());
-        boolean hasEarlier =
-                minutes.minutes(first, lastBefore - 1).iterator().hasNext();
+        boolean hasEarlier = minutes.minutes(first, lastBefore - 1).iterator().hasNext();
         LongSet placed = hasEarlier ? placedIn(lastBefore) : LongSet.of();
         long lastAwaited = Math.max(last, Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
         for (long minute : minutes.minutes(first, Math.min(lastAwaited, view.lastStoredMinute()))) {
@@ -128,8 +132,7 @@ final class AreaScan {
             }
             for (long block : blocksFor(minute)) {
                 blocksRead += minute >= Minute.of(question.from()) ? 1 : 0;
-                minutes
-                        .block(
+                minutes.block(
                                 minute,
                                 block,
                                 id -> minute > last
@@ -185,8 +188,7 @@ final class AreaScan {
         }
         long[] keys = question.identities().stream().mapToLong(Identity::keyOf).toArray();
         var ids = new LongOpenHashSet(identifiedByEra.computeIfAbsent(
-                Keys.eraOfMinute(minute),
-                era -> minutes.tracksWith(keys, era, MAX_TRACKS_PER_IDENTITY_AND_ERA)));
+                Keys.eraOfMinute(minute), era -> minutes.tracksWith(keys, era, MAX_TRACKS_PER_IDENTITY_AND_ERA)));
         // A track that took another identity as the era began.
         ids.addAll(identifiedByEra.getOrDefault(Keys.eraOfMinute(minute) - 1, LongSet.of()));
         return minutes.blocksOf(ids, minute);
@@ -262,8 +264,8 @@ final class AreaScan {
     }
 
     static Bbox widened(Bbox box) {
-return box.widened(MARGIN_DEG);
-}
+        return box.widened(MARGIN_DEG);
+    }
 
     private Presence presenceOf(long id) {
         return presences.computeIfAbsent(id, _ -> new Presence());

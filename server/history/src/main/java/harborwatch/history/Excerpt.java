@@ -1,14 +1,15 @@
 package harborwatch.history;
 
-import java.util.ArrayList;
 import harborwatch.model.Bbox;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongCollection;
-import java.util.function.LongPredicate;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+
 /** The archived chunks that one playback may need. The archive's indexes have picked them, so it reads them all. */
 final class Excerpt implements FinalMinutes {
     private final NavigableMap<Long, List<FiledChunk>> byMinute = new TreeMap<>();
@@ -34,7 +35,9 @@ final class Excerpt implements FinalMinutes {
 
     @Override
     public Iterable<Long> minutes(long first, long last) {
-        return first > last ? List.of() : byMinute.subMap(first, true, last, true).keySet();
+        return first > last
+                ? List.of()
+                : byMinute.subMap(first, true, last, true).keySet();
     }
 
     @Override

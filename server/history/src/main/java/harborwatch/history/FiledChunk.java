@@ -1,16 +1,18 @@
 package harborwatch.history;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import harborwatch.history.gaps.Period;
+
 /** A chunk as the archive has it: still encoded, after what picks it out. A block of trails is a series of these. */
 record FiledChunk(long track, long minute, long generation, byte[] encoded) {
     static FiledChunk of(Chunk chunk, long minute, long generation) {
-        return new FiledChunk(chunk.id(), minute, generation, ByteWriter.bytesOf(out -> Chunk.write(out, List.of(chunk))));
+        return new FiledChunk(
+                chunk.id(), minute, generation, ByteWriter.bytesOf(out -> Chunk.write(out, List.of(chunk))));
     }
 
     Chunk decode() {

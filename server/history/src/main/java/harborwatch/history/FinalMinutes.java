@@ -1,10 +1,11 @@
 package harborwatch.history;
 
 import harborwatch.model.Bbox;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongCollection;
-import java.util.function.LongPredicate;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.function.LongPredicate;
+
 /** What a playback reads of a shard's final minutes. */
 interface FinalMinutes {
     /** Oldest first. Both ends are included. */

@@ -1,17 +1,17 @@
 package harborwatch.history;
 
-import harborwatch.model.alert.Alert;
-import java.time.Duration;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.SearchText;
 import harborwatch.model.SpareTime;
+import harborwatch.model.alert.Alert;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.KeyValueStore;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,12 +65,18 @@ public final class History implements AutoCloseable {
 
     /** {@code barrier} is {@link harborwatch.stream.gateway.Router#barrier}. */
     public History(
-            Peers peers, Directory directory, IntFunction<CompletableFuture<Long>> barrier, Retention retention, Optional<Archiver> archiver) {
+            Peers peers,
+            Directory directory,
+            IntFunction<CompletableFuture<Long>> barrier,
+            Retention retention,
+            Optional<Archiver> archiver) {
         this(
                 peers,
                 directory,
                 barrier,
-                retention, archiver, readers("history-tracks-"),
+                retention,
+                archiver,
+                readers("history-tracks-"),
                 SpareTime.pool("history-areas-"),
                 Executors.newVirtualThreadPerTaskExecutor());
     }
@@ -80,7 +86,9 @@ public final class History implements AutoCloseable {
             Peers peers,
             Directory directory,
             IntFunction<CompletableFuture<Long>> barrier,
-            Retention retention, Optional<Archiver> archiver, ExecutorService trackReaders,
+            Retention retention,
+            Optional<Archiver> archiver,
+            ExecutorService trackReaders,
             ExecutorService areaReaders,
             ExecutorService searches) {
         this.trackReaders = trackReaders;
@@ -113,12 +121,14 @@ public final class History implements AutoCloseable {
 
     /** Blocks on the archive's store, and must not run twice at once. False if more is due at once. */
     public boolean tendArchive(Archiver.Sources sources, long nowMs) {
-        return archiver.map(it -> it.work(List.copyOf(hosted.values()), directory.shardCount(), sources, nowMs)).orElse(true);
+        return archiver.map(it -> it.work(List.copyOf(hosted.values()), directory.shardCount(), sources, nowMs))
+                .orElse(true);
     }
 
     /** The closed alerts in the archive that were open in a span, up to a limit. */
     public CompletableFuture<List<Alert>> archivedAlerts(Period span, int limit) {
-        return CompletableFuture.supplyAsync(() -> archiver.map(it -> it.closedAlerts(span, limit)).orElse(List.of()), searches);
+        return CompletableFuture.supplyAsync(
+                () -> archiver.map(it -> it.closedAlerts(span, limit)).orElse(List.of()), searches);
     }
 
     /** What the observations and final minutes of this node's replicas take, before the store's compression. */
@@ -198,9 +208,9 @@ public final class History implements AutoCloseable {
 
     private static List<Chunk> tracksOf(List<String> identities, OptionalLong id, int limit, Past shards) {
         var newest = new NewestUpdates(shards);
-            var found = new ArrayList<>(newest.ofIdentities(identities, limit));
-            id.ifPresent(wanted -> newest.of(wanted).ifPresent(found::addFirst));
-            return found;
+        var found = new ArrayList<>(newest.ofIdentities(identities, limit));
+        id.ifPresent(wanted -> newest.of(wanted).ifPresent(found::addFirst));
+        return found;
     }
 
     /** {@code named} says how well the names of some identities match the text, the best first. */
@@ -237,13 +247,16 @@ public final class History implements AutoCloseable {
                         (whole, others) -> new Matches(
                                 Stream.concat(whole.tracks.stream(), others.tracks.stream())
                                         .toList(),
-                                others.searchedFrom, whole.lacksArchive));
+                                others.searchedFrom,
+                                whole.lacksArchive));
     }
 
     /** An archive that is slow or down must not hide what the replicas have. */
     private CompletableFuture<Matches> wholeMatches(Search search) {
-        Function<Past, List<Chunk>> find = past -> tracksOf(search.identities(), new SearchText(search.text).asTrackId(), search.limit, past);
-        CompletableFuture<Matches> recent = askReplicas(shards -> new Matches(find.apply(shards), 0, archiver.isPresent()));
+        Function<Past, List<Chunk>> find =
+                past -> tracksOf(search.identities(), new SearchText(search.text).asTrackId(), search.limit, past);
+        CompletableFuture<Matches> recent =
+                askReplicas(shards -> new Matches(find.apply(shards), 0, archiver.isPresent()));
         if (archiver.isEmpty() || !archiveSearches.tryAcquire()) {
             return recent;
         }
@@ -265,9 +278,7 @@ public final class History implements AutoCloseable {
 
     /** Both times are included. If there are identities, only points that have one of them are given. */
     public CompletableFuture<Playback> playback(Bbox box, List<String> identities, long from, long to, long stepMs) {
-        return search(shards -> PlaybackSearch.find(
-                box, identities, new Period(from, to), stepMs,
-                shards));
+        return search(shards -> PlaybackSearch.find(box, identities, new Period(from, to), stepMs, shards));
     }
 
     @Override
@@ -277,11 +288,14 @@ public final class History implements AutoCloseable {
 
     private Budget.Cuts cutsFor(Timeline timeline) {
         Budget.Cut usual = budget.cutFor(timeline);
-        return diskBudget.map(disk -> new Budget.Cuts(disk.cutFor(timeline), Optional.of(usual))).orElseGet(() -> new Budget.Cuts(usual, Optional.empty()));
+        return diskBudget
+                .map(disk -> new Budget.Cuts(disk.cutFor(timeline), Optional.of(usual)))
+                .orElseGet(() -> new Budget.Cuts(usual, Optional.empty()));
     }
 
     private <T> CompletableFuture<T> search(Function<Past, T> search) {
-        return askReplicas(shards -> search.apply(archiver.map(it -> it.behind(shards)).orElse(shards)));
+        return askReplicas(
+                shards -> search.apply(archiver.map(it -> it.behind(shards)).orElse(shards)));
     }
 
     <T> CompletableFuture<T> askReplicas(Function<Shards, T> search) {

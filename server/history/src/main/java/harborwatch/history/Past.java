@@ -1,8 +1,9 @@
 package harborwatch.history;
 
-import java.util.List;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
+import java.util.List;
+
 /** Where a search gets its answers: at least one for each shard. The methods block, so use a virtual thread. */
 interface Past {
     /** Of shards. */

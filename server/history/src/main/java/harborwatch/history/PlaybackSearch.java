@@ -22,7 +22,8 @@ final class PlaybackSearch {
      * are asked again for what is left.
      */
     static Playback find(Bbox box, List<String> identities, Period span, long stepMs, Past shards) {
- var question = new Question.Area(box, identities, span.from(), span.to(), stepMs, POINTS / shards.count(), new long[0]);
+        var question = new Question.Area(
+                box, identities, span.from(), span.to(), stepMs, POINTS / shards.count(), new long[0]);
         while (true) {
             List<Answer> answers = shards.ask(question);
             long from = Math.max(question.from(), droppedBefore(answers));

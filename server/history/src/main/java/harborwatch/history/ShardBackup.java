@@ -83,7 +83,8 @@ final class ShardBackup {
         } else {
             // A track stays in its part also if the minute becomes final between two reads.
             long number = Minute.of(item.start());
-            Optional<Phase> end = ShardHistory.endOfRestoredTracks(history.origin()).or(item::endOfRestoredTracks);
+            Optional<Phase> end =
+                    ShardHistory.endOfRestoredTracks(history.origin()).or(item::endOfRestoredTracks);
             List<Chunk> chunks =
                     chunks(number, end, id -> Math.floorMod(HashCommon.murmurHash3(id), item.parts()) == part);
             if (!history.stored.has(number) && view.minutes().stream().noneMatch(open -> open.number == number)) {

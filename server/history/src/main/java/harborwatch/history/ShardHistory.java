@@ -1,12 +1,12 @@
 package harborwatch.history;
 
 import harborwatch.history.archive.Inventory;
-import harborwatch.history.observations.ObservationLayout;
 import harborwatch.history.archive.Settled;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Origin;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Holdings;
+import harborwatch.history.observations.ObservationLayout;
 import harborwatch.history.observations.ObservationStore;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
@@ -61,7 +61,9 @@ public final class ShardHistory implements CommitListener {
         this(
                 shard,
                 store,
-                timeline -> new Budget.Cuts(new Budget.Cut(oldestEraToKeep.applyAsInt(timeline), List.of(), Long.MAX_VALUE), Optional.empty()),
+                timeline -> new Budget.Cuts(
+                        new Budget.Cut(oldestEraToKeep.applyAsInt(timeline), List.of(), Long.MAX_VALUE),
+                        Optional.empty()),
                 Runnable::run);
         recording.lead(_ -> {});
     }
@@ -119,7 +121,8 @@ public final class ShardHistory implements CommitListener {
     }
 
     /** Renewed once a minute, if the node has an archive. */
-    @Nullable Inventory inventory() {
+    @Nullable
+    Inventory inventory() {
         return inventory;
     }
 
@@ -135,8 +138,14 @@ public final class ShardHistory implements CommitListener {
         long firstUnstored = recording.open.all().stream()
                 .mapToLong(minute -> minute.number)
                 .reduce(OpenMinutes.lastFinalAt(timeline.logTime()) + 1, Math::min);
-        return new Inventory(timeline.logTime(), timeline.runningMs(), timeline.stepsBack(), origin(),
-                List.of(ObservationLayout.stockOf(observations, timeline), TrailLayout.stockOf(stored, timeline, firstUnstored)));
+        return new Inventory(
+                timeline.logTime(),
+                timeline.runningMs(),
+                timeline.stepsBack(),
+                origin(),
+                List.of(
+                        ObservationLayout.stockOf(observations, timeline),
+                        TrailLayout.stockOf(stored, timeline, firstUnstored)));
     }
 
     private void drop(Budget.Cut cut, Settled mayGo) {
@@ -146,7 +155,11 @@ public final class ShardHistory implements CommitListener {
         int endEra = Math.min(cut.oldestEra(), Keys.eraOfMinute(Minute.of(mayGo.trailsThrough())));
         stored.dropErasBefore(stored.firstUnsettledEra(0, endEra, mayGo));
         stored.forgetHorizonJustAfter(lastMinute);
-        observations.expire((long) cut.oldestEra() * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, cut.observationsAgeMs(), mayGo.items(), timeline);
+        observations.expire(
+                (long) cut.oldestEra() * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS,
+                cut.observationsAgeMs(),
+                mayGo.items(),
+                timeline);
     }
 
     /** What a reader starts from. Minutes before the first of these are in the store. */
@@ -156,23 +169,22 @@ public final class ShardHistory implements CommitListener {
             return new View((minute + 1) * Minute.LENGTH_MS, List.of(), 0, 0, new Object());
         }
 
-    /** Holds the lock for one track at a time. */
-    void forEachChunk(Minute minute, IntPredicate wantedSlot, Consumer<Chunk> visitor) {
-        for (int slot = 0; ; slot++) {
-            Chunk chunk;
-            synchronized (lock) {
-                while (slot < minute.rows().size() && !wantedSlot.test(slot)) {
-                    slot++;
+        /** Holds the lock for one track at a time. */
+        void forEachChunk(Minute minute, IntPredicate wantedSlot, Consumer<Chunk> visitor) {
+            for (int slot = 0; ; slot++) {
+                Chunk chunk;
+                synchronized (lock) {
+                    while (slot < minute.rows().size() && !wantedSlot.test(slot)) {
+                        slot++;
+                    }
+                    if (slot == minute.rows().size()) {
+                        return;
+                    }
+                    chunk = minute.chunk(slot);
                 }
-                if (slot == minute.rows().size()) {
-                    return;
-                }
-                chunk = minute.chunk(slot);
+                visitor.accept(chunk);
             }
-            visitor.accept(chunk);
         }
-    }
-
 
         long lastStoredMinute() {
             return Math.max(
@@ -188,7 +200,8 @@ public final class ShardHistory implements CommitListener {
         }
         synchronized (lock) {
             current.flush();
-            return new View(current.open.logTime(), current.open.all(), lastMinuteLeft, stored.lastRestoredMinute(), lock);
+            return new View(
+                    current.open.logTime(), current.open.all(), lastMinuteLeft, stored.lastRestoredMinute(), lock);
         }
     }
 
@@ -281,13 +294,15 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public void onLeader(long term) {
-            recording.lead(standbys); isWorker = true;
+            recording.lead(standbys);
+            isWorker = true;
             replica.onLeader(term);
         }
 
         @Override
         public void onFollower() {
-            recording.follow(); isWorker = false;
+            recording.follow();
+            isWorker = false;
             replica.onFollower();
         }
 

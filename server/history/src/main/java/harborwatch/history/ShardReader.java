@@ -160,7 +160,7 @@ final class ShardReader {
 
     private Answer area(Question.Area question) {
         var scan = new AreaScan(history.stored, history.origin(), view, question);
- boolean mayBeRestored = view.lastRestoredMinute() >= Minute.of(AreaScan.earliestFor(question.from()));
+        boolean mayBeRestored = view.lastRestoredMinute() >= Minute.of(AreaScan.earliestFor(question.from()));
         return answer(scan.run(), scan.paths, scan.presences, mayBeRestored ? history.newestUndatedTime() : 0);
     }
 

@@ -54,8 +54,8 @@ final class Shards implements Past {
         sequences = joinAll(IntStream.range(0, directory.shardCount()).mapToObj(barrier));
     }
 
-    @Override public
-    Shards renewed() {
+    @Override
+    public Shards renewed() {
         return new Shards(peers, directory, barrier);
     }
 
@@ -76,11 +76,13 @@ final class Shards implements Past {
                         })));
     }
 
-    @Override public int count() {
+    @Override
+    public int count() {
         return sequences.size();
     }
 
-    @Override public List<Answer> ask(Question question) {
+    @Override
+    public List<Answer> ask(Question question) {
         List<ByteBuffer> answers = askEach(question);
         if (answers.stream().mapToLong(ByteBuffer::remaining).sum() > MAX_ANSWER_BYTES) {
             throw new FormatException("even one minute of that is too much; narrow bbox or raise step_ms");
@@ -88,7 +90,8 @@ final class Shards implements Past {
         return answers.stream().map(Answer::decode).toList();
     }
 
-    @Override public List<ObservationPage> ask(ObservationQuery query) {
+    @Override
+    public List<ObservationPage> ask(ObservationQuery query) {
         return askEach(new Question.Observations(query)).stream()
                 .map(ObservationPage::decode)
                 .toList();

@@ -1,10 +1,10 @@
 package harborwatch.history;
 
-import harborwatch.history.archive.Settled;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
 import harborwatch.history.Keys.Table;
+import harborwatch.history.archive.Settled;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -167,8 +167,14 @@ final class StoredMinutes implements FinalMinutes {
 
     /** The first of some eras that has a minute which the archive lacks, or else their end. */
     int firstUnsettledEra(int first, int end, Settled settled) {
-        return generations.subMap((long) first * Keys.MINUTES_PER_ERA, (long) end * Keys.MINUTES_PER_ERA).entrySet().stream()
-                .filter(minute -> !minute.getValue().longStream().map(generation -> TrailLayout.idOf(minute.getKey(), generation)).allMatch(settled.items()))
+        return generations
+                .subMap((long) first * Keys.MINUTES_PER_ERA, (long) end * Keys.MINUTES_PER_ERA)
+                .entrySet()
+                .stream()
+                .filter(minute -> !minute.getValue()
+                        .longStream()
+                        .map(generation -> TrailLayout.idOf(minute.getKey(), generation))
+                        .allMatch(settled.items()))
                 .mapToInt(minute -> Keys.eraOfMinute(minute.getKey()))
                 .findFirst()
                 .orElse(end);
@@ -223,12 +229,13 @@ final class StoredMinutes implements FinalMinutes {
     }
 
     /** False for the minutes of releases before 0.5.0. */
-    @Override public boolean indexesIdentities(long minute) {
+    @Override
+    public boolean indexesIdentities(long minute) {
         return minute > lastUnindexedMinute;
     }
 
-    @Override public
-    LongSet tracksWith(long[] identities, int era, int limit) {
+    @Override
+    public LongSet tracksWith(long[] identities, int era, int limit) {
         var ids = new LongLinkedOpenHashSet();
         for (long identity : identities) {
             int enough = ids.size() + limit;
@@ -255,8 +262,8 @@ final class StoredMinutes implements FinalMinutes {
         return departures;
     }
 
-    @Override public
-    LongSet blocksOf(LongSet ids, long minute) {
+    @Override
+    public LongSet blocksOf(LongSet ids, long minute) {
         var blocks = new LongLinkedOpenHashSet();
         for (long id : ids) {
             indexEntries(Keys.eraOfMinute(minute), Table.TRACK, id, minute, minute)
@@ -265,8 +272,8 @@ final class StoredMinutes implements FinalMinutes {
         return blocks;
     }
 
-    @Override public
-    Iterable<Long> minutes(long first, long last) {
+    @Override
+    public Iterable<Long> minutes(long first, long last) {
         return first > last
                 ? List.of()
                 : bytesByMinute.subMap(first, true, last, true).keySet();
@@ -278,7 +285,8 @@ final class StoredMinutes implements FinalMinutes {
     }
 
     /** Releases before 0.7.0 did not note which blocks have an emergency. */
-    @Override public LongList blocksIn(long minute, Bbox box, boolean onlyEmergencies) {
+    @Override
+    public LongList blocksIn(long minute, Bbox box, boolean onlyEmergencies) {
         int era = Keys.eraOfMinute(minute);
         var blocks = new LongArrayList();
         scan(Keys.of(era, Table.BOUNDS, minute), Keys.of(era, Table.BOUNDS, minute + 1), (key, value) -> {
@@ -290,9 +298,13 @@ final class StoredMinutes implements FinalMinutes {
         return blocks;
     }
 
-    @Override public int mostBlocks() { return MOST_BLOCKS; }
+    @Override
+    public int mostBlocks() {
+        return MOST_BLOCKS;
+    }
 
-    @Override public List<Chunk> block(long minute, long block, LongPredicate wanted) {
+    @Override
+    public List<Chunk> block(long minute, long block, LongPredicate wanted) {
         byte[] key = Keys.of(Keys.eraOfMinute(minute), Table.BLOCK, minute, block);
         var chunks = new ArrayList<Chunk>();
         scan(
@@ -395,9 +407,11 @@ final class StoredMinutes implements FinalMinutes {
     /** The cluster that a restored track was live in is gone, so the track has ended. */
     static Chunk endIfRestored(Chunk chunk, long block) {
         TrackRows last = chunk.last();
-            if (isRestored(block) && !last.status(0).isFinal()) {
-                int lasting = last.flags(0) & (TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_IDENTITY_CORRECTED);
-                last.setHead(0, last.version(0), Status.ENDED, last.kind(0), lasting); } return chunk;
+        if (isRestored(block) && !last.status(0).isFinal()) {
+            int lasting = last.flags(0) & (TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_IDENTITY_CORRECTED);
+            last.setHead(0, last.version(0), Status.ENDED, last.kind(0), lasting);
+        }
+        return chunk;
     }
 
     private void count(long minute, long generation, long size) {

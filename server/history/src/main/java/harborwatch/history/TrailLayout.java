@@ -1,24 +1,25 @@
 package harborwatch.history;
 
-import java.util.ArrayList;
-import harborwatch.model.Bbox;
-import java.nio.ByteBuffer;
-import harborwatch.model.ByteWriter;
-import harborwatch.model.Cells;
-import java.util.Comparator;
+import com.google.common.collect.Lists;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Footprint;
 import harborwatch.history.archive.Index;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Layout;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.LongSummaryStatistics;
 import harborwatch.history.archive.PackWriter;
-import harborwatch.history.gaps.Period;
 import harborwatch.history.archive.Series;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Cells;
 import harborwatch.model.Status;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
+
 /** Trails in the archive: {@link FiledChunk}s by cell, then by track, and then by time. */
 final class TrailLayout implements Layout {
     /** About 4 km. */
@@ -42,7 +43,11 @@ final class TrailLayout implements Layout {
                     timeline.ageOf(span.from(), span.to()),
                     () -> contentOf(stored, minute, generation)));
         });
-        return new Inventory.Stock(new TrailLayout(), items, firstUnstoredMinute * Minute.LENGTH_MS, stored.droppedBefore(timeline.logTime()));
+        return new Inventory.Stock(
+                new TrailLayout(),
+                items,
+                firstUnstoredMinute * Minute.LENGTH_MS,
+                stored.droppedBefore(timeline.logTime()));
     }
 
     static long idOf(long minute, long generation) {
@@ -58,18 +63,21 @@ final class TrailLayout implements Layout {
     public void write(Stream<ByteBuffer> contents, List<Extent> kept, PackWriter out) {
         List<Extent> needed = kept.stream().map(AreaScan::neededFor).toList();
         var all = new ArrayList<Placed>();
-        contents.flatMap(content -> FiledChunk.read(content, Extent.ALL.period(), _ -> true).stream()).forEachOrdered(filed -> {
-            Chunk chunk = filed.decode();
-            if (needed.stream().anyMatch(extent -> touches(extent, filed.minute(), chunk))) {
-                long leaf = Cells.leafAt(chunk.last().latE7(0), chunk.last().lonE7(0));
-                all.add(new Placed(Cells.parent(leaf, CELL_LEVEL), filed));
-            }
-        });
+        contents.flatMap(content -> FiledChunk.read(content, Extent.ALL.period(), _ -> true).stream())
+                .forEachOrdered(filed -> {
+                    Chunk chunk = filed.decode();
+                    if (needed.stream().anyMatch(extent -> touches(extent, filed.minute(), chunk))) {
+                        long leaf =
+                                Cells.leafAt(chunk.last().latE7(0), chunk.last().lonE7(0));
+                        all.add(new Placed(Cells.parent(leaf, CELL_LEVEL), filed));
+                    }
+                });
         all.sort(Comparator.comparingLong(Placed::cell).thenComparingLong(each -> each.filed.track()));
         int bytes = 0;
         for (int from = 0, end = 1; end <= all.size(); end++) {
             bytes += all.get(end - 1).filed.encoded().length;
-            if (end == all.size() || bytes >= (all.get(end).cell == all.get(end - 1).cell ? LARGEST_BLOCK : SMALLEST_BLOCK)) {
+            if (end == all.size()
+                    || bytes >= (all.get(end).cell == all.get(end - 1).cell ? LARGEST_BLOCK : SMALLEST_BLOCK)) {
                 writeBlock(Lists.transform(all.subList(from, end), Placed::filed), out);
                 from = end;
                 bytes = 0;
@@ -81,7 +89,9 @@ final class TrailLayout implements Layout {
         var out = new ByteWriter();
         for (long block : stored.blocksIn(minute, Bbox.WORLD)) {
             if (MinuteWriter.generationOf(block) == generation) {
-                stored.block(minute, block, _ -> true).forEach(chunk -> FiledChunk.of(chunk, minute, generation).write(out));
+                stored.block(minute, block, _ -> true)
+                        .forEach(chunk ->
+                                FiledChunk.of(chunk, minute, generation).write(out));
             }
         }
         if (!stored.has(minute) || out.size() == 0) {
@@ -94,7 +104,8 @@ final class TrailLayout implements Layout {
         Bbox box = extent.box();
         return extent.period().overlaps(Minute.span(minute, minute))
                 && (box.contains(chunk.last().latE7(0), chunk.last().lonE7(0))
-                        || chunk.points().stream().anyMatch(point -> box.contains(point.latE6() * 10, point.lonE6() * 10)));
+                        || chunk.points().stream()
+                                .anyMatch(point -> box.contains(point.latE6() * 10, point.lonE6() * 10)));
     }
 
     private static void writeBlock(List<FiledChunk> chunks, PackWriter out) {

@@ -1,51 +1,52 @@
 package harborwatch.history;
 
-import com.google.common.collect.Lists;
-import org.junit.jupiter.api.AfterEach;
-import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.AlertDraft;
-import harborwatch.history.archive.Archive;
-import harborwatch.history.archive.ArchiveException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import harborwatch.model.Bbox;
-import java.io.ByteArrayOutputStream;
-import java.util.stream.Collectors;
-import com.google.common.collect.ConcurrentHashMultiset;
-import harborwatch.history.observations.Cursor;
-import java.time.Duration;
-import harborwatch.history.archive.Extent;
-import java.util.function.Function;
-import harborwatch.model.Identity;
-import harborwatch.history.archive.Inventory;
-import harborwatch.history.archive.Kept;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.time.LocalDate;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Map;
-import com.google.common.collect.Multiset;
-import java.util.Objects;
-import harborwatch.model.ObservationJson;
-import harborwatch.history.observations.ObservationPage;
-import harborwatch.history.observations.ObservationQuery;
-import java.util.Optional;
-import java.util.OptionalLong;
-import org.junit.jupiter.params.ParameterizedTest;
-import harborwatch.history.gaps.Period;
-import java.util.Random;
-import harborwatch.history.archive.Series;
-import java.util.Set;
-import harborwatch.history.archive.ShardArchiver;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static harborwatch.history.Twins.minute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import harborwatch.history.archive.Archive;
+import harborwatch.history.archive.ArchiveException;
+import harborwatch.history.archive.Extent;
+import harborwatch.history.archive.Inventory;
+import harborwatch.history.archive.Kept;
+import harborwatch.history.archive.Series;
+import harborwatch.history.archive.ShardArchiver;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.Cursor;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
+import harborwatch.model.ObservationJson;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that has dropped its past into an archive must answer as one that has kept it. */
 class ArchiveTest {
@@ -122,7 +123,11 @@ class ArchiveTest {
                     coast.run(minutes);
                 }
             };
-            try { rival.advance(Objects.requireNonNull(shard.inventory()), 2, coast::holds); } catch (IllegalStateException e) { assertThat(e).hasMessageContaining("has dropped"); }
+            try {
+                rival.advance(Objects.requireNonNull(shard.inventory()), 2, coast::holds);
+            } catch (IllegalStateException e) {
+                assertThat(e).hasMessageContaining("has dropped");
+            }
             coast.store.aroundChange = _ -> {};
             coast.run(2);
         }
@@ -137,10 +142,15 @@ class ArchiveTest {
         coast.store.isDown = true;
         coast.run(90);
 
-        assertThat(coast.archiver.report(coast.now)).matches(report -> !report.isInDoubt()).extracting(Archiver.Report::problem).asString().contains("it is down");
+        assertThat(coast.archiver.report(coast.now))
+                .matches(report -> !report.isInDoubt())
+                .extracting(Archiver.Report::problem)
+                .asString()
+                .contains("it is down");
         ObservationQuery recent = query(minute(58), END, Bbox.WORLD);
         assertThat(lines(coast.archived, recent)).isEqualTo(lines(coast.whole, recent));
-        assertThatThrownBy(() -> lines(coast.archived, query(0, END, Bbox.WORLD))).hasMessageContaining("it is down");
+        assertThatThrownBy(() -> lines(coast.archived, query(0, END, Bbox.WORLD)))
+                .hasMessageContaining("it is down");
         History.Matches found = search(coast.archived, 3);
         assertThat(found.lacksArchive()).isTrue();
         assertThat(found.tracks()).isNotEmpty();
@@ -165,22 +175,38 @@ class ArchiveTest {
 
         Archiver.Report report = coast.archiver.report(coast.now);
         for (Kept kept : List.of(report.observations(), report.trails())) {
-            assertThat(kept.gaps()).singleElement().matches(gap -> gap.from() > minute(55) && gap.to() < minute(180) && gap.contains(minute(100)));
+            assertThat(kept.gaps())
+                    .singleElement()
+                    .matches(gap -> gap.from() > minute(55) && gap.to() < minute(180) && gap.contains(minute(100)));
         }
-        assertThat(coast.archived.history.playback(Bbox.WORLD, List.of(), minute(100), minute(101), 1_000).join().gaps()).anyMatch(gap -> gap.contains(minute(100)));
-        assertThat(new ArchiveReader(coast.store).observations(query(0, END, Bbox.WORLD)).gaps()).anyMatch(gap -> gap.contains(minute(100)));
+        assertThat(coast.archived
+                        .history
+                        .playback(Bbox.WORLD, List.of(), minute(100), minute(101), 1_000)
+                        .join()
+                        .gaps())
+                .anyMatch(gap -> gap.contains(minute(100)));
+        assertThat(new ArchiveReader(coast.store)
+                        .observations(query(0, END, Bbox.WORLD))
+                        .gaps())
+                .anyMatch(gap -> gap.contains(minute(100)));
     }
 
     @Test
     void aDamagedOrMissingObjectIsNamedAndNeverReadAsEmpty() {
         coast.run(8);
         Function<ArchiveReader, Object> readAll = reader -> List.of(
-                lines(reader::observations, query(0, END, Bbox.WORLD)), text(reader.playback(Bbox.WORLD, List.of(), minute(0), minute(8), 1_000)));
+                lines(reader::observations, query(0, END, Bbox.WORLD)),
+                text(reader.playback(Bbox.WORLD, List.of(), minute(0), minute(8), 1_000)));
         Object sound = readAll.apply(new ArchiveReader(coast.store));
         int named = 0;
         for (var object : Map.copyOf(coast.store.objects).entrySet()) {
             byte[] bytes = object.getValue();
-            for (byte[] harmed : Arrays.asList(flipped(bytes, 9), flipped(bytes, bytes.length - 1), Arrays.copyOf(bytes, bytes.length / 2), new byte[0], null)) {
+            for (byte[] harmed : Arrays.asList(
+                    flipped(bytes, 9),
+                    flipped(bytes, bytes.length - 1),
+                    Arrays.copyOf(bytes, bytes.length / 2),
+                    new byte[0],
+                    null)) {
                 if (harmed != null || object.getKey().startsWith("shard")) {
                     coast.store.objects.compute(object.getKey(), (_, _) -> harmed);
                 }
@@ -199,14 +225,18 @@ class ArchiveTest {
     @Test
     void aDamagedPackStopsNoUploadAndIsReported() {
         coast.run(20);
-        String pack = coast.store.list("shard-1/trails/").stream().filter(name -> name.contains("/7-")).findAny().orElseThrow();
+        String pack = coast.store.list("shard-1/trails/").stream()
+                .filter(name -> name.contains("/7-"))
+                .findAny()
+                .orElseThrow();
         coast.store.objects.put(pack, new byte[3]);
         coast.run(60);
 
         Archiver.Report report = coast.archiver.report(coast.now);
         assertThat(report.damaged()).singleElement().asString().contains(pack);
         assertThat(report.trails().through()).isGreaterThan(minute(75));
-        assertThat(play(coast.archived, Bbox.WORLD, List.of(), minute(45), minute(50))).isEqualTo(play(coast.whole, Bbox.WORLD, List.of(), minute(45), minute(50)));
+        assertThat(play(coast.archived, Bbox.WORLD, List.of(), minute(45), minute(50)))
+                .isEqualTo(play(coast.whole, Bbox.WORLD, List.of(), minute(45), minute(50)));
     }
 
     @Test
@@ -219,15 +249,21 @@ class ArchiveTest {
         coast.store.aroundChange = _ -> {};
         coast.run(3);
 
-        ObservationPage first = coast.archived.history.observations(query(0, END, Bbox.WORLD)).join();
+        ObservationPage first =
+                coast.archived.history.observations(query(0, END, Bbox.WORLD)).join();
         assertThat(first.oldest()).isBetween(minute(239), minute(243));
         ObservationQuery kept = query(first.oldest(), END, Bbox.WORLD);
         assertThat(lines(coast.archived, kept)).isEqualTo(lines(coast.whole, kept));
-        assertThat(lines(coast.archived, query(0, minute(230), Bbox.WORLD))).isNotEmpty().isEqualTo(lines(coast.whole, query(minute(20), minute(40), MIDDLE_ROW)));
+        assertThat(lines(coast.archived, query(0, minute(230), Bbox.WORLD)))
+                .isNotEmpty()
+                .isEqualTo(lines(coast.whole, query(minute(20), minute(40), MIDDLE_ROW)));
         for (Period span : List.of(hold.period(), new Period(minute(185), minute(200)))) {
-            assertThat(play(coast.archived, MIDDLE_ROW, List.of(), span.from(), span.to())).isNotEmpty().isEqualTo(play(coast.whole, MIDDLE_ROW, List.of(), span.from(), span.to()));
+            assertThat(play(coast.archived, MIDDLE_ROW, List.of(), span.from(), span.to()))
+                    .isNotEmpty()
+                    .isEqualTo(play(coast.whole, MIDDLE_ROW, List.of(), span.from(), span.to()));
         }
-        assertThat(play(coast.archived, Bbox.ofDegrees(22.9, 38.9, 23.1, 39.1), List.of(), minute(20), minute(140))).isEmpty();
+        assertThat(play(coast.archived, Bbox.ofDegrees(22.9, 38.9, 23.1, 39.1), List.of(), minute(20), minute(140)))
+                .isEmpty();
 
         String firstDay = "/" + LocalDate.ofEpochDay(19_999) + "/";
         assertThat(coast.store.bytes(firstDay)).isPositive();
@@ -268,22 +304,34 @@ class ArchiveTest {
         coast.closed.clear();
         coast.run(5);
 
-        assertThat(coast.archived.history.archivedAlerts(new Period(minute(0), minute(1.5)), 10).join()).containsExactly(draft.toAlert());
-        assertThat(new ArchiveReader(coast.store).closedAlerts(new Period(minute(3), minute(9)), 10)).isEmpty();
-        assertThat(coast.store.list("shard-0/alerts/")).as("a pack and a listing").hasSize(2);
+        assertThat(coast.archived
+                        .history
+                        .archivedAlerts(new Period(minute(0), minute(1.5)), 10)
+                        .join())
+                .containsExactly(draft.toAlert());
+        assertThat(new ArchiveReader(coast.store).closedAlerts(new Period(minute(3), minute(9)), 10))
+                .isEmpty();
+        assertThat(coast.store.list("shard-0/alerts/"))
+                .as("a pack and a listing")
+                .hasSize(2);
     }
 
     @Test
     void anotherClustersArchiveAndAStoreThatOverwritesAreRefused() {
         coast.run(5);
-        Inventory inventory = Objects.requireNonNull(coast.archived.shards.getFirst().recorder.inventory());
+        Inventory inventory =
+                Objects.requireNonNull(coast.archived.shards.getFirst().recorder.inventory());
         Map<String, byte[]> before = Map.copyOf(coast.store.objects);
-        assertThatThrownBy(() -> new ShardArchiver(0, "other", new Archive(coast.store), coast.settings).advance(inventory, 2, coast::holds)).hasMessageContaining("another cluster's");
+        assertThatThrownBy(() -> new ShardArchiver(0, "other", new Archive(coast.store), coast.settings)
+                        .advance(inventory, 2, coast::holds))
+                .hasMessageContaining("another cluster's");
         assertThat(coast.store.objects).isEqualTo(before);
 
         var careless = new FlakyStore();
         careless.overwrites = true;
-        assertThatThrownBy(() -> new ShardArchiver(0, "coast", new Archive(careless), coast.settings).advance(inventory, 2, coast::holds)).hasMessageContaining("If-None-Match");
+        assertThatThrownBy(() -> new ShardArchiver(0, "coast", new Archive(careless), coast.settings)
+                        .advance(inventory, 2, coast::holds))
+                .hasMessageContaining("If-None-Match");
     }
 
     @Test
@@ -293,10 +341,17 @@ class ArchiveTest {
         Bbox empty = Bbox.ofDegrees(22.99, 39.09, 23.01, 39.11);
         coast.store.reads.set(0);
 
-        assertThat(reader.observations(query(0, minute(80), empty)).found().size()).isZero();
-        assertThat(reader.playback(empty, List.of(), minute(0), minute(80), 1_000).tracks()).isEmpty();
-        assertThat(reader.playback(Bbox.WORLD, List.of("mmsi:1"), minute(0), minute(80), 1_000).tracks()).isEmpty();
-        assertThat(coast.store.reads).as("two heads and three pages for each shard").hasValue(10);
+        assertThat(reader.observations(query(0, minute(80), empty)).found().size())
+                .isZero();
+        assertThat(reader.playback(empty, List.of(), minute(0), minute(80), 1_000)
+                        .tracks())
+                .isEmpty();
+        assertThat(reader.playback(Bbox.WORLD, List.of("mmsi:1"), minute(0), minute(80), 1_000)
+                        .tracks())
+                .isEmpty();
+        assertThat(coast.store.reads)
+                .as("two heads and three pages for each shard")
+                .hasValue(10);
     }
 
     private void use(Twins other) {
@@ -319,19 +374,33 @@ class ArchiveTest {
         ObservationPage page = coast.archived.history.observations(all).join();
         var missing = new ArrayList<>(lines(coast.whole, all));
         missing.removeAll(Set.copyOf(lines(coast.archived, all)));
-        assertThat(missing).isNotEmpty()
+        assertThat(missing)
+                .isNotEmpty()
                 .map(line -> Long.valueOf(line.replaceFirst(".*\"time\":(\\d+).*", "$1")))
-                .allMatch(time -> time > minute(55) && time < page.oldest() && page.gaps().getLast().contains(time));
+                .allMatch(time -> time > minute(55)
+                        && time < page.oldest()
+                        && page.gaps().getLast().contains(time));
     }
 
     private void assertReadsAlike(Random random, int rounds) {
         assertAlike(node -> lines(node, query(0, END, Bbox.WORLD)));
-        assertAlike(node -> node.history.observations(query(coast.now, END, Bbox.WORLD)).join().gaps());
-        assertAlike(node -> node.history.playback(Bbox.WORLD, List.of(), coast.now, coast.now, 1_000).join().gaps());
+        assertAlike(node -> node.history
+                .observations(query(coast.now, END, Bbox.WORLD))
+                .join()
+                .gaps());
+        assertAlike(node -> node.history
+                .playback(Bbox.WORLD, List.of(), coast.now, coast.now, 1_000)
+                .join()
+                .gaps());
         for (long track = 1; track <= coast.lastTrack + 1; track += 1 + random.nextInt(120 / rounds)) {
             long id = track;
-            assertAlike(node -> node.history.trail(id, OptionalLong.of(0), OptionalLong.empty()).join()
-                    .map(trail -> text(trail.track()) + trail.track().version() + trail.track().sensors() + trail.mergedFrom()));
+            assertAlike(node -> node.history
+                    .trail(id, OptionalLong.of(0), OptionalLong.empty())
+                    .join()
+                    .map(trail -> text(trail.track())
+                            + trail.track().version()
+                            + trail.track().sensors()
+                            + trail.mergedFrom()));
             assertAlike(node -> lines(node, query(0, END, Bbox.WORLD).with(LongSet.of(id), 700)));
         }
         for (int round = 0; round < rounds; round++) {
@@ -343,8 +412,20 @@ class ArchiveTest {
             assertAlike(node -> play(node, box, List.of(), from, to));
             assertAlike(node -> play(node, Bbox.WORLD, List.of(Twins.identityOf(ship)), from, to));
             assertAlike(node -> lines(node, query(from, to, box)));
-            assertAlike(node -> lines(node, new ObservationQuery(Cursor.before(from), Cursor.before(to), LongSet.of(), Identity.keyOf(Twins.identityOf(ship)), "", Bbox.WORLD, 50)));
-            assertAlike(node -> node.history.tracksOf(List.of(Twins.identityOf(ship)), OptionalLong.empty(), 100).join().stream().map(track -> List.of(track.id(), track.version())).collect(Collectors.toSet()));
+            assertAlike(node -> lines(
+                    node,
+                    new ObservationQuery(
+                            Cursor.before(from),
+                            Cursor.before(to),
+                            LongSet.of(),
+                            Identity.keyOf(Twins.identityOf(ship)),
+                            "",
+                            Bbox.WORLD,
+                            50)));
+            assertAlike(node ->
+                    node.history.tracksOf(List.of(Twins.identityOf(ship)), OptionalLong.empty(), 100).join().stream()
+                            .map(track -> List.of(track.id(), track.version()))
+                            .collect(Collectors.toSet()));
         }
     }
 
@@ -353,7 +434,9 @@ class ArchiveTest {
     }
 
     private static History.Matches search(OneNode node, int ship) {
-        return node.history.tracksOf(new History.Search(Twins.identityOf(ship), new LinkedHashMap<>(), 20)).join();
+        return node.history
+                .tracksOf(new History.Search(Twins.identityOf(ship), new LinkedHashMap<>(), 20))
+                .join();
     }
 
     private static byte[] flipped(byte[] bytes, int at) {
@@ -363,7 +446,8 @@ class ArchiveTest {
     }
 
     private static ObservationQuery query(long from, long to, Bbox box) {
-        return new ObservationQuery(Cursor.before(from), Cursor.before(to + 1), LongSet.of(), Identity.NONE, "", box, 700);
+        return new ObservationQuery(
+                Cursor.before(from), Cursor.before(to + 1), LongSet.of(), Identity.NONE, "", box, 700);
     }
 
     private static List<String> lines(OneNode node, ObservationQuery query) {
@@ -385,7 +469,10 @@ class ArchiveTest {
     }
 
     private static List<String> text(Playback playback) {
-        return playback.tracks().stream().map(track -> text(track, playback)).sorted().toList();
+        return playback.tracks().stream()
+                .map(track -> text(track, playback))
+                .sorted()
+                .toList();
     }
 
     /** What a playback says of the time before its span depends on the track's shards, unless the screen needs it. */
@@ -393,13 +480,22 @@ class ArchiveTest {
         long from = playback.coveredFrom();
         List<Period> shown = playback.shown().getOrDefault(track.id(), List.of());
         boolean needsBefore = !shown.isEmpty() && shown.getFirst().from() == from;
-        return text(track.with(track.points().stream().filter(point -> needsBefore || point.time() >= from).toList(), List.of()))
+        return text(track.with(
+                        track.points().stream()
+                                .filter(point -> needsBefore || point.time() >= from)
+                                .toList(),
+                        List.of()))
                 + shown
-                + Lists.transform(playback.distress().getOrDefault(track.id(), List.of()), spell -> new Period(Math.max(from, spell.from()), spell.to()))
+                + Lists.transform(
+                        playback.distress().getOrDefault(track.id(), List.of()),
+                        spell -> new Period(Math.max(from, spell.from()), spell.to()))
                 + Lists.transform(playback.crossings().getOrDefault(track.id(), List.of()), Crossing::inside);
     }
 
     private static String text(Chunk track) {
-        return track.id() + " " + track.last().status(0) + track.points().stream().map(point -> point.time() - Twins.START + "@" + point.lonE6()).toList();
+        return track.id() + " " + track.last().status(0)
+                + track.points().stream()
+                        .map(point -> point.time() - Twins.START + "@" + point.lonE6())
+                        .toList();
     }
 }

@@ -1,13 +1,14 @@
 package harborwatch.history;
 
 import harborwatch.history.archive.ArchiveException;
+import harborwatch.history.archive.ObjectStore;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.NavigableMap;
-import harborwatch.history.archive.ObjectStore;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
 /** Objects in memory. It can be down, and can fail amid a worker's changes as a kill would. */
 final class FlakyStore implements ObjectStore {
     final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
@@ -39,7 +40,8 @@ final class FlakyStore implements ObjectStore {
         if (object == null) {
             throw ArchiveException.missing(name);
         }
-        return Arrays.copyOfRange(object, (int) Math.min(offset, object.length), (int) Math.min(offset + length, object.length));
+        return Arrays.copyOfRange(
+                object, (int) Math.min(offset, object.length), (int) Math.min(offset + length, object.length));
     }
 
     @Override
@@ -57,7 +59,10 @@ final class FlakyStore implements ObjectStore {
     }
 
     long bytes(String part) {
-        return objects.entrySet().stream().filter(each -> each.getKey().contains(part)).mapToLong(each -> each.getValue().length).sum();
+        return objects.entrySet().stream()
+                .filter(each -> each.getKey().contains(part))
+                .mapToLong(each -> each.getValue().length)
+                .sum();
     }
 
     private void check() {

@@ -1,8 +1,5 @@
 package harborwatch.history;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import harborwatch.model.ByteWriter;
@@ -24,7 +21,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
 /** A node that leads two shards, whose commits the test composes. */
@@ -142,13 +142,18 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
     }
 
     OneNode(Retention retention, Optional<Archiver> archiver, ExecutorService threads) {
-        
- history = new History(
+
+        history = new History(
                 this,
                 new SoleNodeDirectory(new CellMap(9, 2), 2),
                 shard -> CompletableFuture.completedFuture(
                         (long) shards.get(shard).log.size()),
-                retention, archiver, threads, threads, threads); backups = new Backups(history, this, new SoleNodeDirectory(new CellMap(9, 2), 2), this);
+                retention,
+                archiver,
+                threads,
+                threads,
+                threads);
+        backups = new Backups(history, this, new SoleNodeDirectory(new CellMap(9, 2), 2), this);
         IntStream.range(0, 2).forEach(id -> shards.add(new Shard(id)));
     }
 

@@ -1,23 +1,24 @@
 package harborwatch.history;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import harborwatch.model.alert.Alert;
 import harborwatch.history.archive.ArchiveSettings;
-import java.util.ArrayList;
+import harborwatch.history.archive.Extent;
 import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
-import java.time.Duration;
 import harborwatch.model.Emergency;
-import harborwatch.history.archive.Extent;
 import harborwatch.model.Identity;
-import java.util.stream.IntStream;
 import harborwatch.model.Kind;
-import java.util.List;
 import harborwatch.model.Observations;
-import java.util.Optional;
-import java.util.Random;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Alert;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+
 /** Two nodes that get the same commits from a small coast. One keeps them all, and the other a few minutes and an archive. */
 final class Twins implements AutoCloseable, Archiver.Sources {
     /** Ninety minutes before a midnight. */
@@ -46,7 +47,10 @@ final class Twins implements AutoCloseable, Archiver.Sources {
         ships = IntStream.range(0, SHIPS).mapToObj(Ship::new).toList();
         settings = new ArchiveSettings("memory", store, observations, trails);
         archiver = new Archiver(settings, "coast", diskBytes);
-        archived = new OneNode(new Retention(Duration.ofMinutes(10), Math.min(diskBytes, 1 << 30)), Optional.of(archiver), MoreExecutors.newDirectExecutorService());
+        archived = new OneNode(
+                new Retention(Duration.ofMinutes(10), Math.min(diskBytes, 1 << 30)),
+                Optional.of(archiver),
+                MoreExecutors.newDirectExecutorService());
     }
 
     static long minute(double minutes) {

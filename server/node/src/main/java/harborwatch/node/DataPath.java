@@ -1,12 +1,9 @@
 package harborwatch.node;
 
-import harborwatch.history.Archiver;
-import java.util.Comparator;
-import java.time.Duration;
-import java.util.stream.Stream;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.api.zones.Editions;
+import harborwatch.history.Archiver;
 import harborwatch.history.Backups;
 import harborwatch.history.History;
 import harborwatch.history.Retention;
@@ -25,11 +22,14 @@ import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.gateway.Router;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
 record DataPath(
@@ -68,9 +68,19 @@ record DataPath(
         // History takes up to 1.4 times its budget, and a disk that it had filled would refuse observations for days.
         long mostForHistory = DiskSpace.at(config.data()).totalBytes() / 5 * 3;
         // What has expired in the archive must not stay here.
-        Duration age = Stream.concat(Stream.of(config.tuning().historyAge()), config.archive().stream().flatMap(archive -> Stream.of(archive.observations(), archive.trails()))).min(Comparator.naturalOrder()).orElseThrow();
+        Duration age = Stream.concat(
+                        Stream.of(config.tuning().historyAge()),
+                        config.archive().stream()
+                                .flatMap(archive -> Stream.of(archive.observations(), archive.trails())))
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
         var retention = new Retention(age, Math.min(config.tuning().historyBytes(), mostForHistory));
-        var history = new History(peers, directory, router::barrier, retention, config.archive().map(archive -> new Archiver(archive, config.clusterId(), mostForHistory)));
+        var history = new History(
+                peers,
+                directory,
+                router::barrier,
+                retention,
+                config.archive().map(archive -> new Archiver(archive, config.clusterId(), mostForHistory)));
         var backups = new Backups(history, peers, directory, shards);
         return new DataPath(network, shards, picture, alerts, history, backups, names, rules);
     }

@@ -1,6 +1,5 @@
 package harborwatch.node;
 
-import harborwatch.api.history.ArchiveKeeper;
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
@@ -17,8 +16,10 @@ import harborwatch.api.cluster.ClusterEndpoints;
 import harborwatch.api.cluster.ClusterMetrics;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.cluster.MapEndpoints;
+import harborwatch.api.history.ArchiveKeeper;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.HistoryEndpoints;
+import harborwatch.api.history.IncidentEndpoint;
 import harborwatch.api.history.ObservationEndpoints;
 import harborwatch.api.history.StorageEndpoint;
 import harborwatch.api.http.ApiConfig;
@@ -43,6 +44,7 @@ import harborwatch.api.standards.CotEndpoints;
 import harborwatch.api.standards.NameEndpoints;
 import harborwatch.api.standards.OgcEndpoints;
 import harborwatch.api.tokens.TokenEndpoints;
+import harborwatch.api.zones.PassageEndpoint;
 import harborwatch.api.zones.PreviewEndpoint;
 import harborwatch.api.zones.ZoneEndpoints;
 import harborwatch.control.topology.Member;
@@ -164,13 +166,16 @@ final class HttpFront implements AutoCloseable {
                         cluster.controller(),
                         tokens,
                         clock),
-                new ObservationEndpoints(data.history()), archive,
+                new ObservationEndpoints(data.history()),
+                archive,
                 new HistoryEndpoints(data.history(), data.picture(), data.names()),
                 sensors,
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
                 new AlertEndpoints(data.alerts(), data.history()::archivedAlerts, desk, data.names(), clock),
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),
+                new IncidentEndpoint(data.history(), data.alerts(), data.names(), cluster.controller(), clock),
+                new PassageEndpoint(data.history(), data.names()),
                 new SectorEndpoints(cluster.controller(), clock),
                 new PreviewEndpoint(data.history(), data.names(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),

@@ -1,9 +1,5 @@
 package harborwatch.api.alerts;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import harborwatch.history.gaps.Period;
-import java.util.stream.Stream;
 import harborwatch.alerts.Watch;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
@@ -13,6 +9,7 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.picture.PictureEndpoints;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Names;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
@@ -35,7 +32,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +70,8 @@ public final class AlertEndpoints implements Endpoints {
 
     public AlertEndpoints(AlertSource alerts, Archived archived, AlertDesk desk, Names names, InstantSource clock) {
         this.clock = clock;
-        this.alerts = alerts; this.archived = archived;
+        this.alerts = alerts;
+        this.archived = archived;
         this.desk = desk;
         json = new AlertJson(names);
     }
@@ -90,7 +90,9 @@ public final class AlertEndpoints implements Endpoints {
         if (from.isPresent() != to.isPresent() || from.orElse(0) > to.orElse(0)) {
             throw new ApiException(400, "give both from and to, or neither; from must not be after to");
         }
-        CompletableFuture<AlertList> read = from.isEmpty() ? alerts.read(alert -> !alert.isClosed()) : openIn(new Period(from.orElse(0), to.orElse(0)), alerts, archived);
+        CompletableFuture<AlertList> read = from.isEmpty()
+                ? alerts.read(alert -> !alert.isClosed())
+                : openIn(new Period(from.orElse(0), to.orElse(0)), alerts, archived);
         Replies.whileWanted(request, read, found -> {
             if (from.isPresent() && found.alerts().size() > MOST_IN_A_SPAN) {
                 throw new ApiException(
@@ -106,15 +108,25 @@ public final class AlertEndpoints implements Endpoints {
 
     /** The archive is asked only if a shard may have crowded out an alert of the span. Each shard keeps its newest. */
     public static CompletableFuture<AlertList> openIn(Period span, AlertSource alerts, Archived archived) {
-        return alerts.read(alert -> alert.wasOpenIn(span.from(), Long.MAX_VALUE)).thenCompose(since -> {
-            boolean isWhole = since.alerts().size() < Watch.MOST_CLOSED / 2;
-            return (isWhole ? CompletableFuture.completedFuture(List.<Alert>of()) : archived.openIn(span, MOST_IN_A_SPAN + 1)).thenApply(older -> {
-                Map<Long, Alert> newest = Stream.concat(since.alerts().stream(), older.stream())
-                        .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
-                        .collect(Collectors.toMap(Alert::id, alert -> alert, (own, _) -> own));
-                return new AlertList(List.copyOf(newest.values()), since.missingShards(), since.lastKnown().stream().filter(alert -> alert.wasOpenIn(span.from(), span.to())).toList(), since.cursor());
-            });
-        });
+        return alerts.read(alert -> alert.wasOpenIn(span.from(), Long.MAX_VALUE))
+                .thenCompose(since -> {
+                    boolean isWhole = since.alerts().size() < Watch.MOST_CLOSED / 2;
+                    return (isWhole
+                                    ? CompletableFuture.completedFuture(List.<Alert>of())
+                                    : archived.openIn(span, MOST_IN_A_SPAN + 1))
+                            .thenApply(older -> {
+                                Map<Long, Alert> newest = Stream.concat(since.alerts().stream(), older.stream())
+                                        .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
+                                        .collect(Collectors.toMap(Alert::id, alert -> alert, (own, _) -> own));
+                                return new AlertList(
+                                        List.copyOf(newest.values()),
+                                        since.missingShards(),
+                                        since.lastKnown().stream()
+                                                .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
+                                                .toList(),
+                                        since.cursor());
+                            });
+                });
     }
 
     private Listing listingOf(AlertList found) {

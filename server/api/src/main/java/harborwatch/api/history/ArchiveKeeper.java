@@ -1,24 +1,24 @@
 package harborwatch.api.history;
 
-import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.AlertCommand;
-import harborwatch.stream.gateway.AlertDesk;
-import harborwatch.picture.alerts.AlertList;
-import harborwatch.picture.alerts.AlertSource;
-import harborwatch.history.Archiver;
-import java.util.concurrent.CompletableFuture;
 import harborwatch.api.http.Endpoints;
-import harborwatch.history.archive.Extent;
-import harborwatch.history.History;
-import java.time.InstantSource;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Optional;
-import harborwatch.control.registry.Registry;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
-import java.util.concurrent.TimeUnit;
+import harborwatch.control.registry.Registry;
+import harborwatch.history.Archiver;
+import harborwatch.history.History;
+import harborwatch.history.archive.Extent;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.Cause;
+import harborwatch.picture.alerts.AlertList;
+import harborwatch.picture.alerts.AlertSource;
+import harborwatch.stream.gateway.AlertDesk;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Joins a node's {@link Archiver} to the cluster's alerts and holds, and gives it a thread. */
 public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoCloseable {
@@ -58,18 +58,23 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
         }
         Optional<Archiver.Report> report = history.archiver().map(archiver -> archiver.report(clock.millis()));
         if (report.filter(Archiver.Report::isInDoubt).isEmpty()) {
-            var _ = desk.submit(List.of(new AlertCommand.ArchiveTrouble(report.map(Archiver.Report::problem).orElse(null))));
+            var _ = desk.submit(List.of(new AlertCommand.ArchiveTrouble(
+                    report.map(Archiver.Report::problem).orElse(null))));
         }
         if (report.isPresent()) {
-            var _ = alerts.read(alert -> alert.on() == Cause.DISTRESS).thenComposeAsync(
-                    found -> found.missingShards().isEmpty() ? holds.follow(found.alerts(), clock.millis()) : CompletableFuture.allOf(),
-                    Replies.SPARE_TIME);
+            var _ = alerts.read(alert -> alert.on() == Cause.DISTRESS)
+                    .thenComposeAsync(
+                            found -> found.missingShards().isEmpty()
+                                    ? holds.follow(found.alerts(), clock.millis())
+                                    : CompletableFuture.allOf(),
+                            Replies.SPARE_TIME);
         }
     }
 
     @Override
     public Optional<List<Extent>> holds() {
-        return await(holds.all()).map(all -> all.stream().map(Holds.Hold::extent).toList());
+        return await(holds.all())
+                .map(all -> all.stream().map(Holds.Hold::extent).toList());
     }
 
     @Override
@@ -90,6 +95,8 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
     }
 
     private static <T> Optional<T> await(CompletableFuture<T> result) {
-        return result.orTimeout(PATIENCE_S, TimeUnit.SECONDS).handle((value, _) -> Optional.ofNullable(value)).join();
+        return result.orTimeout(PATIENCE_S, TimeUnit.SECONDS)
+                .handle((value, _) -> Optional.ofNullable(value))
+                .join();
     }
 }

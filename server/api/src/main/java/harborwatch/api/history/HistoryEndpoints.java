@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,7 +43,7 @@ public final class HistoryEndpoints implements Endpoints {
         this.picture = picture;
         this.names = names;
         this.history = history;
-        json = new HistoryJson(names);
+        json = new HistoryJson(Optional.of(names));
     }
 
     @Override

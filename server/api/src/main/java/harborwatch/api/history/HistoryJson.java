@@ -18,6 +18,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateJson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Trails and playback as JSON: a track is its newest update with a list of points. */
@@ -42,9 +43,9 @@ final class HistoryJson {
     private record FormerName(
             long to, @Nullable String name, @Nullable String callsign) {}
 
-    private final NameDirectory names;
+    private final Optional<NameDirectory> names;
 
-    HistoryJson(NameDirectory names) {
+    HistoryJson(Optional<NameDirectory> names) {
         this.names = names;
     }
 
@@ -113,14 +114,19 @@ final class HistoryJson {
                 0,
                 track.shard(),
                 track.epoch(),
-                identity == Identity.NONE ? null : names.findAt(identity, namedAt));
+                identity == Identity.NONE ? null : nameAt(identity, namedAt));
+    }
+
+    private @Nullable Name nameAt(long identity, long time) {
+        return names.map(all -> all.findAt(identity, time)).orElse(null);
     }
 
     private void writeFormerNames(JsonBytes out, long identity, Playback playback) {
-        List<FormerName> former = names.renamings(identity)
+        List<FormerName> former = names.stream()
+                .flatMapToLong(all -> all.renamings(identity))
                 .filter(time -> time >= playback.coveredFrom() && time <= playback.coveredTo())
                 .mapToObj(time -> {
-                    Name name = names.findAt(identity, time - 1);
+                    Name name = nameAt(identity, time - 1);
                     return name == null
                             ? new FormerName(time - 1, null, null)
                             : new FormerName(time - 1, name.name(), name.callsign());

@@ -2,21 +2,22 @@ package harborwatch.api.history;
 
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
-import harborwatch.model.Bbox;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import harborwatch.api.http.Endpoints;
-import harborwatch.history.archive.Extent;
-import java.time.InstantSource;
-import tools.jackson.databind.JsonNode;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import harborwatch.api.http.Params;
-import harborwatch.history.gaps.Period;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.history.archive.Extent;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
 import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
 /** Lists, places and releases {@link Holds}. */
 record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(HoldEndpoints.class);
@@ -27,7 +28,10 @@ record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) imple
     public void addTo(Routes routes) {
         routes.get("/v1/holds", Access.READ, this::list);
         routes.put("/v1/holds/:id", Access.CORRECT, MOST_BODY_BYTES, this::place);
-        routes.delete("/v1/holds/:id", Access.CORRECT, request -> listAfter(request, "released", holds.release(idIn(request))));
+        routes.delete(
+                "/v1/holds/:id",
+                Access.CORRECT,
+                request -> listAfter(request, "released", holds.release(idIn(request))));
     }
 
     private void list(RoutingContext request) {
@@ -36,7 +40,8 @@ record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) imple
 
     private void place(RoutingContext request) {
         JsonNode body = Params.order(request, "bbox", "from", "to", "note");
-        Bbox box = Bbox.parse(body.path("bbox").valueStream().map(JsonNode::toString).collect(Collectors.joining(",")));
+        Bbox box = Bbox.parse(
+                body.path("bbox").valueStream().map(JsonNode::toString).collect(Collectors.joining(",")));
         var period = new Period(body.path("from").longValue(-1), body.path("to").longValue(-1));
         if (period.from() < 0 || period.from() > period.to() || period.to() > LAST_TIME) {
             throw new ApiException(400, "from and to must be milliseconds since 1970, and from must not be after to");
@@ -52,7 +57,15 @@ record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) imple
         if (!holds.hasRoomFor(id)) {
             throw new ApiException(409, "there are " + Holds.MOST + " holds already");
         }
-        listAfter(request, "placed", holds.put(new Holds.Hold(id, new Extent(box, period), note, Routes.caller(request).name(), clock.millis())));
+        listAfter(
+                request,
+                "placed",
+                holds.put(new Holds.Hold(
+                        id,
+                        new Extent(box, period),
+                        note,
+                        Routes.caller(request).name(),
+                        clock.millis())));
     }
 
     private void listAfter(RoutingContext request, String deed, CompletableFuture<Void> done) {

@@ -1,27 +1,26 @@
 package harborwatch.api.history;
 
-import harborwatch.model.alert.Alert;
-import harborwatch.model.Bbox;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import harborwatch.model.Degrees;
+import com.google.common.collect.Sets;
+import harborwatch.api.http.Replies;
+import harborwatch.control.registry.Registry;
 import harborwatch.history.archive.Extent;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
+import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.Place;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import harborwatch.history.gaps.Period;
-import harborwatch.model.alert.Place;
-import harborwatch.control.registry.Registry;
-import harborwatch.api.http.Replies;
 import java.util.Set;
-import com.google.common.collect.Sets;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import harborwatch.model.TrackRows;
-import harborwatch.model.alert.Cause;
+import org.jspecify.annotations.Nullable;
 
 /** The areas and periods that the archive keeps past its retention. They are in the registry. */
 public record Holds(Registry registry) {
@@ -36,9 +35,25 @@ public record Holds(Registry registry) {
     private static final long HOUR_MS = 3_600_000;
 
     /** {@code released} marks what is left of a distress alert's hold, so that the alert does not make it again. */
-    record Hold(String id, List<Double> bbox, long from, long to, @Nullable String note, String by, long placed, @Nullable Boolean released) {
+    public record Hold(
+            String id,
+            List<Double> bbox,
+            long from,
+            long to,
+            @Nullable String note,
+            String by,
+            long placed,
+            @Nullable Boolean released) {
         Hold(String id, Extent extent, @Nullable String note, String by, long placed) {
-            this(id, edgesOf(extent.box()), extent.period().from(), extent.period().to(), note, by, placed, null);
+            this(
+                    id,
+                    edgesOf(extent.box()),
+                    extent.period().from(),
+                    extent.period().to(),
+                    note,
+                    by,
+                    placed,
+                    null);
         }
 
         Extent extent() {
@@ -47,14 +62,21 @@ public record Holds(Registry registry) {
     }
 
     static List<Double> edgesOf(Bbox box) {
-        return Stream.of(box.westE7(), box.southE7(), box.eastE7(), box.northE7()).map(Degrees::fromE7).toList();
+        return Stream.of(box.westE7(), box.southE7(), box.eastE7(), box.northE7())
+                .map(Degrees::fromE7)
+                .toList();
     }
 
     /** The latest period first. */
     CompletableFuture<List<Hold>> all() {
-        return registry.sync().thenApplyAsync(_ -> rows().filter(hold -> hold.released == null)
-                .sorted(Comparator.comparingLong(Hold::from).reversed().thenComparing(Hold::id))
-                .toList(), Replies.SPARE_TIME);
+        return registry.sync()
+                .thenApplyAsync(
+                        _ -> rows().filter(hold -> hold.released == null)
+                                .sorted(Comparator.comparingLong(Hold::from)
+                                        .reversed()
+                                        .thenComparing(Hold::id))
+                                .toList(),
+                        Replies.SPARE_TIME);
     }
 
     boolean hasRoomFor(String id) {
@@ -66,33 +88,49 @@ public record Holds(Registry registry) {
     }
 
     CompletableFuture<Void> release(String id) {
-        return registry.sync().thenCompose(_ -> id.startsWith(OF_DISTRESS) && registry.table(TABLE).containsKey(id)
-                ? put(new Hold(id, List.of(), 0, 0, null, "", 0, true))
-                : registry.update(TABLE, Map.of(), Set.of(id)));
+        return registry.sync()
+                .thenCompose(
+                        _ -> id.startsWith(OF_DISTRESS) && registry.table(TABLE).containsKey(id)
+                                ? put(new Hold(id, List.of(), 0, 0, null, "", 0, true))
+                                : registry.update(TABLE, Map.of(), Set.of(id)));
     }
 
     /** Given all alerts of distress, holds about 10 km around each, from an hour before it was raised to an hour after it closed. */
     CompletableFuture<Void> follow(List<Alert> distress, long nowMs) {
         Map<String, String> table = registry.table(TABLE);
         var puts = new HashMap<String, String>();
-        var forgotten = rows().filter(hold -> hold.released != null).map(Hold::id).collect(Collectors.toCollection(HashSet::new));
+        var forgotten = rows().filter(hold -> hold.released != null)
+                .map(Hold::id)
+                .collect(Collectors.toCollection(HashSet::new));
         for (Alert alert : distress) {
             String id = OF_DISTRESS + TrackRows.idText(alert.id());
             forgotten.remove(id);
             Optional<Hold> old = Optional.ofNullable(table.get(id)).map(Holds::read);
             Place place = alert.place();
-            if (place != null && old.map(hold -> hold.by.equals(Alert.SYSTEM)).orElse(table.size() + puts.size() < MOST - RESERVED)) {
-                long until = alert.closed() == null ? Math.ceilDiv(nowMs, HOUR_MS) * HOUR_MS : alert.closed().timeMs();
+            if (place != null
+                    && old.map(hold -> hold.by.equals(Alert.SYSTEM))
+                            .orElse(table.size() + puts.size() < MOST - RESERVED)) {
+                long until = alert.closed() == null
+                        ? Math.ceilDiv(nowMs, HOUR_MS) * HOUR_MS
+                        : alert.closed().timeMs();
                 var extent = new Extent(
-                        new Bbox(place.lonE7(), place.latE7(), place.lonE7(), place.latE7()).widened(AROUND_DISTRESS_DEG),
+                        new Bbox(place.lonE7(), place.latE7(), place.lonE7(), place.latE7())
+                                .widened(AROUND_DISTRESS_DEG),
                         new Period(alert.raisedMs() - HOUR_MS, Math.max(alert.raisedMs(), until) + HOUR_MS));
-                String row = Replies.JSON.writeValueAsString(new Hold(id, extent, alert.identity(), Alert.SYSTEM, old.map(Hold::placed).orElse(nowMs)));
+                String row = Replies.JSON.writeValueAsString(new Hold(
+                        id,
+                        extent,
+                        alert.identity(),
+                        Alert.SYSTEM,
+                        old.map(Hold::placed).orElse(nowMs)));
                 if (!row.equals(table.get(id))) {
                     puts.put(id, row);
                 }
             }
         }
-        List<Registry.Expected> unchanged = Sets.union(puts.keySet(), forgotten).stream().map(id -> new Registry.Expected(TABLE, id, table.get(id))).toList();
+        List<Registry.Expected> unchanged = Sets.union(puts.keySet(), forgotten).stream()
+                .map(id -> new Registry.Expected(TABLE, id, table.get(id)))
+                .toList();
         return unchanged.isEmpty() ? CompletableFuture.allOf() : registry.update(TABLE, puts, forgotten, unchanged);
     }
 

@@ -1,7 +1,5 @@
 package harborwatch.api.history;
 
-import harborwatch.model.Bbox;
-import java.util.Map;
 import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
@@ -15,6 +13,7 @@ import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.ObservationRules;
@@ -23,6 +22,7 @@ import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads saved observations back. */
@@ -30,7 +30,7 @@ public final class ObservationEndpoints implements Endpoints {
     /** About 10 MB. */
     public static final int MAX_LINES = 50_000;
 
-    private static final List<String> PARAMETERS = List.of("from", "to", "after", "track", "identity", "sensor", "bbox");
+    private static final List<String> PARAMETERS = List.of("from", "to", "after", "track", "identity", "sensor");
     private static final int READS_AT_ONCE = 16;
     private static final long END_OF_TIME = Long.MAX_VALUE / 2;
 
@@ -52,7 +52,14 @@ public final class ObservationEndpoints implements Endpoints {
     }
 
     private void read(RoutingContext request) {
-        ObservationQuery query = queryOf(Maps.toMap(PARAMETERS.stream().filter(request.queryParams()::contains).iterator(), request.queryParams()::get), (int) Params.number(request, "limit", 1, MAX_LINES, MAX_LINES));
+        ObservationQuery query = queryOf(
+                Maps.toMap(
+                        PARAMETERS.stream()
+                                .filter(request.queryParams()::contains)
+                                .iterator(),
+                        request.queryParams()::get),
+                Params.bbox(request),
+                (int) Params.number(request, "limit", 1, MAX_LINES, MAX_LINES));
         Replies.bounded(
                 request,
                 reads,
@@ -61,7 +68,7 @@ public final class ObservationEndpoints implements Endpoints {
     }
 
     /** Throws {@link ApiException} or {@link FormatException} for a bad parameter. */
- public static ObservationQuery queryOf(Map<String, String> parameters, int limit) {
+    public static ObservationQuery queryOf(Map<String, String> parameters, Bbox box, int limit) {
         long from = Math.max(0, Params.time("from", parameters.get("from")).orElse(0));
         long to = Params.time("to", parameters.get("to")).orElse(END_OF_TIME);
         if (from > to) {
@@ -80,7 +87,8 @@ public final class ObservationEndpoints implements Endpoints {
                 track.isEmpty() ? LongSet.of() : LongSet.of(TrackRows.parseId(track)),
                 identity.isEmpty() ? Identity.NONE : Identity.keyOf(identity),
                 text(parameters, "sensor"),
-                parameters.containsKey("bbox") ? Bbox.parse(parameters.get("bbox")) : Bbox.WORLD, limit);
+                box,
+                limit);
     }
 
     /** Empty if absent. */

@@ -1,12 +1,11 @@
 package harborwatch.api.history;
 
-import harborwatch.history.Archiver;
-import harborwatch.tracking.sensor.Report;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
+import harborwatch.history.Archiver;
 import harborwatch.history.History;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -26,7 +25,8 @@ public final class StorageEndpoint implements Endpoints {
             long observationsFrom,
             long trailsFrom,
             @Nullable Long observationsLastMs,
-            @Nullable Long lastBackup, Archiver.@Nullable Report archive) {}
+            @Nullable Long lastBackup,
+            Archiver.@Nullable Report archive) {}
 
     private final int node;
     private final LongSupplier diskBytes;
@@ -71,10 +71,27 @@ public final class StorageEndpoint implements Endpoints {
                 "backup_age_seconds",
                 "Since the moment that the cluster's last whole backup holds. +Inf if there was none.",
                 now -> now.lastBackup == null ? Double.POSITIVE_INFINITY : (now.time - now.lastBackup) / 1e3);
-        gauge(metrics, "archive_lag_seconds", "How far the archive is behind. NaN if there is none, or it is still empty.",
-                now -> now.archive == null || now.archive.observations().through() == 0 ? Double.NaN : (now.time - Math.min(now.archive.observations().through(), now.archive.trails().through())) / 1e3);
-        gauge(metrics, "archive_failing", "1 while this node cannot use the archive, or that stays behind.", now -> now.archive == null || now.archive.problem() == null ? 0 : 1);
-        gauge(metrics, "archive_damaged_objects", "Those that this node's workers have come across.", now -> now.archive == null ? 0 : now.archive.damaged().size());
+        gauge(
+                metrics,
+                "archive_lag_seconds",
+                "How far the archive is behind. NaN if there is none, or it is still empty.",
+                now -> now.archive == null || now.archive.observations().through() == 0
+                        ? Double.NaN
+                        : (now.time
+                                        - Math.min(
+                                                now.archive.observations().through(),
+                                                now.archive.trails().through()))
+                                / 1e3);
+        gauge(
+                metrics,
+                "archive_failing",
+                "1 while this node cannot use the archive, or that stays behind.",
+                now -> now.archive == null || now.archive.problem() == null ? 0 : 1);
+        gauge(
+                metrics,
+                "archive_damaged_objects",
+                "Those that this node's workers have come across.",
+                now -> now.archive == null ? 0 : now.archive.damaged().size());
     }
 
     @Override
@@ -99,7 +116,8 @@ public final class StorageEndpoint implements Endpoints {
                 reach.observationsFrom(),
                 reach.trailsFrom(),
                 reach.observationsLastMs(),
-                BackupEndpoints.lastBackup(registry), history.archiver().map(archiver -> archiver.report(now)).orElse(null));
+                BackupEndpoints.lastBackup(registry),
+                history.archiver().map(archiver -> archiver.report(now)).orElse(null));
     }
 
     private void gauge(PrometheusRegistry metrics, String name, String help, ToDoubleFunction<Storage> value) {

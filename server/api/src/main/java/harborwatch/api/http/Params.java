@@ -1,6 +1,5 @@
 package harborwatch.api.http;
 
-import org.jspecify.annotations.Nullable;
 import harborwatch.model.Bbox;
 import harborwatch.model.Rfc3339;
 import io.vertx.ext.web.RoutingContext;
@@ -8,6 +7,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;

@@ -1,8 +1,8 @@
 package harborwatch.api.http;
 
-import harborwatch.history.archive.ArchiveException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import harborwatch.control.Refusal;
+import harborwatch.history.archive.ArchiveException;
 import harborwatch.model.FormatException;
 import harborwatch.model.SpareTime;
 import harborwatch.picture.port.PictureException;

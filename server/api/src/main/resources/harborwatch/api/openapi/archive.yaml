@@ -36,6 +36,58 @@ paths:
       responses:
         '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Holds'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/incident:
+    get:
+      operationId: exportIncident
+      summary: An area's observations, trails, alerts, actions and names of up to seven days, with checksums and a player
+      parameters:
+        - {name: bbox, in: query, schema: {type: string}}
+        - {name: from, in: query, required: true, schema: {type: string}}
+        - {name: to, in: query, required: true, schema: {type: string}}
+      responses:
+        '200': {description: A failure after its start breaks the connection., content: {application/zip: {}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/passages:
+    post:
+      operationId: findPassages
+      summary: The tracks that were in a shape or crossed it, by their trails
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: string}}
+        - {name: to, in: query, required: true, schema: {type: string}}
+        - {name: under_mps, in: query, schema: {type: number}}
+        - {name: over_mps, in: query, schema: {type: number}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, description: A Feature as for a zone. Its rules and schedule are ignored.}}}
+      responses:
+        '200':
+          description: One row for each track. If there is `next`, ask again with that as `from`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, to, gaps, passages]
+                properties:
+                  from: {type: integer, format: int64}
+                  to: {type: integer, format: int64}
+                  next: {type: integer, format: int64}
+                  gaps: {type: array, items: {type: object}}
+                  passages:
+                    type: array
+                    items:
+                      type: object
+                      required: [track, first, last, lat, lon, least_speed_mps]
+                      properties:
+                        track: {type: string}
+                        kind: {type: string}
+                        identity: {type: string}
+                        name: {type: string}
+                        first: {type: integer, format: int64}
+                        last: {type: integer, format: int64}
+                        lat: {type: number, description: At `first`.}
+                        lon: {type: number}
+                        least_speed_mps: {type: number}
+        default: {$ref: '#/components/responses/Error'}
 components:
   schemas:
     HeldBox: {type: array, minItems: 4, maxItems: 4, items: {type: number}, description: 'West, south, east and north.'}

@@ -1,19 +1,19 @@
 package harborwatch.history.archive;
 
-import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.AlertCodec;
-import java.util.ArrayList;
-import java.util.function.BinaryOperator;
-import java.nio.ByteBuffer;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCodec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import harborwatch.history.gaps.Period;
-import harborwatch.model.alert.Place;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+
 /** Closed alerts in the archive, where one shard's manifest has those of the whole cluster. A pack has one block. */
 public final class AlertLayout implements Layout {
     public static final int HOME_SHARD = 0;
@@ -30,7 +30,9 @@ public final class AlertLayout implements Layout {
                                 spanOf(alert),
                                 USUAL_BYTES,
                                 0,
-                                () -> new ByteWriter().putBlob(AlertCodec.encode(alert)).view()))
+                                () -> new ByteWriter()
+                                        .putBlob(AlertCodec.encode(alert))
+                                        .view()))
                         .sorted(Comparator.comparingLong(item -> item.span().to()))
                         .toList(),
                 logTime,
@@ -41,20 +43,23 @@ public final class AlertLayout implements Layout {
     public static List<Alert> openIn(Archive archive, String cluster, Period span, int limit) {
         return archive.read(HOME_SHARD + 1, manifests -> {
             var newest = new HashMap<Long, Alert>();
-            Archive.each(archive.blocks(archive.packs(manifests.get(HOME_SHARD).ownedBy(cluster).of(Series.ALERTS), span), Pack::blocks), found -> read(archive.content(found.block())))
+            Archive.each(
+                            archive.blocks(
+                                    archive.packs(
+                                            manifests
+                                                    .get(HOME_SHARD)
+                                                    .ownedBy(cluster)
+                                                    .of(Series.ALERTS),
+                                            span),
+                                    Pack::blocks),
+                            found -> read(archive.content(found.block())))
                     .flatMap(List::stream)
                     .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
                     .takeWhile(_ -> newest.size() < limit)
-                    .forEachOrdered(alert -> newest.merge(alert.id(), alert, BinaryOperator.maxBy(Comparator.comparingLong(Alert::version))));
+                    .forEachOrdered(alert -> newest.merge(
+                            alert.id(), alert, BinaryOperator.maxBy(Comparator.comparingLong(Alert::version))));
             return List.copyOf(newest.values());
         });
-    }
-
-    /** One with no place, such as a dead sensor's, may bear on any area. */
-    public static boolean concerns(Alert alert, Extent extent) {
-        Place place = alert.place();
-        return alert.wasOpenIn(extent.period().from(), extent.period().to())
-                && (place == null || extent.box().contains(place.latE7(), place.lonE7()));
     }
 
     @Override
@@ -66,11 +71,15 @@ public final class AlertLayout implements Layout {
     @Override
     public void write(Stream<ByteBuffer> contents, List<Extent> kept, PackWriter out) {
         List<Alert> alerts = contents.flatMap(content -> read(content).stream())
-                .filter(alert -> kept.stream().anyMatch(extent -> extent.period().overlaps(spanOf(alert))))
+                .filter(alert ->
+                        kept.stream().anyMatch(extent -> extent.period().overlaps(spanOf(alert))))
                 .toList();
         var block = new ByteWriter();
         alerts.forEach(alert -> block.putBlob(AlertCodec.encode(alert)));
-        alerts.stream().map(AlertLayout::spanOf).reduce(Period::spanning).ifPresent(span -> out.addBlock(block, new Footprint(), span, false));
+        alerts.stream()
+                .map(AlertLayout::spanOf)
+                .reduce(Period::spanning)
+                .ifPresent(span -> out.addBlock(block, new Footprint(), span, false));
     }
 
     private static Period spanOf(Alert alert) {

@@ -1,25 +1,26 @@
 package harborwatch.history.archive;
 
-import java.util.Arrays;
-import harborwatch.model.Bbox;
-import java.nio.ByteBuffer;
-import harborwatch.model.ByteReader;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
+import harborwatch.model.ByteReader;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import harborwatch.history.gaps.Period;
 import java.util.stream.Stream;
+
 /**
  * Reads the objects of an archive: each shard's {@link Manifest} refers to its days, those to their packs, and those to
  * their blocks. Thread-safe. Its methods block, and throw {@link ArchiveException}.
@@ -63,7 +64,8 @@ public final class Archive {
         Map<Integer, Long> versions = versionsIn(Manifest.FOLDER);
         Map<Integer, Manifest> found = each(versions.keySet().stream(), shard -> manifest(shard, versions))
                 .collect(Collectors.toMap(Manifest::shard, manifest -> manifest));
-        return IntStream.range(0, found.values().stream().mapToInt(Manifest::shards).reduce(leastShards, Math::max))
+        return IntStream.range(
+                        0, found.values().stream().mapToInt(Manifest::shards).reduce(leastShards, Math::max))
                 .mapToObj(shard -> Objects.requireNonNullElseGet(found.get(shard), () -> manifest(shard, versions)))
                 .toList();
     }
@@ -83,31 +85,47 @@ public final class Archive {
 
     /** Those that touch a span, by day and then by time. */
     public Stream<PackEntry> packs(Catalog catalog, Period span) {
-        return daysIn(catalog, span).flatMap(day -> packsOf(day).stream()).filter(pack -> pack.span().overlaps(span));
+        return daysIn(catalog, span)
+                .flatMap(day -> packsOf(day).stream())
+                .filter(pack -> pack.span().overlaps(span));
     }
 
     /** The same, but without most of those that lack all of some keys. */
     public Stream<PackEntry> packs(Catalog catalog, Period span, Index index, LongSet keys) {
         return !Day.indexes(catalog.series(), index)
                 ? packs(catalog, span)
-                : each(daysIn(catalog, span), day -> packsWith(day, index, keys)).flatMap(List::stream).filter(pack -> pack.span().overlaps(span));
+                : each(daysIn(catalog, span), day -> packsWith(day, index, keys))
+                        .flatMap(List::stream)
+                        .filter(pack -> pack.span().overlaps(span));
     }
 
     /** The same, but without most of those that have nothing in a box. */
     public Stream<PackEntry> packs(Catalog catalog, Period span, Bbox box) {
-        return Tiles.of(box).map(tiles -> packs(catalog, span, Index.TILE, tiles)).orElseGet(() -> packs(catalog, span));
+        return Tiles.of(box)
+                .map(tiles -> packs(catalog, span, Index.TILE, tiles))
+                .orElseGet(() -> packs(catalog, span));
     }
 
     /** Some blocks of each pack, lazily and in order. */
     public Stream<Found> blocks(Stream<PackEntry> packs, Function<Pack, List<Pack.Block>> pick) {
-        return each(packs, pack -> pick.apply(open(pack.head())).stream().map(block -> new Found(pack.span().from(), block))).flatMap(some -> some);
+        return each(
+                        packs,
+                        pack -> pick.apply(open(pack.head())).stream()
+                                .map(block -> new Found(pack.span().from(), block)))
+                .flatMap(some -> some);
     }
 
     public List<Pack.Block> blocksIn(Pack pack, Bbox box) {
-        List<Pack.Block> near = pack.blocks().stream().filter(block -> block.box().intersects(box)).toList();
-        return near.isEmpty() ? near : Tiles.of(box)
-                .map(tiles -> blocksWith(pack, Index.TILE, tiles).stream().filter(block -> block.box().intersects(box)).toList())
-                .orElse(near);
+        List<Pack.Block> near = pack.blocks().stream()
+                .filter(block -> block.box().intersects(box))
+                .toList();
+        return near.isEmpty()
+                ? near
+                : Tiles.of(box)
+                        .map(tiles -> blocksWith(pack, Index.TILE, tiles).stream()
+                                .filter(block -> block.box().intersects(box))
+                                .toList())
+                        .orElse(near);
     }
 
     public Pack open(Piece head) {
@@ -117,17 +135,21 @@ public final class Archive {
     /** In order, and each once. */
     public long[] lookUp(Pack pack, Index index, LongSet keys) {
         List<Piece> pages = pack.pages().get(index.ordinal());
-        return pages.isEmpty() ? new long[0] : keys.longStream()
-                .mapToObj(key -> pages.get(Pack.pageOf(key, pages.size())))
-                .distinct()
-                .flatMapToLong(page -> page(page).valuesOf(keys))
-                .sorted()
-                .distinct()
-                .toArray();
+        return pages.isEmpty()
+                ? new long[0]
+                : keys.longStream()
+                        .mapToObj(key -> pages.get(Pack.pageOf(key, pages.size())))
+                        .distinct()
+                        .flatMapToLong(page -> page(page).valuesOf(keys))
+                        .sorted()
+                        .distinct()
+                        .toArray();
     }
 
     public List<Pack.Block> blocksWith(Pack pack, Index index, LongSet keys) {
-        return Arrays.stream(lookUp(pack, index, keys)).mapToObj(block -> pack.blocks().get((int) block)).toList();
+        return Arrays.stream(lookUp(pack, index, keys))
+                .mapToObj(block -> pack.blocks().get((int) block))
+                .toList();
     }
 
     public ByteBuffer content(Pack.Block block) {
@@ -139,7 +161,12 @@ public final class Archive {
     }
 
     List<PackEntry> packsOf(Day day) {
-        return load(day.listing(), Listing.class, OBJECTS_OVER_BYTES, bytes -> new Listing(Encoding.readAll(new ByteReader(bytes), PackEntry::read))).packs;
+        return load(
+                        day.listing(),
+                        Listing.class,
+                        OBJECTS_OVER_BYTES,
+                        bytes -> new Listing(Encoding.readAll(new ByteReader(bytes), PackEntry::read)))
+                .packs;
     }
 
     private Page page(Piece piece) {
@@ -147,7 +174,8 @@ public final class Archive {
     }
 
     private static Stream<Day> daysIn(Catalog catalog, Period span) {
-        return catalog.days().stream().filter(day -> span.from() <= span.to() && day.span().overlaps(span));
+        return catalog.days().stream()
+                .filter(day -> span.from() <= span.to() && day.span().overlaps(span));
     }
 
     private List<PackEntry> packsWith(Day day, Index index, LongSet keys) {
@@ -166,7 +194,8 @@ public final class Archive {
         return store.list(folder).stream()
                 .map(MANIFEST::matcher)
                 .filter(Matcher::matches)
-                .collect(Collectors.toMap(name -> Integer.valueOf(name.group(1)), name -> Long.valueOf(name.group(2)), Math::max));
+                .collect(Collectors.toMap(
+                        name -> Integer.valueOf(name.group(1)), name -> Long.valueOf(name.group(2)), Math::max));
     }
 
     private Manifest manifest(int shard, Map<Integer, Long> versions) {

@@ -1,12 +1,13 @@
 package harborwatch.history.archive;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import harborwatch.history.gaps.Period;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the archive has of one shard's series.
  *
@@ -16,7 +17,8 @@ import java.util.stream.Stream;
  * @param expiredBefore before this time, only what is held is left
  * @param gaps what was dropped before it could be archived
  */
-public record Catalog(Series series, List<Day> days, long through, long droppedBefore, long expiredBefore, List<Period> gaps) {
+public record Catalog(
+        Series series, List<Day> days, long through, long droppedBefore, long expiredBefore, List<Period> gaps) {
     static Catalog empty(Series series) {
         return new Catalog(series, List.of(), 0, 0, 0, List.of());
     }
@@ -37,13 +39,19 @@ public record Catalog(Series series, List<Day> days, long through, long droppedB
 
     /** What neither the archive has, nor a replica that has dropped all before a time. */
     public List<Period> missingBeside(long replicaDroppedBefore) {
-        return Period.union(Stream.concat(gapsBeside(replicaDroppedBefore).stream(), Stream.of(Period.before(expiredBefore))));
+        return Period.union(
+                Stream.concat(gapsBeside(replicaDroppedBefore).stream(), Stream.of(Period.before(expiredBefore))));
     }
 
     /** {@code hasSteppedBack} is of log time. Otherwise an earlier time is a former worker's, and says nothing. */
     Catalog advancedTo(long nowThrough, long nowDroppedBefore, boolean hasSteppedBack) {
-        return new Catalog(series, days, hasSteppedBack ? nowThrough : Math.max(through, nowThrough),
-                nowDroppedBefore == 0 ? droppedBefore : nowDroppedBefore, expiredBefore, gapsBeside(nowDroppedBefore));
+        return new Catalog(
+                series,
+                days,
+                hasSteppedBack ? nowThrough : Math.max(through, nowThrough),
+                nowDroppedBefore == 0 ? droppedBefore : nowDroppedBefore,
+                expiredBefore,
+                gapsBeside(nowDroppedBefore));
     }
 
     Catalog expiredTo(long time) {
@@ -59,7 +67,8 @@ public record Catalog(Series series, List<Day> days, long through, long droppedB
 
     private List<Period> gapsBeside(long replicaDroppedBefore) {
         var unrecorded = new Period(Math.max(through, droppedBefore), replicaDroppedBefore - 1);
-        return Period.union(Stream.concat(gaps.stream(), Stream.of(unrecorded)).filter(gap -> gap.to() >= expiredBefore));
+        return Period.union(
+                Stream.concat(gaps.stream(), Stream.of(unrecorded)).filter(gap -> gap.to() >= expiredBefore));
     }
 
     void write(ByteWriter out) {
@@ -68,6 +77,12 @@ public record Catalog(Series series, List<Day> days, long through, long droppedB
     }
 
     static Catalog read(ByteReader in) {
-        return new Catalog(Series.values()[in.getByte()], Encoding.readAll(in, Day::read), in.getLong(), in.getLong(), in.getLong(), Period.read(in));
+        return new Catalog(
+                Series.values()[in.getByte()],
+                Encoding.readAll(in, Day::read),
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                Period.read(in));
     }
 }

@@ -1,10 +1,11 @@
 package harborwatch.history.archive;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import org.jspecify.annotations.Nullable;
-import harborwatch.history.gaps.Period;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One shard's packs of one series whose items end on one day, by UTC.
  *
@@ -14,7 +15,13 @@ import java.util.stream.Stream;
  * @param index once the day is over, the head of a pack with no blocks. Its values have a bit for each {@link #slotOf slot}
  *     in which some pack has the key.
  */
-public record Day(long number, Piece listing, Period span, long bytes, long writtenAt, @Nullable Piece index) {
+public record Day(
+        long number,
+        Piece listing,
+        Period span,
+        long bytes,
+        long writtenAt,
+        @Nullable Piece index) {
     static final long LENGTH_MS = 86_400_000;
 
     static long of(long time) {
@@ -37,11 +44,19 @@ public record Day(long number, Piece listing, Period span, long bytes, long writ
     void write(ByteWriter out) {
         listing.write(out.putSignedVarint(number));
         Encoding.writePeriod(span, out);
-        Encoding.writeAll(out.putVarint(bytes).putSignedVarint(writtenAt), Stream.ofNullable(index).toList(), Piece::write);
+        Encoding.writeAll(
+                out.putVarint(bytes).putSignedVarint(writtenAt),
+                Stream.ofNullable(index).toList(),
+                Piece::write);
     }
 
     static Day read(ByteReader in) {
-        return new Day(in.getSignedVarint(), Piece.read(in), Encoding.readPeriod(in), in.getVarint(), in.getSignedVarint(),
+        return new Day(
+                in.getSignedVarint(),
+                Piece.read(in),
+                Encoding.readPeriod(in),
+                in.getVarint(),
+                in.getSignedVarint(),
                 in.getByte() == 0 ? null : Piece.read(in));
     }
 }

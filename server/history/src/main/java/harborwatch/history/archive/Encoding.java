@@ -1,12 +1,13 @@
 package harborwatch.history.archive;
 
-import java.util.function.BiConsumer;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import java.util.function.Function;
 import java.util.List;
-import harborwatch.history.gaps.Period;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+
 /** Lists and periods, as the archive's own formats have them. */
 final class Encoding {
     private Encoding() {}

@@ -1,19 +1,20 @@
 package harborwatch.history.archive;
 
-import java.util.ArrayList;
 import com.google.common.io.ByteStreams;
-import java.nio.channels.Channels;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import java.nio.file.NoSuchFileException;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.util.UUID;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+
 /** A file for each object, in a folder that all nodes share. */
 record FolderStore(Path root) implements ObjectStore {
     @Override
@@ -64,7 +65,7 @@ record FolderStore(Path root) implements ObjectStore {
                 String name = prefix + child.getFileName();
                 names.addAll(Files.isDirectory(child) ? list(name + "/") : List.of(name));
             }
-            return names;
+            return List.copyOf(names);
         } catch (NoSuchFileException e) {
             return List.of();
         } catch (IOException | UncheckedIOException e) {

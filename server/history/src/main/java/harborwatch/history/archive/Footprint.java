@@ -1,9 +1,10 @@
 package harborwatch.history.archive;
 
 import harborwatch.model.Bbox;
-import java.util.IntSummaryStatistics;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.IntSummaryStatistics;
+
 /** Where a block's positions lie. */
 public final class Footprint {
     final LongSet tiles = new LongOpenHashSet();

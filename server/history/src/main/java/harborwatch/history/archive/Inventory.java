@@ -1,13 +1,13 @@
 package harborwatch.history.archive;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
-import harborwatch.history.gaps.Period;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import harborwatch.history.gaps.Origin;
+import harborwatch.history.gaps.Period;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The finished history that a replica holds at one moment, with its {@link ShardClock}. */
 public record Inventory(long logTime, long runningMs, long stepsBack, Origin origin, List<Stock> stocks) {
@@ -34,6 +34,11 @@ public record Inventory(long logTime, long runningMs, long stepsBack, Origin ori
     }
 
     public Inventory and(Stock more) {
-        return new Inventory(logTime, runningMs, stepsBack, origin, Stream.concat(stocks.stream(), Stream.of(more)).toList());
+        return new Inventory(
+                logTime,
+                runningMs,
+                stepsBack,
+                origin,
+                Stream.concat(stocks.stream(), Stream.of(more)).toList());
     }
 }

@@ -1,9 +1,10 @@
 package harborwatch.history.archive;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import harborwatch.history.gaps.Period;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the archive has of one series, over all shards.
  *
@@ -13,10 +14,12 @@ import java.util.stream.Stream;
  */
 public record Kept(@Nullable Long from, long through, long bytes, List<Period> gaps) {
     public static Kept of(Series series, List<Manifest> manifests) {
-        List<Catalog> all = manifests.stream().map(manifest -> manifest.of(series)).toList();
+        List<Catalog> all =
+                manifests.stream().map(manifest -> manifest.of(series)).toList();
         long earliest = all.stream().mapToLong(Catalog::earliest).min().orElse(Long.MAX_VALUE);
         List<Period> missing = Period.union(Stream.concat(
-                Stream.of(new Period(0, Math.max(0, earliest - 1))), all.stream().flatMap(catalog -> catalog.missingBeside(0).stream())));
+                Stream.of(new Period(0, Math.max(0, earliest - 1))),
+                all.stream().flatMap(catalog -> catalog.missingBeside(0).stream())));
         return new Kept(
                 earliest == Long.MAX_VALUE ? null : missing.getFirst().to() + 1,
                 all.stream().mapToLong(Catalog::through).min().orElse(0),

@@ -3,6 +3,7 @@ package harborwatch.history.archive;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
+
 /** How one series lies in packs. */
 public interface Layout {
     Series series();

@@ -1,10 +1,10 @@
 package harborwatch.history.archive;
 
-import java.util.Arrays;
+import harborwatch.history.gaps.Origin;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
-import harborwatch.history.gaps.Origin;
 
 /**
  * The pointer to all that the archive has of one shard. Creating the next version is the commit, and only one writer can.
@@ -13,7 +13,8 @@ import harborwatch.history.gaps.Origin;
  * @param shards how many the cluster had
  * @param catalogs by {@link Series}
  */
-public record Manifest(int shard, long version, String cluster, int shards, Clock clock, List<Catalog> catalogs, Origin origin) {
+public record Manifest(
+        int shard, long version, String cluster, int shards, Clock clock, List<Catalog> catalogs, Origin origin) {
     static final String FOLDER = "manifests/";
 
     private static final int FORMAT = 1;
@@ -25,12 +26,20 @@ public record Manifest(int shard, long version, String cluster, int shards, Cloc
      */
     public record Clock(long logTime, long runningMs, long stepsBack, long keptMs) {
         Clock at(Inventory now) {
-            return new Clock(now.logTime(), now.runningMs(), now.stepsBack(), keptMs + Math.max(0, now.runningMs() - runningMs));
+            return new Clock(
+                    now.logTime(), now.runningMs(), now.stepsBack(), keptMs + Math.max(0, now.runningMs() - runningMs));
         }
     }
 
     static Manifest none(int shard) {
-        return new Manifest(shard, 0, "", 0, new Clock(0, 0, 0, 0), Arrays.stream(Series.values()).map(Catalog::empty).toList(), Origin.NONE);
+        return new Manifest(
+                shard,
+                0,
+                "",
+                0,
+                new Clock(0, 0, 0, 0),
+                Arrays.stream(Series.values()).map(Catalog::empty).toList(),
+                Origin.NONE);
     }
 
     public Catalog of(Series series) {
@@ -49,12 +58,23 @@ public record Manifest(int shard, long version, String cluster, int shards, Cloc
     }
 
     byte[] encode() {
-        var out = new ByteWriter().putByte(FORMAT).putVarint(shard).putVarint(version).putString(cluster).putVarint(shards);
-        out.putLong(clock.logTime).putLong(clock.runningMs).putLong(clock.stepsBack).putLong(clock.keptMs);
+        var out = new ByteWriter()
+                .putByte(FORMAT)
+                .putVarint(shard)
+                .putVarint(version)
+                .putString(cluster)
+                .putVarint(shards);
+        out.putLong(clock.logTime)
+                .putLong(clock.runningMs)
+                .putLong(clock.stepsBack)
+                .putLong(clock.keptMs);
         Encoding.writeAll(out, catalogs, Catalog::write);
         origin.write(out);
         byte[] compressed = Piece.compress(out.toBytes());
-        return new ByteWriter().putInt(Piece.checksumOf(compressed)).putBytes(compressed, compressed.length).toBytes();
+        return new ByteWriter()
+                .putInt(Piece.checksumOf(compressed))
+                .putBytes(compressed, compressed.length)
+                .toBytes();
     }
 
     static Manifest decode(String name, byte[] stored) {
@@ -63,8 +83,14 @@ public record Manifest(int shard, long version, String cluster, int shards, Cloc
             throw ArchiveException.damaged(name);
         }
         var in = new ByteReader(Piece.expand(compressed)).expectVersion("the archive's " + name, FORMAT);
-        var manifest = new Manifest(in.getVarintAsInt(), in.getVarint(), in.getString(), in.getVarintAsInt(),
-                new Clock(in.getLong(), in.getLong(), in.getLong(), in.getLong()), Encoding.readAll(in, Catalog::read), Origin.read(in));
+        var manifest = new Manifest(
+                in.getVarintAsInt(),
+                in.getVarint(),
+                in.getString(),
+                in.getVarintAsInt(),
+                new Clock(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
+                Encoding.readAll(in, Catalog::read),
+                Origin.read(in));
         if (!name.equals(name(manifest.shard, manifest.version))) {
             throw ArchiveException.damaged(name);
         }

@@ -1,12 +1,13 @@
 package harborwatch.history.archive;
 
 import harborwatch.model.FormatException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 import java.net.URI;
 import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
 /** Named objects that never change. Thread-safe. Every call blocks, and throws {@link ArchiveException} if it fails. */
 public interface ObjectStore {
     /** Durably, and all or nothing. False if the name is taken, and then nothing changes. */
@@ -36,6 +37,7 @@ public interface ObjectStore {
         if (url.matches("s3://[\\w.-]+(/[\\w.=-]+)*/?")) {
             return new S3Store(URI.create(url), environment);
         }
-        throw new FormatException("an archive is named file:///folder or s3://bucket/prefix, with only letters, digits and _.=- in a prefix's parts");
+        throw new FormatException(
+                "an archive is named file:///folder or s3://bucket/prefix, with only letters, digits and _.=- in a prefix's parts");
     }
 }

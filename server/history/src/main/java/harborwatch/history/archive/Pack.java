@@ -1,11 +1,12 @@
 package harborwatch.history.archive;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
-import harborwatch.history.gaps.Period;
+
 /**
  * The head of an object of history. That consists of pieces: blocks, then the pages of its indexes, and then this.
  *
@@ -34,7 +35,10 @@ public record Pack(List<Block> blocks, List<List<Piece>> pages) {
     static Pack read(String object, ByteReader head) {
         head.expectVersion("an object of the archive", VERSION);
         return new Pack(
-                Encoding.readAll(head, in -> new Block(Piece.read(object, in), Bbox.read(in), Encoding.readPeriod(in), in.getByte() != 0)),
+                Encoding.readAll(
+                        head,
+                        in -> new Block(
+                                Piece.read(object, in), Bbox.read(in), Encoding.readPeriod(in), in.getByte() != 0)),
                 Encoding.readAll(head, ofIndex -> Encoding.readAll(ofIndex, in -> Piece.read(object, in))));
     }
 }

@@ -1,9 +1,10 @@
 package harborwatch.history.archive;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.List;
-import harborwatch.history.gaps.Period;
+
 /**
  * What a {@link Day} says of one of its packs.
  *
@@ -12,12 +13,11 @@ import harborwatch.history.gaps.Period;
  * @param items the ids of the items that went into it
  * @param holds for what is left of an expired pack, a hash of the holds that it was kept for; else 0
  */
-public record PackEntry(Piece head, Period span, long rawBytes, long writtenAt, List<Long> items, boolean isMerged, long holds) {
+public record PackEntry(
+        Piece head, Period span, long rawBytes, long writtenAt, List<Long> items, boolean isMerged, long holds) {
     long bytes() {
         return head.offset() + head.length();
     }
-
-    
 
     void write(ByteWriter out) {
         head.write(out);
@@ -28,7 +28,13 @@ public record PackEntry(Piece head, Period span, long rawBytes, long writtenAt, 
     }
 
     static PackEntry read(ByteReader in) {
-        return new PackEntry(Piece.read(in), Encoding.readPeriod(in), in.getVarint(), in.getSignedVarint(),
-                Encoding.readAll(in, ByteReader::getLong), in.getByte() != 0, in.getSignedVarint());
+        return new PackEntry(
+                Piece.read(in),
+                Encoding.readPeriod(in),
+                in.getVarint(),
+                in.getSignedVarint(),
+                Encoding.readAll(in, ByteReader::getLong),
+                in.getByte() != 0,
+                in.getSignedVarint());
     }
 }

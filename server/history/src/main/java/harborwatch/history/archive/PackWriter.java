@@ -1,18 +1,19 @@
 package harborwatch.history.archive;
 
+import com.google.common.hash.Hashing;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import harborwatch.model.ByteWriter;
-import java.util.function.Consumer;
 import java.util.EnumMap;
-import com.google.common.hash.Hashing;
-import java.util.stream.IntStream;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
 import java.util.Optional;
-import harborwatch.history.gaps.Period;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /** Builds one object in memory. See {@link Pack}. */
 public final class PackWriter {
     private static final int KEYS_PER_PAGE = 1_024;
@@ -29,7 +30,7 @@ public final class PackWriter {
     }
 
     public void addBlock(ByteWriter content, Footprint footprint, Period span, boolean hasEmergency) {
- footprint.tiles.forEach(tile -> index(Index.TILE, tile, nextBlock()));
+        footprint.tiles.forEach(tile -> index(Index.TILE, tile, nextBlock()));
         rawBytes += content.size();
         blocks.add(new Pack.Block(append(content.toBytes()), footprint.box(), span, hasEmergency));
     }
@@ -54,7 +55,12 @@ public final class PackWriter {
 
     /** Returns the head. */
     Piece upload(ObjectStore store, String prefix) {
-        return upload(store, prefix, new Pack(blocks, Arrays.stream(Index.values()).map(this::appendPages).toList())::write);
+        return upload(
+                store,
+                prefix,
+                new Pack(
+                        blocks,
+                        Arrays.stream(Index.values()).map(this::appendPages).toList())::write);
     }
 
     /** Ends the object with a piece, which it returns. The name ends in a hash of the content. */
@@ -73,15 +79,18 @@ public final class PackWriter {
     private List<Piece> appendPages(Index index) {
         LongArrayList all = pairsOf(index);
         int count = Math.ceilDiv(all.size() / 2, KEYS_PER_PAGE);
-        List<LongArrayList> keys = Stream.generate(LongArrayList::new).limit(count).toList();
-        List<LongArrayList> values = Stream.generate(LongArrayList::new).limit(count).toList();
+        List<LongArrayList> keys =
+                Stream.generate(LongArrayList::new).limit(count).toList();
+        List<LongArrayList> values =
+                Stream.generate(LongArrayList::new).limit(count).toList();
         for (int at = 0; at < all.size(); at += 2) {
             int page = Pack.pageOf(all.getLong(at), count);
             keys.get(page).add(all.getLong(at));
             values.get(page).add(all.getLong(at + 1));
         }
         return IntStream.range(0, count)
-                .mapToObj(page -> new Page(keys.get(page).toLongArray(), values.get(page).toLongArray()))
+                .mapToObj(page ->
+                        new Page(keys.get(page).toLongArray(), values.get(page).toLongArray()))
                 .map(page -> append(ByteWriter.bytesOf(page::write)))
                 .toList();
     }

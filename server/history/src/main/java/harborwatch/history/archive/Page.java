@@ -2,15 +2,18 @@ package harborwatch.history.archive;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+
 /** Part of an {@link Index}: keys in order, each as often as it has values. */
 record Page(long[] keys, long[] values) {
     LongStream valuesOf(LongSet wanted) {
-        return IntStream.range(0, keys.length).filter(at -> wanted.contains(keys[at])).mapToLong(at -> values[at]);
+        return IntStream.range(0, keys.length)
+                .filter(at -> wanted.contains(keys[at]))
+                .mapToLong(at -> values[at]);
     }
 
     /** It sorts the pairs, and leaves out repeats. */

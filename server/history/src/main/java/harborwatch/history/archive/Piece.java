@@ -1,9 +1,10 @@
 package harborwatch.history.archive;
 
+import com.github.luben.zstd.Zstd;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.zip.CRC32C;
-import com.github.luben.zstd.Zstd;
+
 /** A stretch of an object, compressed by itself. Whatever refers to it has its checksum, so no other bytes pass for it. */
 public record Piece(String object, long offset, int length, int checksum) {
     private static final int LEVEL = 1;

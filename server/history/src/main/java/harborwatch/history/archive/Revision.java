@@ -1,22 +1,23 @@
 package harborwatch.history.archive;
 
-import java.util.ArrayList;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import harborwatch.history.gaps.Period;
 import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
+import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.time.LocalDate;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import harborwatch.history.gaps.Period;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import java.util.stream.Stream;
-import com.google.common.collect.Streams;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes the next version of a shard's {@link Manifest}. Whatever fails, and however many workers try at once:
  *
@@ -63,14 +64,25 @@ final class Revision {
 
     /** Gives a day other packs than it had, if it had any. */
     void list(Series series, long number, @Nullable Day old, List<PackEntry> packs) {
-        List<PackEntry> sorted = packs.stream().sorted(Comparator.comparingLong(pack -> pack.span().from())).toList();
-        Day fresh = packs.isEmpty() ? null : new Day(
-                number,
-                new PackWriter().upload(archive.store, prefix(series, number), out -> Encoding.writeAll(out, sorted, PackEntry::write)),
-                packs.stream().map(PackEntry::span).reduce(Period::spanning).orElseThrow(),
-                packs.stream().mapToLong(PackEntry::bytes).sum(),
-                packs.stream().mapToLong(PackEntry::writtenAt).max().orElseThrow(),
-                null);
+        List<PackEntry> sorted = packs.stream()
+                .sorted(Comparator.comparingLong(pack -> pack.span().from()))
+                .toList();
+        Day fresh = packs.isEmpty()
+                ? null
+                : new Day(
+                        number,
+                        new PackWriter()
+                                .upload(
+                                        archive.store,
+                                        prefix(series, number),
+                                        out -> Encoding.writeAll(out, sorted, PackEntry::write)),
+                        packs.stream()
+                                .map(PackEntry::span)
+                                .reduce(Period::spanning)
+                                .orElseThrow(),
+                        packs.stream().mapToLong(PackEntry::bytes).sum(),
+                        packs.stream().mapToLong(PackEntry::writtenAt).max().orElseThrow(),
+                        null);
         change(series, catalog -> catalog.replacing(old, fresh));
     }
 
@@ -81,10 +93,12 @@ final class Revision {
 
     /** Empty if another worker came first. */
     Optional<Manifest> commit(String cluster, int shards) {
-        var next = new Manifest(base.shard(), base.version() + 1, cluster, shards, clock, List.copyOf(catalogs), inventory.origin());
+        var next = new Manifest(
+                base.shard(), base.version() + 1, cluster, shards, clock, List.copyOf(catalogs), inventory.origin());
         String name = Manifest.name(next.shard(), next.version());
         // A worker that has slept can take a name that has been used and deleted since.
-        if (!archive.store.create(name, next.encode()) || archive.manifest(next.shard()).version() != next.version()) {
+        if (!archive.store.create(name, next.encode())
+                || archive.manifest(next.shard()).version() != next.version()) {
             return Optional.empty();
         }
         return Optional.of(next);
@@ -95,7 +109,12 @@ final class Revision {
         Set<Day> oldDays = daysOf(old);
         Set<Day> nextDays = daysOf(next);
         archive.store.delete(Manifest.name(old.shard(), old.version()));
-        delete(archive, Sets.difference(objectsOf(archive, Sets.difference(oldDays, nextDays)), objectsOf(archive, Sets.difference(nextDays, oldDays))).stream());
+        delete(
+                archive,
+                Sets.difference(
+                        objectsOf(archive, Sets.difference(oldDays, nextDays)),
+                        objectsOf(archive, Sets.difference(nextDays, oldDays)))
+                        .stream());
     }
 
     /** Deletes all that two manifests in a row have left behind, including what killed workers never committed. */
@@ -103,16 +122,19 @@ final class Revision {
         int shard = newest.shard();
         var kept = new HashSet<>(objectsOf(archive, Sets.union(daysOf(before), daysOf(newest))));
         kept.addAll(List.of(Manifest.name(shard, before.version()), Manifest.name(shard, newest.version())));
-        delete(archive, Stream.of(Manifest.FOLDER + shard + "/", folderOf(shard))
-                .flatMap(folder -> archive.store.list(folder).stream())
-                .filter(name -> !kept.contains(name) && versionOf(name) <= newest.version()));
+        delete(
+                archive,
+                Stream.of(Manifest.FOLDER + shard + "/", folderOf(shard))
+                        .flatMap(folder -> archive.store.list(folder).stream())
+                        .filter(name -> !kept.contains(name) && versionOf(name) <= newest.version()));
     }
 
     private static void delete(Archive archive, Stream<String> names) {
         var _ = Archive.each(names, name -> {
-            archive.store.delete(name);
-            return name;
-        }).toList();
+                    archive.store.delete(name);
+                    return name;
+                })
+                .toList();
     }
 
     private static long versionOf(String name) {
@@ -121,12 +143,18 @@ final class Revision {
     }
 
     private static Set<Day> daysOf(Manifest manifest) {
-        return manifest.catalogs().stream().flatMap(catalog -> catalog.days().stream()).collect(Collectors.toSet());
+        return manifest.catalogs().stream()
+                .flatMap(catalog -> catalog.days().stream())
+                .collect(Collectors.toSet());
     }
 
     private static Set<String> objectsOf(Archive archive, Set<Day> days) {
-        return Archive.each(days.stream(), day -> Streams.concat(
-                        Stream.of(day.listing()), Stream.ofNullable(day.index()), archive.packsOf(day).stream().map(PackEntry::head)))
+        return Archive.each(
+                        days.stream(),
+                        day -> Streams.concat(
+                                Stream.of(day.listing()),
+                                Stream.ofNullable(day.index()),
+                                archive.packsOf(day).stream().map(PackEntry::head)))
                 .flatMap(pieces -> pieces.map(Piece::object))
                 .collect(Collectors.toSet());
     }
@@ -136,6 +164,7 @@ final class Revision {
     }
 
     private String prefix(Series series, long day) {
-        return folderOf(base.shard()) + series.label() + "/" + LocalDate.ofEpochDay(day) + "/" + (base.version() + 1) + "-";
+        return folderOf(base.shard()) + series.label() + "/" + LocalDate.ofEpochDay(day) + "/" + (base.version() + 1)
+                + "-";
     }
 }

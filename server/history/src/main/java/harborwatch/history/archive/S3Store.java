@@ -1,21 +1,21 @@
 package harborwatch.history.archive;
 
-import java.util.ArrayList;
-import harborwatch.model.FormatException;
-import com.google.common.primitives.Ints;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import com.google.common.base.Throwables;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.Credentials;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Request;
 import com.github.davidmoten.aws.lw.client.Response;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
+import harborwatch.model.FormatException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A prefix of an S3 bucket. The environment alone says where that is and who asks. */
 final class S3Store implements ObjectStore {
@@ -32,11 +32,13 @@ final class S3Store implements ObjectStore {
         String key = environment.get("AWS_ACCESS_KEY_ID");
         String secret = environment.get("AWS_SECRET_ACCESS_KEY");
         if (key == null || secret == null) {
-            throw new FormatException("an archive in S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment");
+            throw new FormatException(
+                    "an archive in S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment");
         }
         String session = environment.get("AWS_SESSION_TOKEN");
         String region = environment.getOrDefault("AWS_REGION", "us-east-1");
-        String endpoint = environment.getOrDefault("AWS_ENDPOINT_URL_S3",
+        String endpoint = environment.getOrDefault(
+                "AWS_ENDPOINT_URL_S3",
                 environment.getOrDefault("AWS_ENDPOINT_URL", "https://s3." + region + ".amazonaws.com"));
         if (!endpoint.matches("https?://[^/\\s]+/?")) {
             throw new FormatException("AWS_ENDPOINT_URL must be like https://host:port");
@@ -53,7 +55,13 @@ final class S3Store implements ObjectStore {
 
     @Override
     public boolean create(String name, byte[] content) {
-        return send(object(name).method(HttpMethod.PUT).header("If-None-Match", "*").requestBody(content), 412).isOk();
+        return send(
+                        object(name)
+                                .method(HttpMethod.PUT)
+                                .header("If-None-Match", "*")
+                                .requestBody(content),
+                        412)
+                .isOk();
     }
 
     @Override
@@ -74,8 +82,11 @@ final class S3Store implements ObjectStore {
             Request request = client.path(bucket).query("list-type", "2").query("prefix", root + prefix);
             next.forEach(token -> request.query("continuation-token", token.content()));
             XmlElement page = XmlElement.parse(send(request).contentUtf8());
-            page.childrenWithName("Contents").forEach(each -> names.add(each.content("Key").substring(root.length())));
-            next = Boolean.parseBoolean(page.content("IsTruncated")) ? List.of(page.child("NextContinuationToken")) : List.of();
+            page.childrenWithName("Contents")
+                    .forEach(each -> names.add(each.content("Key").substring(root.length())));
+            next = Boolean.parseBoolean(page.content("IsTruncated"))
+                    ? List.of(page.child("NextContinuationToken"))
+                    : List.of();
         } while (!next.isEmpty());
         return names;
     }
@@ -106,7 +117,8 @@ final class S3Store implements ObjectStore {
         }
         if (!response.isOk() && !Ints.contains(expectedFailures, response.statusCode())) {
             Matcher code = Pattern.compile("<Code>(\\w{1,64})<").matcher(response.contentUtf8());
-            throw ArchiveException.unusable("S3 answered " + response.statusCode() + (code.find() ? " " + code.group(1) : ""));
+            throw ArchiveException.unusable(
+                    "S3 answered " + response.statusCode() + (code.find() ? " " + code.group(1) : ""));
         }
         return response;
     }

@@ -1,6 +1,7 @@
 package harborwatch.history.archive;
 
 import java.util.Locale;
+
 /** The kinds of history that are archived apart. The ordinals are stored. */
 public enum Series {
     OBSERVATIONS,

@@ -1,20 +1,21 @@
 package harborwatch.history.archive;
 
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import harborwatch.history.gaps.Gaps;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
 import harborwatch.history.archive.Inventory.Item;
 import harborwatch.history.archive.Inventory.Stock;
+import harborwatch.history.gaps.Gaps;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica's dealings with the archive. They block, and are for one thread. */
 public final class ShardArchiver {
@@ -52,11 +53,15 @@ public final class ShardArchiver {
         var ids = new LongOpenHashSet();
         for (Stock stock : inventory.stocks()) {
             Catalog catalog = manifest.of(stock.layout().series());
-            // Dropping a later one would look like a gap. But one that a wrong clock has dated ahead must not hold up the rest.
+            // Dropping a later one would look like a gap. But one that a wrong clock has dated ahead must not hold up
+            // the rest.
             stock.items().stream()
-                    .filter(item -> item.span().to() < catalog.through() || item.span().to() > inventory.logTime() + Gaps.LATEST_MS)
+                    .filter(item -> item.span().to() < catalog.through()
+                            || item.span().to() > inventory.logTime() + Gaps.LATEST_MS)
                     .forEach(item -> ids.add(item.id()));
-            Upload.awaited(archive, catalog, stock, retentionOf(stock)).stream().mapToLong(Item::id).forEach(ids::remove);
+            Upload.awaited(archive, catalog, stock, retentionOf(stock)).stream()
+                    .mapToLong(Item::id)
+                    .forEach(ids::remove);
         }
         return new Settled(ids::contains, manifest.of(Series.TRAILS).through());
     }
@@ -70,7 +75,9 @@ public final class ShardArchiver {
         Step previous = last;
         last = null;
         Manifest base = ownManifest();
-        boolean follows = previous != null && previous.after.version() == base.version() && base.version() % VERSIONS_BETWEEN_SWEEPS != 0;
+        boolean follows = previous != null
+                && previous.after.version() == base.version()
+                && base.version() % VERSIONS_BETWEEN_SWEEPS != 0;
         if (!follows) {
             checkThatNamesAreTakenOnce();
             damage.clear();
@@ -101,7 +108,8 @@ public final class ShardArchiver {
     private boolean keepUp(Upkeep upkeep, Duration retention, Optional<List<Extent>> holds) {
         Series series = upkeep.layout().series();
         for (Day day : upkeep.revision().of(series).days()) {
-            holds.ifPresent(known -> unlessDamaged(List.of(series, day.number(), retention), () -> upkeep.expire(day, retention, known)));
+            holds.ifPresent(known -> unlessDamaged(
+                    List.of(series, day.number(), retention), () -> upkeep.expire(day, retention, known)));
         }
         List<Day> days = upkeep.revision().of(series).days();
         for (Day day : days) {
@@ -138,8 +146,9 @@ public final class ShardArchiver {
 
     /** Else two workers could each commit one version, and then delete the other's packs. */
     private void checkThatNamesAreTakenOnce() {
-        byte[] note = "This is an archive of Harbor Watch. Read it with: harbor-watch export --archive URL\n".getBytes(StandardCharsets.UTF_8);
-        if (archive.store.create("README.txt", note) && archive.store.create("README.txt", note)) {
+        byte[] note = "This is an archive of Harbor Watch. Read it with: harbor-watch export --archive URL\n"
+                .getBytes(StandardCharsets.UTF_8);
+        if (IntStream.range(0, 2).allMatch(_ -> archive.store.create("README.txt", note))) {
             throw ArchiveException.unusable("the store ignores If-None-Match, and so overwrites objects");
         }
     }

@@ -4,6 +4,7 @@ import harborwatch.model.Bbox;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
+
 /** The keys of {@link Index#TILE}: squares of latitude and longitude, about 3 km high. */
 final class Tiles {
     private static final int SHIFT = 18;
@@ -17,7 +18,8 @@ final class Tiles {
 
     /** Empty for a box so large that the blocks' own boxes do as well. */
     static Optional<LongSet> of(Bbox box) {
-        long count = ((box.northE7() >> SHIFT) - (box.southE7() >> SHIFT) + 1L) * ((box.eastE7() >> SHIFT) - (box.westE7() >> SHIFT) + 1);
+        long count = ((box.northE7() >> SHIFT) - (box.southE7() >> SHIFT) + 1L)
+                * ((box.eastE7() >> SHIFT) - (box.westE7() >> SHIFT) + 1);
         if (box.crossesAntimeridian() || count > MOST) {
             return Optional.empty();
         }

@@ -1,14 +1,15 @@
 package harborwatch.history.archive;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
-import java.time.Duration;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
-import harborwatch.history.gaps.Period;
+
 /** What becomes of one series' packs after their upload: they are merged by the hour, indexed by the day, and expire. */
 record Upkeep(Revision revision, Layout layout) {
     private static final long HOUR_MS = 3_600_000;
@@ -22,11 +23,16 @@ record Upkeep(Revision revision, Layout layout) {
     /** One track's hour then lies in a block or two, and not in sixty objects. */
     void mergeOrIndex(Day day) {
         Catalog catalog = revision.of(layout.series());
-        if (day.index() != null || day.span().from() < catalog.expiredBefore() || layout.series() == Series.ALERTS) { return;
+        if (day.index() != null || day.span().from() < catalog.expiredBefore() || layout.series() == Series.ALERTS) {
+            return;
         }
-        List<PackEntry> run = layout.series() == Series.TRAILS ? runToMerge(day, catalog.through() / HOUR_MS) : List.of();
+        List<PackEntry> run =
+                layout.series() == Series.TRAILS ? runToMerge(day, catalog.through() / HOUR_MS) : List.of();
         if (!run.isEmpty()) {
-            merge(day, run); } else if (day.number() < Day.of(catalog.through())) { index(day); }
+            merge(day, run);
+        } else if (day.number() < Day.of(catalog.through())) {
+            index(day);
+        }
     }
 
     /** Of an expired pack, only what is held stays. */
@@ -83,13 +89,26 @@ record Upkeep(Revision revision, Layout layout) {
             return holds.isEmpty() ? Optional.empty() : Optional.of(pack);
         }
         PackWriter out = rewrite(List.of(pack), holds);
-        return out.span().map(span -> new PackEntry(
-                revision.upload(layout.series(), day.number(), out), span, out.rawBytes(), pack.writtenAt(), pack.items(), true, hash));
+        return out.span()
+                .map(span -> new PackEntry(
+                        revision.upload(layout.series(), day.number(), out),
+                        span,
+                        out.rawBytes(),
+                        pack.writtenAt(),
+                        pack.items(),
+                        true,
+                        hash));
     }
 
     private static long hashOf(Extent hold) {
         Bbox box = hold.box();
-        return Inventory.Item.idOf(box.westE7(), box.southE7(), box.eastE7(), box.northE7(), hold.period().from(), hold.period().to());
+        return Inventory.Item.idOf(
+                box.westE7(),
+                box.southE7(),
+                box.eastE7(),
+                box.northE7(),
+                hold.period().from(),
+                hold.period().to());
     }
 
     /** Two or more packs of an hour before the given one, or none. */
@@ -99,8 +118,9 @@ record Upkeep(Revision revision, Layout layout) {
             if (pack.isMerged() || hourOf(pack.span()) >= beforeHour) {
                 continue;
             }
-            boolean fits = run.isEmpty() || (hourOf(run.getFirst().span()) == hourOf(pack.span())
-                    && run.stream().mapToLong(PackEntry::rawBytes).sum() + pack.rawBytes() <= MERGED_RAW_BYTES);
+            boolean fits = run.isEmpty()
+                    || (hourOf(run.getFirst().span()) == hourOf(pack.span())
+                            && run.stream().mapToLong(PackEntry::rawBytes).sum() + pack.rawBytes() <= MERGED_RAW_BYTES);
             if (!fits && run.size() > 1) {
                 break;
             } else if (!fits) {
@@ -128,22 +148,32 @@ record Upkeep(Revision revision, Layout layout) {
 
     private PackWriter rewrite(List<PackEntry> packs, List<Extent> kept) {
         var out = new PackWriter();
-        layout.write(revision.contentsOf(packs.stream().flatMap(pack -> revision.archive.open(pack.head()).blocks().stream()).map(Pack.Block::piece)), kept, out);
+        layout.write(
+                revision.contentsOf(packs.stream()
+                        .flatMap(pack -> revision.archive.open(pack.head()).blocks().stream())
+                        .map(Pack.Block::piece)),
+                kept,
+                out);
         return out;
     }
 
     private void index(Day day) {
-        List<Pack> packs = Archive.each(revision.archive.packsOf(day).stream(), pack -> revision.archive.open(pack.head())).toList();
+        List<Pack> packs = Archive.each(
+                        revision.archive.packsOf(day).stream(), pack -> revision.archive.open(pack.head()))
+                .toList();
         var out = new PackWriter();
         for (Index index : Index.values()) {
             var slotsByKey = new Long2LongOpenHashMap();
             for (int pack = 0; pack < packs.size() && Day.indexes(layout.series(), index); pack++) {
                 long slot = 1L << Day.slotOf(pack, packs.size());
                 revision.contentsOf(packs.get(pack).pages().get(index.ordinal()).stream())
-                        .flatMapToLong(page -> Arrays.stream(Page.read(new ByteReader(page)).keys()))
+                        .flatMapToLong(page ->
+                                Arrays.stream(Page.read(new ByteReader(page)).keys()))
                         .forEach(key -> slotsByKey.put(key, slotsByKey.get(key) | slot));
             }
-            slotsByKey.long2LongEntrySet().fastForEach(entry -> out.index(index, entry.getLongKey(), entry.getLongValue()));
+            slotsByKey
+                    .long2LongEntrySet()
+                    .fastForEach(entry -> out.index(index, entry.getLongKey(), entry.getLongValue()));
         }
         Piece head = revision.upload(layout.series(), day.number(), out);
         revision.change(layout.series(), catalog -> catalog.replacing(day, day.indexedBy(head)));

@@ -1,20 +1,21 @@
 package harborwatch.history.observations;
 
-import harborwatch.history.archive.Archive;
-import java.nio.ByteBuffer;
-import harborwatch.history.archive.Catalog;
-import java.util.Comparator;
 import com.google.common.collect.Comparators;
-import harborwatch.history.gaps.Gaps;
-import java.util.HashSet;
+import harborwatch.history.archive.Archive;
+import harborwatch.history.archive.Catalog;
 import harborwatch.history.archive.Index;
-import java.util.List;
 import harborwatch.history.archive.Pack;
 import harborwatch.history.archive.PackEntry;
-import harborwatch.history.gaps.Period;
 import harborwatch.history.archive.Piece;
-import java.util.stream.Stream;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.TrackedObservations;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Answers one query from what the archive has of one shard. It blocks on the store. */
 public final class ArchivedObservations {
     private static final long FIRST_WINDOW_MS = 30_000;
@@ -33,7 +34,9 @@ public final class ArchivedObservations {
         this.archive = archive;
         this.catalog = catalog;
         this.query = query;
-        gleaning = new Gleaning(query, new ObservationPage(new TrackedObservations(), query.through(), 0, Gaps.NONE, catalog.earliest()));
+        gleaning = new Gleaning(
+                query,
+                new ObservationPage(new TrackedObservations(), query.through(), 0, Gaps.NONE, catalog.earliest()));
     }
 
     /** Those from before a time. A replica has the rest, so the page is complete for them. */
@@ -47,7 +50,9 @@ public final class ArchivedObservations {
     private ObservationPage run() {
         var seen = new HashSet<Piece>();
         long from = Math.max(query.after().time(), catalog.earliest());
-        for (long width = FIRST_WINDOW_MS; from <= catalog.latest() && gleaning.goesOnAt(from); from += width, width *= 2) {
+        for (long width = FIRST_WINDOW_MS;
+                from <= catalog.latest() && gleaning.goesOnAt(from);
+                from += width, width *= 2) {
             read(packsIn(new Period(from, Math.min(from + width - 1, gleaning.lastTime())))
                     .filter(pack -> seen.add(pack.head()))
                     .sorted(Comparator.comparingLong(pack -> pack.span().from()))
@@ -58,7 +63,8 @@ public final class ArchivedObservations {
 
     private void read(List<PackEntry> packs) {
         Stream<Archive.Found> blocks = archive.blocks(packs.stream(), this::blocksOf)
-                .filter(next -> next.block().span().overlaps(new Period(query.after().time(), gleaning.lastTime())));
+                .filter(next ->
+                        next.block().span().overlaps(new Period(query.after().time(), gleaning.lastTime())));
         Archive.each(blocks, next -> new Read(next.packFrom(), archive.content(next.block())))
                 .takeWhile(read -> gleaning.goesOnAt(read.packFrom))
                 .forEachOrdered(read -> {
@@ -78,6 +84,8 @@ public final class ArchivedObservations {
         if (!query.tracks().isEmpty()) {
             return archive.blocksWith(pack, Index.TRACK, query.tracks());
         }
-        return query.identities().isEmpty() ? archive.blocksIn(pack, query.box()) : archive.blocksWith(pack, Index.IDENTITY, query.identities());
+        return query.identities().isEmpty()
+                ? archive.blocksIn(pack, query.box())
+                : archive.blocksWith(pack, Index.IDENTITY, query.identities());
     }
 }

@@ -1,10 +1,11 @@
 package harborwatch.history.observations;
 
-import java.nio.ByteBuffer;
-import harborwatch.stream.segment.LaneReader;
 import harborwatch.model.Observations;
 import harborwatch.model.PlotBlock;
 import harborwatch.model.TrackedObservations;
+import harborwatch.stream.segment.LaneReader;
+import java.nio.ByteBuffer;
+
 /** Gathers the first observations that match a query from lanes, with bounded work and memory. */
 final class Gleaning {
     /** About a quarter of a second's decoding. */
@@ -31,7 +32,9 @@ final class Gleaning {
     /** To be asked before reading more, all of which is from a time on. If not, the page ends there at the latest. */
     boolean goesOnAt(long time) {
         Cursor start = Cursor.before(time);
-        if (start.compareTo(page.through()) < 0 && bytesRead >= MAX_BYTES && time > query.after().time() + LEAST_SPAN_MS) {
+        if (start.compareTo(page.through()) < 0
+                && bytesRead >= MAX_BYTES
+                && time > query.after().time() + LEAST_SPAN_MS) {
             page = page.through(start);
         }
         return start.compareTo(page.through()) < 0;
@@ -42,7 +45,8 @@ final class Gleaning {
     }
 
     void noteExpiredBefore(long time) {
-        page = new ObservationPage(page.found(), page.through(), Math.max(page.completeFrom(), time), page.holes(), page.earliest());
+        page = new ObservationPage(
+                page.found(), page.through(), Math.max(page.completeFrom(), time), page.holes(), page.earliest());
     }
 
     void collect(ByteBuffer dataLane) {

@@ -1,37 +1,38 @@
 package harborwatch.history.observations;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
+import harborwatch.history.archive.Extent;
+import harborwatch.history.archive.Footprint;
+import harborwatch.history.archive.Index;
+import harborwatch.history.archive.Inventory;
+import harborwatch.history.archive.Layout;
+import harborwatch.history.archive.PackWriter;
+import harborwatch.history.archive.Series;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
-import java.util.function.Consumer;
-import harborwatch.history.archive.Extent;
-import harborwatch.history.archive.Footprint;
-import harborwatch.history.gaps.Gaps;
 import harborwatch.model.Identity;
-import harborwatch.history.archive.Index;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import harborwatch.history.archive.Inventory;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.LaneReader;
 import harborwatch.stream.segment.Lanes;
-import harborwatch.history.archive.Layout;
-import java.util.LinkedHashMap;
-import java.util.List;
+import harborwatch.stream.segment.SegmentEncoder;
+import harborwatch.stream.segment.SegmentPart;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
-import harborwatch.model.Observations;
-import harborwatch.history.archive.PackWriter;
-import harborwatch.history.gaps.Period;
-import harborwatch.stream.segment.SegmentEncoder;
-import harborwatch.stream.segment.SegmentPart;
-import harborwatch.history.archive.Series;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import harborwatch.model.TrackedObservations;
+
 /**
  * Observations in the archive. A block is the data lanes of a segment, each after its length. A replica's segment is cut
  * into several by place, with its late reports apart, so that each block covers little water and few seconds.
@@ -50,7 +51,9 @@ public final class ObservationLayout implements Layout {
                 view.held().stored().stream()
                         .map(segment -> new Inventory.Item(
                                 segment.id(),
-                                new Period(segment.span().earliest(), segment.span().latest()),
+                                new Period(
+                                        segment.span().earliest(),
+                                        segment.span().latest()),
                                 segment.bytes(),
                                 clock.runningMs() - segment.writtenAt(),
                                 () -> contentOf(segment, store.view())))
@@ -71,7 +74,9 @@ public final class ObservationLayout implements Layout {
             all.clear();
             forEachLane(content, lane -> LaneReader.readAll(lane, all));
             Observations rows = all.rows();
-            int[] order = IntStream.range(0, all.size()).filter(row -> isIn(kept, rows, row)).toArray();
+            int[] order = IntStream.range(0, all.size())
+                    .filter(row -> isIn(kept, rows, row))
+                    .toArray();
             LongArrays.radixSortIndirect(order, rows.time, 0, order.length, true);
             int late = order.length > 2 * ROWS_PER_BLOCK ? order.length / LATE_ONE_IN : 0;
             long[] leaves = Cells.leavesOf(rows);
@@ -87,12 +92,16 @@ public final class ObservationLayout implements Layout {
     }
 
     private static ByteBuffer contentOf(Segment segment, ObservationStore.View view) {
-        return blockOf(lane -> Objects.requireNonNull(view.lane(segment, lane), "the replica has dropped a segment meanwhile")).view();
+        return blockOf(lane ->
+                        Objects.requireNonNull(view.lane(segment, lane), "the replica has dropped a segment meanwhile"))
+                .view();
     }
 
     private static ByteWriter blockOf(IntFunction<ByteBuffer> lanes) {
         var out = new ByteWriter();
-        IntStream.range(0, Lanes.DATA_LANES).mapToObj(lanes).forEach(lane -> out.putVarint(lane.remaining()).putBytes(lane));
+        IntStream.range(0, Lanes.DATA_LANES)
+                .mapToObj(lanes)
+                .forEach(lane -> out.putVarint(lane.remaining()).putBytes(lane));
         return out;
     }
 
@@ -108,9 +117,15 @@ public final class ObservationLayout implements Layout {
     /** In stretches of the S2 curve that a sample finds equally full. Each keeps its rows' order. */
     private static void writeByPlace(TrackedObservations all, int[] order, long[] leaves, PackWriter out) {
         int count = Math.ceilDiv(order.length, ROWS_PER_BLOCK);
-        long[] sample = IntStream.iterate(0, at -> at < order.length, at -> at + 61).mapToLong(at -> leaves[order[at]]).sorted().toArray();
-        long[] ends = IntStream.range(1, count).mapToLong(block -> sample[block * sample.length / count]).toArray();
-        List<IntArrayList> blocks = Stream.generate(IntArrayList::new).limit(count).toList();
+        long[] sample = IntStream.iterate(0, at -> at < order.length, at -> at + 61)
+                .mapToLong(at -> leaves[order[at]])
+                .sorted()
+                .toArray();
+        long[] ends = IntStream.range(1, count)
+                .mapToLong(block -> sample[block * sample.length / count])
+                .toArray();
+        List<IntArrayList> blocks =
+                Stream.generate(IntArrayList::new).limit(count).toList();
         for (int row : order) {
             int found = Arrays.binarySearch(ends, leaves[row]);
             blocks.get(found < 0 ? ~found : found).add(row);
@@ -121,7 +136,8 @@ public final class ObservationLayout implements Layout {
     /** The encoder packs a sensor's plots only if they come in a run. */
     private static TrackedObservations bySensor(TrackedObservations all, IntArrayList some) {
         var runs = new LinkedHashMap<String, IntArrayList>();
-        some.forEach(row -> runs.computeIfAbsent(all.rows().sensor[row], _ -> new IntArrayList()).add(row));
+        some.forEach(row -> runs.computeIfAbsent(all.rows().sensor[row], _ -> new IntArrayList())
+                .add(row));
         var sorted = new TrackedObservations(new Observations(some.size()), new LongArrayList(some.size()));
         runs.values().forEach(run -> run.forEach(row -> sorted.add(all, row)));
         return sorted;
@@ -139,6 +155,10 @@ public final class ObservationLayout implements Layout {
         ByteWriter[] lanes = Lanes.empty();
         SegmentPart part = SegmentPart.read(new SegmentEncoder().encode(block, 0));
         part.appendTo(lanes);
-        out.addBlock(blockOf(lane -> lanes[lane].view()), footprint, new Period(part.span().earliest(), part.span().latest()), false);
+        out.addBlock(
+                blockOf(lane -> lanes[lane].view()),
+                footprint,
+                new Period(part.span().earliest(), part.span().latest()),
+                false);
     }
 }

@@ -1,11 +1,8 @@
 package harborwatch.history.observations;
 
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import harborwatch.history.archive.Catalog;
 import static harborwatch.model.TrackedObservations.NO_TRACK;
 
+import harborwatch.history.archive.Catalog;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
@@ -18,7 +15,10 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An answer to an {@link ObservationQuery}, from one shard or from all.
@@ -51,7 +51,10 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
     }
 
     /** Reads page after page, and returns the {@link #gaps} of all. */
-    public static List<Period> forEach(ObservationQuery query, Function<ObservationQuery, ObservationPage> read, Consumer<TrackedObservations> visitor) {
+    public static List<Period> forEach(
+            ObservationQuery query,
+            Function<ObservationQuery, ObservationPage> read,
+            Consumer<TrackedObservations> visitor) {
         List<Period> gaps = List.of();
         for (Cursor after = query.after(); after.compareTo(query.through()) < 0; ) {
             ObservationPage page = read.apply(query.between(after, query.through()));

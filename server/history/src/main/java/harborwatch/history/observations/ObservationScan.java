@@ -1,8 +1,6 @@
 package harborwatch.history.observations;
 
-import java.util.function.Supplier;
 import harborwatch.history.gaps.Gaps;
-import harborwatch.model.Identity;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.Lanes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -11,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Answers one query from one replica's observations. It blocks on the disk. */
 public final class ObservationScan {
@@ -36,8 +35,11 @@ public final class ObservationScan {
 
     public static ObservationPage answer(ObservationStore store, ObservationQuery query, Gaps holes, long logTime) {
         ObservationStore.View view = store.view();
-        long earliest = view.segments().stream().mapToLong(segment -> segment.span().earliest()).reduce(logTime, Math::min);
-        Supplier<ObservationPage> blank = () -> new ObservationPage(new TrackedObservations(), query.through(), view.completeFrom(), holes, earliest);
+        long earliest = view.segments().stream()
+                .mapToLong(segment -> segment.span().earliest())
+                .reduce(logTime, Math::min);
+        Supplier<ObservationPage> blank = () ->
+                new ObservationPage(new TrackedObservations(), query.through(), view.completeFrom(), holes, earliest);
         if (query.isIndexed()
                 || query.after().equals(Cursor.before(query.after().time()))) {
             return new ObservationScan(view, query, blank.get()).run(view.segments());
@@ -48,19 +50,21 @@ public final class ObservationScan {
             ahead = new ReadAhead(
                     query.after(),
                     LongOpenHashSet.toSet(view.held().stored().stream().mapToLong(Segment::number)),
-                    new ObservationScan(view, further, blank.get()).run(view.held().stored()));
+                    new ObservationScan(view, further, blank.get())
+                            .run(view.held().stored()));
             store.readAhead.put(query.fromTheStart(), ahead);
         }
         LongSet known = ahead.segments;
         return new ObservationScan(view, query, blank.get().filledFrom(ahead.pages, query.after(), query.limit()))
                 .run(view.segments().stream()
-                .filter(segment -> !known.contains(segment.number()))
-                .toList());
+                        .filter(segment -> !known.contains(segment.number()))
+                        .toList());
     }
 
     private ObservationPage run(List<Segment> segments) {
         List<Segment> touched = segments.stream()
-                .filter(segment -> segment.span().touches(query.after().time(), query.through().time()))
+                .filter(segment -> segment.span()
+                        .touches(query.after().time(), query.through().time()))
                 .sorted(Comparator.comparingLong(segment -> segment.span().earliest()))
                 .toList();
         for (Segment segment : touched) {

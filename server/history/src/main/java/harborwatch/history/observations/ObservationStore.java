@@ -1,6 +1,5 @@
 package harborwatch.history.observations;
 
-import java.util.function.LongPredicate;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.history.gaps.Period;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -203,7 +203,10 @@ public final class ObservationStore {
      */
     public void expire(long before, long ageMs, LongPredicate mayGo, ShardClock clock) {
         readAhead.cleanUp();
-        if (forget(segment -> (segment.span().latest() < before || runningMs - segment.writtenAt() >= ageMs) && mayGo.test(segment.id()), clock)) {
+        if (forget(
+                segment -> (segment.span().latest() < before || runningMs - segment.writtenAt() >= ageMs)
+                        && mayGo.test(segment.id()),
+                clock)) {
             shelf.expireBelow(expired.below());
         }
     }

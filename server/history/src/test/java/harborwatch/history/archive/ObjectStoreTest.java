@@ -1,16 +1,17 @@
 package harborwatch.history.archive;
 
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ObjectStoreTest {
     @Test
@@ -19,7 +20,8 @@ class ObjectStoreTest {
         assertThat(folder.resolve("an archive+/many/0")).exists();
 
         Path file = Files.createFile(folder.resolve("file"));
-        assertThatThrownBy(() -> ObjectStore.at("file://" + file, Map.of()).list("a/")).hasMessageContaining("cannot be used");
+        assertThatThrownBy(() -> ObjectStore.at("file://" + file, Map.of()).list("a/"))
+                .hasMessageContaining("cannot be used");
     }
 
     @Test
@@ -28,19 +30,24 @@ class ObjectStoreTest {
         try (var server = new S3Server(folder)) {
             store = ObjectStore.at(S3Server.BUCKET + "/north/coast", server.environment());
             check(store, 1_010);
-            assertThat(ObjectStore.at(S3Server.BUCKET, server.environment()).list("north/coast/a/")).containsExactly("north/coast/a/raced");
+            assertThat(ObjectStore.at(S3Server.BUCKET, server.environment()).list("north/coast/a/"))
+                    .containsExactly("north/coast/a/raced");
 
             var wrong = new HashMap<>(server.environment());
             wrong.put("AWS_SECRET_ACCESS_KEY", "wrong");
-            assertThatThrownBy(() -> ObjectStore.at(S3Server.BUCKET, wrong).list("a/")).hasMessageContaining("403 SignatureDoesNotMatch");
+            assertThatThrownBy(() -> ObjectStore.at(S3Server.BUCKET, wrong).list("a/"))
+                    .hasMessageContaining("403 SignatureDoesNotMatch");
         }
-        assertThatThrownBy(() -> store.read("a/raced")).isInstanceOfSatisfying(ArchiveException.class, e -> assertThat(e.isDamage()).isFalse());
+        assertThatThrownBy(() -> store.read("a/raced"))
+                .isInstanceOfSatisfying(
+                        ArchiveException.class, e -> assertThat(e.isDamage()).isFalse());
     }
 
     @Test
     void aWrongUrlOrMissingCredentialsAreExplained() {
         assertThatThrownBy(() -> ObjectStore.at("/var/archive", Map.of())).hasMessageContaining("file:///folder");
-        assertThatThrownBy(() -> ObjectStore.at("s3://bucket/coast", Map.of())).hasMessageContaining("AWS_ACCESS_KEY_ID");
+        assertThatThrownBy(() -> ObjectStore.at("s3://bucket/coast", Map.of()))
+                .hasMessageContaining("AWS_ACCESS_KEY_ID");
     }
 
     private static void check(ObjectStore store, int many) {
@@ -52,7 +59,10 @@ class ObjectStoreTest {
         assertThat(store.read("a/b/one", 3, 5)).containsExactly(4);
         assertThat(store.read("a/b/one", 7, 5)).isEmpty();
 
-        List<Boolean> won = Archive.each(IntStream.range(0, 16).boxed(), racer -> store.create("a/raced", new byte[] {racer.byteValue()})).toList();
+        List<Boolean> won = Archive.each(
+                        IntStream.range(0, 16).boxed(),
+                        racer -> store.create("a/raced", new byte[] {racer.byteValue()}))
+                .toList();
         assertThat(won).containsOnlyOnce(true);
         assertThat(store.read("a/raced")).containsExactly(won.indexOf(true));
         assertThat(store.list("a/")).containsExactlyInAnyOrder("a/b/one", "a/raced");
@@ -61,8 +71,10 @@ class ObjectStoreTest {
         store.delete("a/b/one");
         assertThatThrownBy(() -> store.read("a/b/one")).hasMessage("the archive's object a/b/one is missing");
 
-        List<String> names = IntStream.range(0, many).mapToObj(number -> "many/" + number).toList();
-        assertThat(Archive.each(names.stream(), name -> store.create(name, new byte[1]))).containsOnly(true);
+        List<String> names =
+                IntStream.range(0, many).mapToObj(number -> "many/" + number).toList();
+        assertThat(Archive.each(names.stream(), name -> store.create(name, new byte[1])))
+                .containsOnly(true);
         assertThat(store.list("many/")).containsExactlyInAnyOrderElementsOf(names);
     }
 }

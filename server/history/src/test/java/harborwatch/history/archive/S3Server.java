@@ -1,21 +1,22 @@
 package harborwatch.history.archive;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.nio.file.Files;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.stream.IntStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.Random;
-import java.net.ServerSocket;
 import java.util.concurrent.TimeUnit;
-import java.net.URI;
+import java.util.stream.IntStream;
+
 /** SeaweedFS on loopback. Its program {@code weed} must be on the path, where {@code run-tests} puts it. */
 final class S3Server implements AutoCloseable {
     static final String BUCKET = "s3://harbor";
@@ -34,19 +35,34 @@ final class S3Server implements AutoCloseable {
     /** Returns once it can store objects. */
     S3Server(Path folder) throws IOException, InterruptedException {
         var command = new ArrayList<>(List.of(
-                "weed", "server", "-s3", "-ip=127.0.0.1", "-dir=" + folder, "-master.peers=none", "-master.telemetry=false",
-                "-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0", "-s3.port.iceberg=0",
-                "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
+                "weed",
+                "server",
+                "-s3",
+                "-ip=127.0.0.1",
+                "-dir=" + folder,
+                "-master.peers=none",
+                "-master.telemetry=false",
+                "-master.volumeSizeLimitMB=256",
+                "-volume.max=64",
+                "-volume.minFreeSpace=0",
+                "-s3.port.iceberg=0",
+                "-s3.localSocket=s3.sock",
+                "-filer.localSocket=filer.sock",
                 "-s3.config=" + Files.writeString(folder.resolve("identities.json"), IDENTITIES)));
         for (int each = 0; each < SERVICES.size(); each++) {
             command.add("-%s.port=%d".formatted(SERVICES.get(each), port + 2 * each));
             command.add("-%s.port.grpc=%d".formatted(SERVICES.get(each), port + 2 * each + 1));
         }
         Path log = folder.resolve("weed.log");
-        process = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        process = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
         long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
         // The filer makes the bucket, as it does any folder.
-        while (statusOf("PUT", port + 2 * SERVICES.indexOf("filer"), "/buckets/harbor/first") / 100 != 2 || statusOf("GET", port, "/status") != 200) {
+        while (statusOf("PUT", port + 2 * SERVICES.indexOf("filer"), "/buckets/harbor/first") / 100 != 2
+                || statusOf("GET", port, "/status") != 200) {
             if (!process.isAlive() || System.nanoTime() > deadline) {
                 close();
                 throw new IOException("SeaweedFS did not start:\n" + Files.readString(log));
@@ -57,7 +73,13 @@ final class S3Server implements AutoCloseable {
 
     /** All that a client needs. */
     Map<String, String> environment() {
-        return Map.of("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:" + port, "AWS_ACCESS_KEY_ID", "node", "AWS_SECRET_ACCESS_KEY", "for tests");
+        return Map.of(
+                "AWS_ENDPOINT_URL_S3",
+                "http://127.0.0.1:" + port,
+                "AWS_ACCESS_KEY_ID",
+                "node",
+                "AWS_SECRET_ACCESS_KEY",
+                "for tests");
     }
 
     @Override
@@ -81,8 +103,10 @@ final class S3Server implements AutoCloseable {
 
     /** The first of some, apart from those of clusters and of outgoing connections. */
     private static int freePorts() {
-        return new Random().ints(21_500, 21_990)
-                .filter(first -> IntStream.range(first, first + 2 * SERVICES.size()).allMatch(S3Server::isFree))
+        return new Random()
+                .ints(21_500, 21_990)
+                .filter(first ->
+                        IntStream.range(first, first + 2 * SERVICES.size()).allMatch(S3Server::isFree))
                 .findFirst()
                 .orElseThrow();
     }

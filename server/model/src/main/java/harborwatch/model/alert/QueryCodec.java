@@ -68,7 +68,8 @@ public final class QueryCodec {
                     body.putVarint(sensors.size());
                     sensors.forEach((sensor, heardMs) -> body.putString(sensor).putLong(heardMs));
                 });
-            case AlertCommand.ArchiveTrouble(var problem) -> AlertCodec.putText(out.putSection(ARCHIVE_TROUBLE, body -> body.putByte(0)), TEXT, problem);
+            case AlertCommand.ArchiveTrouble(var problem) ->
+                AlertCodec.putText(out.putSection(ARCHIVE_TROUBLE, body -> body.putByte(0)), TEXT, problem);
             case AlertCommand.Heed(long edition) -> out.putSection(HEED, body -> body.putVarint(edition));
             case Restore(Alert alert) -> out.putSection(RESTORE, body -> body.putBlob(AlertCodec.encode(alert)));
         }

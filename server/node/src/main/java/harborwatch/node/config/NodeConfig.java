@@ -1,8 +1,8 @@
 package harborwatch.node.config;
 
-import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.topology.Member;
+import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.node.link.Address;
 import harborwatch.node.tls.Credentials;
 import java.nio.file.Path;
@@ -30,7 +30,8 @@ public record NodeConfig(
         int founders,
         int replaces,
         boolean servesInMinority,
-        Tuning tuning, Optional<ArchiveSettings> archive,
+        Tuning tuning,
+        Optional<ArchiveSettings> archive,
         Chart chart,
         String adminTokenSha256,
         Credentials credentials,

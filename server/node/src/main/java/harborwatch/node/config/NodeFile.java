@@ -1,12 +1,12 @@
 package harborwatch.node.config;
 
-import harborwatch.history.archive.ArchiveSettings;
-import harborwatch.history.archive.ObjectStore;
 import static harborwatch.node.config.Section.matching;
 import static harborwatch.node.config.Section.whole;
 
 import harborwatch.control.plan.Placer;
 import harborwatch.control.topology.Member;
+import harborwatch.history.archive.ArchiveSettings;
+import harborwatch.history.archive.ObjectStore;
 import harborwatch.model.FormatException;
 import harborwatch.node.link.Address;
 import harborwatch.node.tls.Credentials;
@@ -84,7 +84,7 @@ public final class NodeFile {
                 "",
                 "id data pid_file listen nodes founders replaces cell_level shards_per_node copies tick_ms"
                         + " serve_in_minority rebuild_after_s history_hours history_gib archive"
- + " archive_observation_days archive_trail_days map https admin_token_sha256 tls");
+                        + " archive_observation_days archive_trail_days map https admin_token_sha256 tls");
         int id = top.required("id", whole(1, MAX_NODE_ID));
         int founders = top.required("founders", whole(1, MAX_NODE_ID));
         // Files of releases up to 0.5.0 have a "log" address here and for each node, which is no longer used.
@@ -108,7 +108,8 @@ public final class NodeFile {
                                 "serve_in_minority",
                                 matching("true|false", "true or false").andThen(Boolean::valueOf))
                         .orElse(false),
-                tuning(top), archive(top),
+                tuning(top),
+                archive(top),
                 chart(top.section("map", "geojson tiles attribution"), path.andThen(NodeFile::readable)),
                 top.required("admin_token_sha256", matching("[0-9a-f]{64}", "64 hexadecimal digits")),
                 credentials(top.section("tls", "authority certificate key"), id),
@@ -156,9 +157,16 @@ public final class NodeFile {
     }
 
     private static Optional<ArchiveSettings> archive(Section top) {
-        int observationDays = top.optional("archive_observation_days", whole(1, 36_500)).orElse(DEFAULT_OBSERVATION_DAYS);
+        int observationDays =
+                top.optional("archive_observation_days", whole(1, 36_500)).orElse(DEFAULT_OBSERVATION_DAYS);
         int trailDays = top.optional("archive_trail_days", whole(1, 36_500)).orElse(DEFAULT_TRAIL_DAYS);
-        return top.optional("archive", url -> new ArchiveSettings(url, ObjectStore.at(url, System.getenv()), Duration.ofDays(observationDays), Duration.ofDays(trailDays)));
+        return top.optional(
+                "archive",
+                url -> new ArchiveSettings(
+                        url,
+                        ObjectStore.at(url, System.getenv()),
+                        Duration.ofDays(observationDays),
+                        Duration.ofDays(trailDays)));
     }
 
     /** At the usual tick, the fixed cost of commits alone would take most of a crowded node's time. */

@@ -80,9 +80,8 @@ public final class SegmentEncoder {
 
     /** The same, with {@link SegmentPart#restored}. */
     public ByteBuffer encode(TrackedObservations batch, long logTime, byte[] restored) {
-        boolean begins = restored.length > 0
-                || bytes >= FULL_BYTES
-                || (bytes > 0 && Math.abs(logTime - startedAt) >= FULL_MS);
+        boolean begins =
+                restored.length > 0 || bytes >= FULL_BYTES || (bytes > 0 && Math.abs(logTime - startedAt) >= FULL_MS);
         if (begins) {
             beginSegment();
         }

@@ -1,0 +1,117 @@
+/** The page in an incident's bundle. It carries its data, and needs no network. */
+import { signal, useSignalEffect } from '@preact/signals';
+import { render } from 'preact';
+import type { Bbox } from '../geo/mercator';
+import { clockText, dateText } from '../geo/units';
+import { addPage } from '../playback/history';
+import { Recording } from '../playback/recording';
+import type { Alert, History, RecordedTrack, Span } from '../server/shapes';
+import { kindText, subjectText } from '../ui/alert-words';
+import { Plot, selected } from './plot';
+import style from './player.css?inline';
+
+interface About extends Span {
+  bbox: Bbox;
+  exported: number;
+  exported_by: string;
+  trail_gaps: Span[];
+  holds: { id: string; placed: number }[];
+}
+
+const TICK_MS = 100;
+
+function decoded({ textContent }: Element): unknown {
+  const text = atob(textContent);
+  return JSON.parse(new TextDecoder().decode(new Uint8Array(text.length).map((_, at) => text.charCodeAt(at))));
+}
+
+const [about, alerts, ...pages] = [...document.querySelectorAll('script[type]')].map(decoded) as [
+  About,
+  Alert[],
+  ...History[],
+];
+const tracks = new Map<string, RecordedTrack>();
+for (const page of pages) addPage(tracks, page);
+const recording = new Recording(
+  [...tracks.values()],
+  1000,
+  about.to,
+  pages.flatMap(({ frozen = [] }) => frozen),
+);
+
+const events = alerts
+  .flatMap((alert) => {
+    const { raised, acknowledged, notes, closed_by } = alert;
+    return [
+      { time: raised, text: 'raised' },
+      ...(acknowledged ? [{ ...acknowledged, text: `acknowledged by ${acknowledged.by}` }] : []),
+      ...notes.map(({ time, by, text }) => ({ time, text: `${by} noted: ${text}` })),
+      ...(closed_by ? [{ ...closed_by, text: `closed by ${closed_by.by}` }] : []),
+    ].map((event) => ({ ...event, alert }));
+  })
+  .sort((one, other) => one.time - other.time);
+
+const timeMs = signal(about.from);
+const rate = signal(0);
+
+function Transport() {
+  useSignalEffect(() => {
+    const stepMs = rate.value * TICK_MS;
+    const timer = setInterval(() => (timeMs.value = Math.min(about.to, timeMs.peek() + stepMs)), TICK_MS);
+    return () => clearInterval(timer);
+  });
+  return (
+    <footer>
+      {[0, 1, 10, 60, 300].map((each) => (
+        <button aria-pressed={rate.value === each} onClick={() => (rate.value = each)}>
+          {each === 0 ? 'Pause' : `Play ${each}×`}
+        </button>
+      ))}
+      <input
+        type="range"
+        aria-label="Time"
+        min={about.from}
+        max={about.to}
+        value={timeMs.value}
+        onInput={(event) => (timeMs.value = event.currentTarget.valueAsNumber)}
+      />
+      <time>{dateText(timeMs.value)}</time>
+    </footer>
+  );
+}
+
+render(
+  <>
+    <style>{style}</style>
+    <Plot recording={recording} area={about.bbox} timeMs={timeMs} />
+    <aside>
+      <h1>
+        {dateText(about.from)} to {dateText(about.to)}
+      </h1>
+      <p>
+        Exported by <bdi>{about.exported_by}</bdi> at {dateText(about.exported)}.
+      </p>
+      {about.trail_gaps.map(({ from, to }) => (
+        <p class="problem">
+          Tracks from {dateText(from)} to {dateText(to)} may be missing.
+        </p>
+      ))}
+      {about.holds.map(({ id, placed }) => (
+        <p>
+          Nothing under the hold {id} has expired since {dateText(placed)}.
+        </p>
+      ))}
+      {events.map(({ time, text, alert }) => (
+        <button
+          onClick={() =>
+            ([timeMs.value, selected.value] = [Math.min(about.to, Math.max(about.from, time)), alert.track ?? ''])
+          }
+        >
+          {clockText(time)} {kindText(alert)}, <bdi>{subjectText(alert)}</bdi>: <bdi>{text}</bdi>
+        </button>
+      ))}
+    </aside>
+    <Transport />
+  </>,
+  document.body.appendChild(document.createElement('main')),
+);

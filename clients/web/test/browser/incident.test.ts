@@ -1,0 +1,81 @@
+/** An inquiry: who was there, a hold, and a bundle that plays with no cluster. */
+import { execFileSync } from 'node:child_process';
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { afterAll, beforeAll, expect, test } from 'vitest';
+import type { AlertList } from '../../src/server/shapes';
+import { click, Desk, soon, textOf } from '../rig/desk';
+
+const folder = mkdtempSync(join(tmpdir(), 'harbor-watch-incident-'));
+afterAll(() => rmSync(folder, { recursive: true, force: true }));
+const desk = new Desk(1, '--set', `archive=file://${folder}/archive`);
+
+const CALLER = { identity: 'mmsi:240000901', lat: 30, lon: 20 };
+const NAME = '</SCRIPT><B>ÆGIR';
+const times = { start: 0, end: 0 };
+
+beforeAll(async () => {
+  times.start = Date.now() - 5000;
+  await desk.cluster.save('/v1/names', JSON.stringify({ names: [{ identity: CALLER.identity, name: NAME }] }));
+  const geometry = {
+    type: 'LineString',
+    coordinates: [
+      [19.99, 30],
+      [20.01, 30],
+    ],
+  };
+  const features = [{ type: 'Feature', id: 'cable', geometry, properties: { name: 'Cable', radius_m: 200 } }];
+  await desk.cluster.save('/v1/zones', JSON.stringify({ type: 'FeatureCollection', features }));
+  await desk.report({ ...CALLER, emergency: 'distress' });
+  await desk.trackOf(CALLER.identity);
+  const call = async () =>
+    (await desk.cluster.read<AlertList>('/v1/alerts')).alerts.find(({ on }) => on === 'distress');
+  await soon(call).toBeDefined();
+  await desk.cluster.save(
+    `/v1/alerts/${(await call())?.alert}`,
+    JSON.stringify({ action: 'note', note: 'Lifeboat <i>out' }),
+  );
+  times.end = Date.now();
+}, 120_000);
+
+const playback = () => `page=playback&period=${times.start},${times.end}&at=30,20,12`;
+
+test('one button saves a bundle, whose page plays with no network', async () => {
+  const page = await desk.open(playback());
+  const [download] = await Promise.all([page.waitForEvent('download'), click(page, 'Export incident')]);
+  execFileSync('python3', ['-m', 'zipfile', '-e', await download.path(), folder]);
+  execFileSync('sha256sum', ['--check', 'SHA256SUMS'], { cwd: folder });
+  expect(readFileSync(join(folder, 'observations.jsonl'), 'utf8')).toContain(CALLER.identity);
+
+  const player = await page.context().newPage();
+  await page.close();
+  await player.context().setOffline(true);
+  await player.goto(`file://${folder}/play.html`);
+  await click(player, 'Play 60×');
+  await soon(() => player.locator('svg').textContent()).toBe(`${NAME} DISTRESS`);
+  await player.getByRole('button', { name: 'noted: Lifeboat <i>out' }).click();
+  await soon(textOf(player, 'figcaption')).toContain('30°00.000′N 020°00.000′E');
+});
+
+test('distress holds its water, and a supervisor places and releases a hold', async () => {
+  const page = await desk.open(playback());
+  page.on('dialog', (dialog) => void dialog.accept('Inquiry <7>'));
+  await click(page, 'Holds');
+  await click(page, 'Hold this area and period');
+  await soon(textOf(page, 'dialog')).toContain('Inquiry <7>');
+  await page.getByText(`Distress ${CALLER.identity}`).waitFor({ timeout: 60_000 });
+  await page.locator('dialog li', { hasText: 'Inquiry' }).getByRole('button', { name: 'Release' }).click();
+  await soon(textOf(page, 'dialog')).not.toContain('Inquiry <7>');
+});
+
+test('a zone tells who was in it at a low speed, and plays that back', async () => {
+  const page = await desk.open('at=30,20,12');
+  await click(page, 'Areas');
+  await click(page, 'Who was here?');
+  await page.getByLabel('Slower than').fill('3');
+  await page.locator('dialog').getByRole('button', { name: 'Search' }).click();
+  await soon(textOf(page, 'dialog ul')).toContain(NAME);
+  await click(page, 'Play back');
+  await soon(textOf(page, '.playback')).toContain('1 track');
+});

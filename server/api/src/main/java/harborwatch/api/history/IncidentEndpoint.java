@@ -1,0 +1,170 @@
+package harborwatch.api.history;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.alerts.AlertEndpoints;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.api.standards.NameDirectory;
+import harborwatch.control.registry.Registry;
+import harborwatch.history.History;
+import harborwatch.history.Playback;
+import harborwatch.history.archive.ArchiveException;
+import harborwatch.history.archive.Extent;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Bbox;
+import harborwatch.model.FormatException;
+import harborwatch.model.alert.Alert;
+import harborwatch.picture.alerts.AlertSource;
+import harborwatch.picture.port.PictureException;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.ext.web.RoutingContext;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** {@code GET /v1/incident}: streams an {@link IncidentBundle}. */
+public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source {
+    private static final Logger LOG = LoggerFactory.getLogger(IncidentEndpoint.class);
+    private static final int SLICE_BYTES = 64 << 10;
+    /** A second apart, so that a bundle outlasts a takeover. */
+    private static final int ATTEMPTS = 10;
+
+    private final History history;
+    private final AlertSource alerts;
+    private final NameDirectory names;
+    private final Holds holds;
+    private final InstantSource clock;
+    private final Permits bundles = new Permits(1);
+
+    public IncidentEndpoint(
+            History history, AlertSource alerts, NameDirectory names, Registry registry, InstantSource clock) {
+        this.history = history;
+        this.alerts = alerts;
+        this.names = names;
+        this.clock = clock;
+        holds = new Holds(registry);
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/incident", Access.HISTORY, this::export);
+    }
+
+    @Override
+    public ObservationPage observations(ObservationQuery query) {
+        return patiently(() -> history.observations(query));
+    }
+
+    @Override
+    public Playback playback(Bbox box, long from, long to, long stepMs) {
+        return patiently(() -> history.playback(box, List.of(), from, to, stepMs));
+    }
+
+    @Override
+    public List<Alert> alerts(Period span, int limit) {
+        return patiently(() -> AlertEndpoints.openIn(span, alerts, history::archivedAlerts)
+                .thenApply(found -> {
+                    if (!found.missingShards().isEmpty()) {
+                        throw PictureException.unconfirmed(found.missingShards());
+                    }
+                    return found.alerts();
+                }));
+    }
+
+    private void export(RoutingContext request) {
+        Supplier<ApiException> missing = () -> new ApiException(400, "give from and to");
+        var extent = new Extent(
+                Params.bbox(request),
+                new Period(
+                        Params.time(request, "from").orElseThrow(missing),
+                        Params.time(request, "to").orElseThrow(missing)));
+        Runnable release = bundles.acquire(request);
+        Context loop = request.vertx().getOrCreateContext();
+        String by = Routes.caller(request).name();
+        var written = CompletableFuture.runAsync(
+                () -> write(extent, by, new Body(request, loop)), Thread::startVirtualThread);
+        Replies.when(
+                request,
+                written.whenComplete((_, _) -> release.run()),
+                _ -> request.response().end());
+    }
+
+    private void write(Extent extent, String by, Body body) {
+        var bundle = new IncidentBundle(this, extent, Optional.of(names), clock.millis());
+        try {
+            var out = new BufferedOutputStream(body, SLICE_BYTES);
+            bundle.write(out, by, clock.millis(), patiently(holds::all));
+            out.flush();
+        } catch (IOException | RuntimeException e) {
+            // By now the client may get only a broken connection.
+            LOG.warn("incident-export-failed reason=\"{}\"", e.getMessage());
+            throw new CompletionException(e);
+        }
+    }
+
+    private static <T> T patiently(Supplier<CompletableFuture<T>> read) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return read.get().join();
+            } catch (CompletionException e) {
+                if (attempt == ATTEMPTS
+                        || e.getCause() instanceof ArchiveException
+                        || e.getCause() instanceof FormatException) {
+                    throw e;
+                }
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+            }
+        }
+    }
+
+    /** Each write waits until the client has taken it, and fails once the token is revoked. */
+    private static final class Body extends OutputStream {
+        private final RoutingContext request;
+        private final Context loop;
+
+        Body(RoutingContext request, Context loop) {
+            this.request = request;
+            this.loop = loop;
+        }
+
+        @Override
+        public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int from, int length) {
+            Buffer slice = Buffer.buffer(length).appendBytes(bytes, from, length);
+            CompletableFuture.completedFuture(slice)
+                    .thenComposeAsync(this::send, task -> loop.runOnContext(_ -> task.run()))
+                    .join();
+        }
+
+        private CompletionStage<Void> send(Buffer slice) {
+            Routes.checkAgain(request);
+            if (!request.response().headWritten()) {
+                request.response().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "application/zip");
+            }
+            return request.response().write(slice).toCompletionStage();
+        }
+    }
+}
