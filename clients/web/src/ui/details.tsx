@@ -6,6 +6,7 @@ import { trackOf } from '../server/updates';
 import { namesakes, record } from '../state/remote';
 import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
 import { Corrections } from './corrections';
+import { Notes } from './notes';
 import { shipTypeText } from './ship-types';
 import { TrackIcon } from './symbol';
 import { Headings } from './table';
@@ -128,6 +129,7 @@ export function Details() {
           {!gone && <Corrections key={track.id} track={track} />}
         </>
       )}
+      <Notes />
       {stored && stored.sensors.length > 0 && <Contributors record={stored} nowMs={nowMs} />}
     </section>
   );

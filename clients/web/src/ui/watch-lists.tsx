@@ -35,7 +35,10 @@ export function WatchLists() {
     ) ?? [];
   const add = (form: HTMLFormElement) => {
     const { typed = '', reason = '' } = Object.fromEntries(new FormData(form)) as Record<string, string>;
-    const identity = typed.trim().replace(/^\d{9}$/, 'mmsi:$&').replace(/^\d{7}$/, 'imo:$&');
+    const identity = typed
+      .trim()
+      .replace(/^\d{9}$/, 'mmsi:$&')
+      .replace(/^\d{7}$/, 'imo:$&');
     edit(replace(OWN_LIST, identity, { identity, reason }), () => form.reset());
   };
   return (

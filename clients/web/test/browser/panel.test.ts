@@ -32,3 +32,21 @@ test('a track warns that its transponder has parted from it, and leads to the on
   await click(page, 'Show that');
   await soon(textOf(page, '[data-fact=Track]')).toBe(formerly);
 });
+
+test('a note stays text, and goes with its track into a merge', async () => {
+  await desk.keepReporting(
+    { lat: 42, lon: 23, identity: 'mmsi:240000974' },
+    { lat: 42.001, lon: 23, identity: 'mmsi:240000975' },
+  );
+  const [track, into] = [await desk.trackOf('mmsi:240000974'), await desk.trackOf('mmsi:240000975')];
+  const writer = await desk.open(`at=42,23,12&track=${track}`);
+  await writer.getByLabel('Remark on this track').fill('<b>Boarded</b> at noon');
+  await writer.keyboard.press('Enter');
+  await soon(textOf(writer, '.track-notes')).toContain('<b>Boarded</b> at noon');
+
+  await desk.cluster.save('/v1/corrections', JSON.stringify({ action: 'merge', track, into }));
+  const reader = await desk.open(`at=42,23,12&track=${into}`);
+  await soon(textOf(reader, '.track-notes')).toContain('at noon founding admin');
+  await click(reader, 'Remove this note');
+  await soon(textOf(reader, '.track-notes')).toBe('Saved.');
+});

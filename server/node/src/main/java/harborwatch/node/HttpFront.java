@@ -8,6 +8,7 @@ import harborwatch.api.alerts.AlertMetrics;
 import harborwatch.api.alerts.CallEndpoint;
 import harborwatch.api.alerts.EmergencyEndpoint;
 import harborwatch.api.alerts.ListedCalls;
+import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.alerts.WebhookEndpoints;
 import harborwatch.api.alerts.WebhookSender;
@@ -63,6 +64,7 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -177,6 +179,10 @@ final class HttpFront implements AutoCloseable {
                 new IncidentEndpoint(data.history(), data.alerts(), data.names(), cluster.controller(), clock),
                 new PassageEndpoint(data.history(), data.names()),
                 new SectorEndpoints(cluster.controller(), clock),
+                new NoteEndpoints(
+                        cluster.controller(),
+                        track -> data.history().trail(track, OptionalLong.empty(), OptionalLong.empty()),
+                        clock),
                 new PreviewEndpoint(data.history(), data.names(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),
                 new CallEndpoint(desk, ledger::isMuted, clock),

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
+import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
@@ -41,8 +42,15 @@ public final class BackupEndpoints implements Endpoints {
     private static final String TOKENS = "tokens";
     private static final String ALERTS = "alerts";
     /** The tables of the registry that are worth keeping, and the shards' alerts. */
-    private static final List<String> TABLES =
-            List.of("names", "sensors", "muted-sensors", SectorEndpoints.TABLE, TOKENS, ALERTS, Tables.ORDERS);
+    private static final List<String> TABLES = List.of(
+            "names",
+            "sensors",
+            "muted-sensors",
+            SectorEndpoints.TABLE,
+            NoteEndpoints.TABLE,
+            TOKENS,
+            ALERTS,
+            Tables.ORDERS);
 
     private static final String TABLE_PREFIX = BackupItem.TABLE + "-";
 

@@ -1,5 +1,6 @@
 package harborwatch.api.sensors;
 
+import harborwatch.model.Aside;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
@@ -30,8 +31,11 @@ public final class SensorLedger {
         this.clock = clock;
     }
 
-    /** Counts the rows {@code [from, to)}, all of one sensor. */
+    /** Counts the rows {@code [from, to)}, all of one sensor. A direction finder is silent unless someone calls, so bearings are left out. */
     public void hear(Observations batch, int from, int to) {
+        if (Aside.isBearing(batch, from)) {
+            return;
+        }
         long now = clock.millis();
         double latenessMs = 0;
         for (int row = from; row < to; row++) {

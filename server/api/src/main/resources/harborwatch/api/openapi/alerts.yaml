@@ -135,6 +135,41 @@ paths:
       responses:
         '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Webhooks'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/tracks/{id}/notes:
+    get:
+      operationId: listNotes
+      summary: The notes on a track, on those merged into it, and on its identity
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: The oldest first., content: {application/json: {schema: {type: object, properties: {notes: {type: array, items: {$ref: '#/components/schemas/TrackNote'}}}}}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: addNote
+      summary: Adds a note that all officers see
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [text]
+              additionalProperties: false
+              properties: {text: {type: string, maxLength: 1000}, for_s: {type: integer, minimum: 1, maximum: 2592000, default: 86400}}
+      responses:
+        '200': {description: The note., content: {application/json: {schema: {$ref: '#/components/schemas/TrackNote'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/notes/{id}:
+    delete:
+      operationId: deleteNote
+      summary: Removes a note
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: Done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/sectors:
     get:
       operationId: listSectors
@@ -276,6 +311,16 @@ components:
         into: {type: string, description: The alert that it was merged into.}
         shard: {type: integer, description: The one that published this version.}
     Corners: {type: array, description: Longitude and latitude., minItems: 3, maxItems: 100, items: {type: array, items: {type: number}}}
+    TrackNote:
+      type: object
+      properties:
+        note: {type: string}
+        track: {type: string}
+        identity: {type: string}
+        by: {type: string}
+        time: {type: integer, format: int64}
+        until: {type: integer, format: int64}
+        text: {type: string}
     Sectors:
       type: object
       required: [sectors]

@@ -1,0 +1,52 @@
+import { dateText } from '../geo/units';
+import { poll } from '../server/polling';
+import { tellAny } from '../state/ask';
+import { editCount } from '../state/sectors';
+import { page, selectedId } from '../state/store';
+import { useEdits } from './editing';
+
+const path = () => `/v1/tracks/${selectedId.value}/notes`;
+const answer = poll<{ notes: { note: string; by: string; time: number; text: string }[] }>(
+  () => page.value === 'live' && selectedId.value !== '' && path(),
+  5000,
+  editCount,
+);
+
+/** What officers have written about the selected track. */
+export function Notes() {
+  const { edit, outcome } = useEdits();
+  const notes = answer.value.reply?.notes;
+  const add = (form: HTMLFormElement) =>
+    edit(tellAny('POST', path(), Object.fromEntries(new FormData(form))), () => form.reset());
+  if (!notes) return null;
+  return (
+    <div class="track-notes">
+      {notes.map(({ note, by, time, text }) => (
+        <p key={note}>
+          <bdi>{text}</bdi>{' '}
+          <small class="quiet">
+            <bdi>{by}</bdi>, {dateText(time)}
+          </small>{' '}
+          <button aria-label="Remove this note" onClick={() => edit(tellAny('DELETE', `/v1/notes/${note}`))}>
+            ✕
+          </button>
+        </p>
+      ))}
+      <form
+        onSubmit={(event) => {
+          event.preventDefault();
+          add(event.currentTarget);
+        }}
+      >
+        <input
+          name="text"
+          aria-label="Remark on this track"
+          placeholder="Note for all, for a day"
+          maxLength={1000}
+          required
+        />
+      </form>
+      {outcome}
+    </div>
+  );
+}

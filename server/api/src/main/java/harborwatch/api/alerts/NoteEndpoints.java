@@ -1,0 +1,132 @@
+package harborwatch.api.alerts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.control.registry.Registry;
+import harborwatch.history.Trail;
+import harborwatch.model.Identity;
+import harborwatch.model.TrackRows;
+import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Officers' notes on tracks. A note goes with its track through merges, and with its identity to later tracks. */
+public record NoteEndpoints(
+        Registry registry, LongFunction<CompletableFuture<Optional<Trail>>> trails, InstantSource clock)
+        implements Endpoints {
+    public static final String TABLE = "notes";
+
+    private static final int MOST = 500;
+    private static final int USUAL_S = 86_400;
+    private static final int LONGEST_S = 30 * USUAL_S;
+
+    private record Note(
+            String note, String track, @Nullable String identity, String by, long time, long until, String text) {
+        boolean isOn(Trail trail) {
+            long id = TrackRows.parseId(track);
+            return id == trail.track().id()
+                    || trail.mergedFrom().contains(id)
+                    || (identity != null && identity.equals(identityOf(trail)));
+        }
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/tracks/:id/notes", Access.READ, this::list);
+        routes.post("/v1/tracks/:id/notes", Access.ACKNOWLEDGE, this::add);
+        routes.delete(
+                "/v1/notes/:id",
+                Access.ACKNOWLEDGE,
+                request -> Replies.when(
+                        request,
+                        registry.update(TABLE, Map.of(), Set.of(request.pathParam("id"))),
+                        _ -> Replies.json(request, Map.of())));
+    }
+
+    private void list(RoutingContext request) {
+        List<Note> current = all().filter(note -> note.until > clock.millis())
+                .sorted(Comparator.comparingLong(Note::time))
+                .toList();
+        Replies.when(
+                request,
+                current.isEmpty()
+                        ? CompletableFuture.completedFuture(current)
+                        : trailIn(request)
+                                .thenApply(trail -> current.stream()
+                                        .filter(note -> note.isOn(trail))
+                                        .toList()),
+                notes -> Replies.json(request, Map.of("notes", notes)));
+    }
+
+    private void add(RoutingContext request) {
+        JsonNode body = Params.order(request, "text", "for_s");
+        String text = AlertEndpoints.freeText(body, "text");
+        int forS = body.has("for_s") ? body.path("for_s").intValue(0) : USUAL_S;
+        if (text == null || forS < 1 || forS > LONGEST_S) {
+            throw new ApiException(400, "a note needs some text, and may have for_s: seconds from 1 to " + LONGEST_S);
+        }
+        String by = Routes.caller(request).name();
+        Replies.when(
+                request,
+                trailIn(request).thenCompose(trail -> save(trail, by, text, forS)),
+                note -> Replies.json(request, note));
+    }
+
+    private CompletableFuture<Note> save(Trail trail, String by, String text, int forS) {
+        long nowMs = clock.millis();
+        String track = TrackRows.idText(trail.track().id());
+        // So that one which is sent again takes its own place.
+        String id = Hashing.farmHashFingerprint64()
+                .hashString(String.join("\n", track, by, text), UTF_8)
+                .toString();
+        var note = new Note(id, track, identityOf(trail), by, nowMs, nowMs + 1000L * forS, text);
+        return registry.update(TABLE, Map.of(id, Replies.JSON.writeValueAsString(note)), roomFor(note))
+                .thenApply(_ -> note);
+    }
+
+    /** One that has run out stays until its room is needed, so a wrong clock deletes none. */
+    private Set<String> roomFor(Note added) {
+        Map<String, String> table = registry.table(TABLE);
+        if (table.size() < MOST || table.containsKey(added.note)) {
+            return Set.of();
+        }
+        return all().filter(note -> note.until <= added.time)
+                .min(Comparator.comparingLong(Note::until))
+                .map(note -> Set.of(note.note))
+                .orElseThrow(() -> new ApiException(409, "there are " + MOST + " notes already"));
+    }
+
+    private Stream<Note> all() {
+        return registry.table(TABLE).values().stream().map(row -> Replies.JSON.readValue(row, Note.class));
+    }
+
+    private CompletableFuture<Trail> trailIn(RoutingContext request) {
+        String id = request.pathParam("id");
+        var unknown = new ApiException(404, "no track with that id has been shown");
+        if (!id.matches("\\p{XDigit}{1,16}")) {
+            throw unknown;
+        }
+        return trails.apply(TrackRows.parseId(id)).thenApply(trail -> trail.orElseThrow(() -> unknown));
+    }
+
+    private static @Nullable String identityOf(Trail trail) {
+        TrackRows last = trail.track().last();
+        return Identity.text(last.identity(0), last.identityText(0));
+    }
+}
