@@ -288,7 +288,11 @@ final class Composer {
         }
     }
 
-    long tracksBorn() {
+    long reviewedMs() {
+ return reviewTime.spentMs();
+ }
+
+ long tracksBorn() {
         return tracksBorn;
     }
 

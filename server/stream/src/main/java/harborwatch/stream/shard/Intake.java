@@ -32,7 +32,7 @@ final class Intake {
     private static final int USEFUL_STEP_ROWS = 1_000;
 
     private static final int FEWEST_STEP_ROWS = 64;
-    /** Distress and refusals wait for a step, so the usual load gives way too before a starved worker's takes longer. */
+    /** Distress and refusals wait for a step, so the usual load gives way too before a starved worker's takes longer, besides its reviews. */
     private static final double LONGEST_STEP_MS = 350;
     /** About 3 MB of record, and within the log's limit even if every row has the longest names. */
     private static final int MOST_STEP_ROWS = 16_000;
@@ -228,8 +228,7 @@ final class Intake {
         long sparedMs = plan.spared().isEmpty() ? 0 : LONGEST_GAP_MS;
         // What piled up while the worker was away is no overload, unless it stays.
         long longestMs = isStrained
-                ? Math.max(
-                        LONGEST_STRAINED_MS - Math.min(slowStepMs / 2, LONGEST_GAP_MS),
+                ? Math.max(LONGEST_STRAINED_MS - Math.min(slowStepMs / 2, LONGEST_GAP_MS),
                         firstLongestMs - (nowMs - strainedAtMs) / 4)
                 : backloggedMs > SLOW_MS ? LONGEST_MS - sparedMs : Long.MAX_VALUE;
         var slices = new ArrayList<Slice>();
@@ -274,7 +273,7 @@ final class Intake {
     }
 
     /** {@code tookMs} is NaN for a step whose time went on something else than its rows. */
-    void onStepDone(double tookMs, long commitMs, long tracksBorn, long nowMs) {
+    void onStepDone(double tookMs, long reviewedMs, long commitMs, long tracksBorn, long nowMs) {
         int idleRows = takeIdleRows();
         if (!wasAsked || Double.isNaN(tookMs)) {
             // The worker was not ready to admit, which is a pause and no backlog.
@@ -290,7 +289,7 @@ final class Intake {
         ration.onStepDone(tracksBorn, tookMs, gapMs, sharedCapacity);
         servedRows = servedRows * fading + takenRows;
         steppedWork = steppedWork * fading + stepWork;
-        steppedMs = steppedMs * fading + Math.min(tookMs, 2 * LONGEST_GAP_MS);
+        steppedMs = steppedMs * fading + Math.clamp(tookMs - (double) reviewedMs, 0, 2.0 * LONGEST_GAP_MS);
         births = births * fading + Math.clamp(tracksBorn, 0, takenRows);
         workedMs = workedMs * fading + (backloggedMs > 0 ? gapMs : Math.min(tookMs, LONGEST_GAP_MS));
         // A slow log takes fewer records, so a step may be as long as half a commit.
