@@ -2,7 +2,7 @@
 
 This follows [One queue, one window and one deadline](one-queue-one-deadline.md), and is about [E2](bugs/e2-flood-goes-unanswered.md), [E3](bugs/e3-accepted-reports-late-in-flood.md) and [E4](bugs/e4-distress-unsaved-in-flood.md).
 
-**The problem.** In `SmallNodesFloodTest`, three new nodes share one core, and are offered 560,000 lines a second, or 95 MB in 280 requests. Nearly all answers took over 2 s, the p99 was 17 s, and distress went unconfirmed.
+**The problem.** In `harbor-watch flood --objects 3000 --times 95 --plain`, three new nodes share one core, and are offered 560,000 lines a second, or 95 MB in 280 requests. Nearly all answers took over 2 s, the p99 was 17 s, and distress went unconfirmed.
 Those are one fault. A request with no answer is sent again after 5 s, and what is then saved counts from its first sending. The distress in it is saved, but nobody is told.
 
 Unless stated, each figure is one run on a shared Xeon virtual machine, whose speed changed threefold within minutes. So single runs show causes, and not gains.
@@ -50,14 +50,52 @@ Both were changed after that table. The second has a test that fails without its
 
 ## The floor
 
-With no flood, the same test's 6,000 reports a second take 64 to 100% of that Xeon core, and all of it in the seconds in which the flood would begin. Most of that is the fixed cost of records, links and views, and the finding of 3,000 ships.
-A true refusal must receive each byte and look at it once, for distress and ids. In the profile those parts alone take 4%, 3% and 3%, and HTTP about 5%. The gateway as built takes 35 to 45%, with new connections.
+With no flood, that run's 6,000 reports a second take 64 to 100% of that Xeon core, and all of it in the seconds in which the flood would begin. Most of that is the fixed cost of records, links and views, and the finding of 3,000 ships.
+A true refusal must receive each byte and look at it once, for distress and ids. [A bare receiver](refusing-on-a-full-core.receiver.c) does only that.
 
-So on such a core in a slow spell, no gateway can answer everything. Between that floor and today's cost there is a band of machines on which a better one would.
+| | cycles a byte | share of a core at 95 MB a second | takes the whole core at, MB a second |
+| --- | --- | --- | --- |
+| Bare, on the quiet EPYC at 2.45 GHz, three runs | 0.5 to 0.6 | 2% | 4,300 to 5,000 |
+| Bare, on the busy Xeon at 2.8 GHz, five runs | 1.8 to 6.6 | 6 to 22% | 420 to 1,600 |
+| Our gateway there, with the quick compiler alone | about 11 | 35 to 43% | about 250 |
+
+Past the second row no gateway can answer, or find the distress. Between the last two, a better gateway could, and ours [does not](bugs/flood-beyond-what-nodes-receive.md). Its loops get only about 40% of a full core, so it stops keeping up near 100 MB a second there.
+Of its 36%, the skim takes 7, the kernel 3, the copy 3, the bodies that are read 3, and the rest is spread over HTTP, connections and replies.
+
+## When the usual load must give way too
+
+Four causes were left on a core that is full without the flood. The figures are the seeded rig's, in `FullCoreFloodTest`: the worst of eight floods, for the p99 of the answers to saved rows and for the slowest answer.
+
+| cause | change | p99, s | slowest, s |
+| --- | --- | --- | --- |
+| A question for repeats waited for the running step, and then for its own | It leaves with any record that was appended after it came. That proves the worker as a read index would, with no change to Raft. The rig was not run without it. | 2.7 | 3.2 |
+| A step had at least 1,000 rows, which can take seconds | It has what fits in 350 ms at the worker's recent pace, and a row's wait leaves room for a slow step. | 2.0 | 2.7 |
+| A flood's first queue was given the 2.6 s of a burst | Only those who refuse ask for repeats. So a worker that is asked takes half a second of work for a strain. | 1.4 | 1.7 |
+| The first distress loaded the alerts' code inside a step, for over 4 s | The rehearsal has a beacon. This was seen in one profile, and not timed alone. | | |
+
+After the flood, a worker with a tenth to spare thinned the usual load for five seconds, since it remembered the flood's rates. It now forgets them when the questions end, and refuses nothing from the second second.
+
+**What failed.** The first limit on a step took overdue reviews for the cost of its rows, and a real cluster then saved 100 rows a second for eight seconds. Reviews are now left out of that pace. A limit of 280 ms cost known ships a quarter of their reports beside a flood of objects.
+
+These are real floods of 8 s, side by side on the EPYC, with three new nodes on one core each. Cells are as above. With 15,000 objects, 30 to 70% of the reports are refused before the flood begins.
+
+| build | stolen | 3,000 ×95, cold | 9,000 ×32 | 15,000 ×19 | 3,000 ×60, Java; saved a second |
+| --- | --- | --- | --- | --- | --- |
+| 0.9.0 | 0 | 7.9; 4 | 5.4; 0; 82% | 5.9; 0 | 6.4; 0; 22,000 |
+| | 0 | 2.7; 0 | 2.4; 0; 80% | 13.8; 0 | 5.1; 0; 25,000 |
+| | 0 | 2.8; 2 | 3.4; 0; 98% | 16.5; 25 | 2.5; 0; 26,000 |
+| With these too | 0 | 2.1; 0 | 2.5; 0; 93% | **1.5; 0** | 2.1; 0; 24,000 |
+| | 0 | 2.0; 0 | 2.5; 0; 99% | **1.6; 0** | 1.8; 0; 34,000 |
+| | 270 | 21.9; 53 | 16.8; 19; 15% | 14.5; 37 | 4.0; 0; 300 |
+
+In the two quiet rounds, 1.5 to 12% of a flood's reports waited over 2 s for their answers, against 7 to 100% on 0.9.0. One of those eight floods had one long double, as two of 0.9.0's twelve did.
+In the last round the cores saved a seventh to a fortieth as much before the flood began, and three senders ran 2 to 7 s late.
+
+`SmallNodesFloodTest` asked for 99% of the ships on the screen at the third second, which no calm run has either. `FullCoreFloodTest` replaces it with the same bounds. It reaches less far: it has no sockets, readers or cold code, which only these runs cover.
 
 ## Not built
 
-- Answering the question for repeats off the worker's thread. A refusal would then wait for no step, and open no new connection. It needs a proof of leadership without a commit, and Raft's acknowledgements carry no round number.
+- Answering the question for repeats off the worker's thread. A refusal would not even wait for the running step. It needs a proof of leadership without a commit, and Raft's acknowledgements carry no round number.
 - A step with only distress and questions after each slow one. It would halve their wait, for about a third of the rows.
 - Passing Vert.x's router by. The profile gives it 3.5% of the core, for a second path through tokens and errors.
 - Refusing reports that are late by their sensor's standard whenever the gateway sheds. It would refuse retries that come too late, but a storm's flush would then close its own window.

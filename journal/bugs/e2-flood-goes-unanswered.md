@@ -1,9 +1,9 @@
 # In a plain JSON flood on small nodes, some requests get no verdict within 3 s
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: the outside audit
-- Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
+- Test: `FullCoreFloodTest`
 
 A verdict waits for the step that is running, for its own, and for its commit to be seen, which can be behind a third. In a flood's first seconds a starved worker's step took up to 2.5 s,
 even with no rows: a birth costs 6 rows in its own step, and about 40 in the next seconds. One such worker holds up every request, since each has rows or ids for all shards.
@@ -25,7 +25,9 @@ To see it alone, run `PYTHONPATH=testing python3 -m audit local DIR --storm 3000
 [Pacing the gateway](c4-json-swamps-event-loops.md) helped, and did not cure it. On one core, 12 to 18% of a flood of 540,000 a second had no answer in 2 s, against 39 and 63% before. Nearly all were sent in its first five
 seconds. The first second's 25,000 to 45,000 rows are accepted before anything has queued. Pacing from the first body was not tried, since it would also refuse storms on busy machines. [The runs](../overload.md#the-gateway-takes-turns) have more.
 
-**Since [births are rationed](../one-queue-one-deadline.md#births),** the model passes (`OverloadTest.soDoesOneWithEvenLessTime`). In real floods that the nodes can receive, a quarter to three quarters as many reports wait over 2 s as before. Many still do, so this stays open.
+**Since [births are rationed](../one-queue-one-deadline.md#births),** the model passes (`OverloadTest.soDoesOneWithEvenLessTime`). In real floods that the nodes can receive, a quarter to three quarters as many reports wait over 2 s as before. Many still do, so this stayed open.
 
 **Since [steps are kept short and refusing is cheaper](../refusing-on-a-full-core.md),** 3 to 4% of the largest flood's reports wait over 2 s on a quiet core, against nearly all on 0.9.0.
-What remains is a flood's first two seconds, and a core that [has no time for the ordinary load and the flood's bytes together](../refusing-on-a-full-core.md#the-floor). There most requests get 503 or time out.
+What remained was a flood's first two seconds, and a core that [has no time for the ordinary load and the flood's bytes together](../refusing-on-a-full-core.md#the-floor). There most requests get 503 or time out.
+
+**[Mended for such a core](../refusing-on-a-full-core.md#when-the-usual-load-must-give-way-too).** A refusal waits for one step, and steps are sized by time. With 15,000 objects on one quiet core, 1.5 and 2% of a flood's reports waited over 2 s, against nearly all on 0.9.0. `--objects 3000 --times 95` had 5%, on new nodes. A flood that the nodes [cannot receive](flood-beyond-what-nodes-receive.md) is still open.

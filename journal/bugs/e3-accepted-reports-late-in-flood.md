@@ -1,9 +1,9 @@
 # In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
+- Test: `FullCoreFloodTest`
 
 Most of the time went to [cold code](e7-cold-cluster-is-late.md), and to [long steps and elections](e2-flood-goes-unanswered.md). Admission also heeds more now:
 
@@ -19,7 +19,7 @@ To see it alone, run `harbor-watch flood --data DIR --objects 3000 --times 95 --
 Since the [gateway takes turns](c4-json-swamps-event-loops.md), five floods on one core had a p99 of 2.2 to 3.2 s on the stream, and 1.4 to 6.8 s in views. [The runs](../overload.md#the-gateway-takes-turns) have each.
 `harbor-watch faults overload-both` still fails: in one run on six cores of its own, p99 was 3.6 s, and 5.0 s in the worst ten seconds. That was not traced.
 
-**Since [those requests are answered](../refusing-on-a-full-core.md),** the largest flood has a p99 of 2.3 to 3.0 s on a quiet core, where 0.9.0 has 13 to 15 s. What remains is [a core that is full without the flood](../refusing-on-a-full-core.md#the-floor).
+**Since [those requests are answered](../refusing-on-a-full-core.md),** the largest flood has a p99 of 2.3 to 3.0 s on a quiet core, where 0.9.0 has 13 to 15 s. What remained was [a core that is full without the flood](../refusing-on-a-full-core.md#the-floor).
 Requests then time out, and a node cannot tell a plain client's retry from a report that its sensor held back for 5 s, which it must take. A client that names a [deadline](../deadlines.md) bounds that.
 
-The test cannot pass as it stands. Its exit code asks for 99% of the ships on the screen from the third second, and with no flood at all 34% are.
+**[Mended for such a core](../refusing-on-a-full-core.md#when-the-usual-load-must-give-way-too).** With 15,000 objects on one quiet core, the p99 was 1.5 and 1.6 s on the stream, and 1.6 and 2.6 s in views. `--objects 3000 --times 95` had 2.0 to 2.2 s in both, on new nodes. A flood that the nodes [cannot receive](flood-beyond-what-nodes-receive.md) is still open.

@@ -3,7 +3,7 @@
 - State: open
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `SmallNodesFloodTest`, which shows the bugs of a flood together
+- Test: none but `harbor-watch flood`, since its model passes
 
 As few as 81.5% stayed, and 99% was missed in 4 runs of 13. A gateway that is behind sheds whole bodies, whatever ships they hold. A worker paces births by areas of 9 km,
 so it cannot tell new objects in known water from the known ones. In the seeded rig, known radars lost under 1% of their rows to that.
@@ -23,3 +23,5 @@ In real floods of objects 97.6 and 97.9% stayed on the screen, against 96.8 and 
 
 [Four later floods of objects](../refusing-on-a-full-core.md#against-090) on two cores kept 99.6 to 99.7%, where three of 0.9.0 kept 96.1 to 98.5%. Floods of reports on one quiet core kept 99.7%.
 What remains is a core that is full without the flood, where fewer reports are saved than on an ordinary day.
+
+[With 9,000 objects on one core](../refusing-on-a-full-core.md#when-the-usual-load-must-give-way-too), 93.3 and 98.7% stayed, against 80 to 98% on 0.9.0.

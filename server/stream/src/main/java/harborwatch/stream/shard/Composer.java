@@ -289,10 +289,10 @@ final class Composer {
     }
 
     long reviewedMs() {
- return reviewTime.spentMs();
- }
+        return reviewTime.spentMs();
+    }
 
- long tracksBorn() {
+    long tracksBorn() {
         return tracksBorn;
     }
 

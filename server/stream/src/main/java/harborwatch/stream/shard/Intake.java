@@ -228,7 +228,8 @@ final class Intake {
         long sparedMs = plan.spared().isEmpty() ? 0 : LONGEST_GAP_MS;
         // What piled up while the worker was away is no overload, unless it stays.
         long longestMs = isStrained
-                ? Math.max(LONGEST_STRAINED_MS - Math.min(slowStepMs / 2, LONGEST_GAP_MS),
+                ? Math.max(
+                        LONGEST_STRAINED_MS - Math.min(slowStepMs / 2, LONGEST_GAP_MS),
                         firstLongestMs - (nowMs - strainedAtMs) / 4)
                 : backloggedMs > SLOW_MS ? LONGEST_MS - sparedMs : Long.MAX_VALUE;
         var slices = new ArrayList<Slice>();

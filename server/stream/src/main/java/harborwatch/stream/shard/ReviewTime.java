@@ -14,31 +14,31 @@ final class ReviewTime {
     private final LongSupplier monotonicMs;
     private boolean ranOut;
     private long dueSinceMs;
- private long firstAskedAtMs;
- private long spentMs;
+    private long firstAskedAtMs;
+    private long spentMs;
 
     ReviewTime(LongSupplier monotonicMs) {
         this.monotonicMs = monotonicMs;
     }
 
     /** In the last step, but for its first few reviews. */
- long spentMs() {
- return spentMs;
- }
+    long spentMs() {
+        return spentMs;
+    }
 
-/** For each step. Says whether it still has time. */
+    /** For each step. Says whether it still has time. */
     BooleanSupplier begin() {
         long nowMs = monotonicMs.getAsLong();
         dueSinceMs = ranOut ? dueSinceMs : nowMs;
         ranOut = false;
- firstAskedAtMs = Long.MAX_VALUE;
- spentMs = 0;
+        firstAskedAtMs = Long.MAX_VALUE;
+        spentMs = 0;
         long untilMs = nowMs + USUAL_MS + (nowMs - dueSinceMs) / OVERDUE_OVER_EXTRA;
         return () -> {
             long askedAtMs = monotonicMs.getAsLong();
- firstAskedAtMs = Math.min(firstAskedAtMs, askedAtMs);
- spentMs = askedAtMs - firstAskedAtMs;
- ranOut = askedAtMs >= untilMs;
+            firstAskedAtMs = Math.min(firstAskedAtMs, askedAtMs);
+            spentMs = askedAtMs - firstAskedAtMs;
+            ranOut = askedAtMs >= untilMs;
             return !ranOut;
         };
     }

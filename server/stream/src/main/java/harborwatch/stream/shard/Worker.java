@@ -414,7 +414,7 @@ final class Worker {
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
         queue.onStepDone(
                 restores ? Double.NaN : tookMs,
- stepper.composer().reviewedMs(),
+                stepper.composer().reviewedMs(),
                 commitMs,
                 stepper.composer().tracksBorn() - bornBefore,
                 context.monotonicMs());

@@ -129,6 +129,7 @@ final class LoadRig {
         private int sender = feeds.size();
         private long seq;
         private double owedRows;
+        private final LongArrayList unansweredSinceMs = new LongArrayList();
 
         private Feed(int ships, int firstArea, int areas) {
             this.ships = ships;
@@ -149,6 +150,10 @@ final class LoadRig {
 
         long refused() {
             return refusedUnsent + refusedByWorker;
+        }
+
+        long oldestUnansweredMs() {
+            return nowMs - unansweredSinceMs.longStream().min().orElse(nowMs);
         }
 
         /** The tracks on the screen in its areas, for each of its ships. */
@@ -213,13 +218,14 @@ final class LoadRig {
             if (asksWhenShed) {
                 var ids = new ObservationIds();
                 ids.addRun(sensor, batch.seq[0], batch.size());
-                var _ = router.savedAmong(ids)
-                        .whenComplete((_, _) -> longestWaitMs = Math.max(longestWaitMs, nowMs - sentAtMs));
+                unansweredSinceMs.add(sentAtMs);
+                var _ = router.savedAmong(ids).whenComplete((_, _) -> onAnswer(sentAtMs));
             }
         }
 
         private void submit(Observations batch, boolean isResent, long waitedMs, DoubleConsumer onServedShare) {
             long sentAtMs = nowMs - waitedMs;
+            unansweredSinceMs.add(sentAtMs);
             var _ = router.submit(sender, batch, waitedMs, isResent, deadline).whenComplete((outcome, failure) -> {
                 int refused = failure == null ? outcome.refusals().size() : batch.size();
                 onServedShare.accept(1 - (double) refused / batch.size());
@@ -227,8 +233,13 @@ final class LoadRig {
                 saved += batch.size() - refused;
                 savedLate += nowMs - sentAtMs > 3_000 ? batch.size() - refused : 0;
                 refusedByWorker += refused;
-                longestWaitMs = Math.max(longestWaitMs, nowMs - sentAtMs);
+                onAnswer(sentAtMs);
             });
+        }
+
+        private void onAnswer(long sentAtMs) {
+            unansweredSinceMs.rem(sentAtMs);
+            longestWaitMs = Math.max(longestWaitMs, nowMs - sentAtMs);
         }
 
         private void onMillisecond() {
