@@ -63,7 +63,7 @@ public final class IngestEndpoints implements Endpoints {
     private static final String TURN = "turn";
     private static final String TURN_AT_MS = "turnAtMs";
 
-    /** Each of a sender's lanes has a queue and a window of its own, so that its flood holds up neither of the others. */
+    /** Each of a sender's lanes has a queue, a window and a share of memory of its own, so that its flood holds up neither of the others. */
     private enum Lane {
         FRESH,
         /** Refusing these would settle nothing. */
@@ -231,7 +231,7 @@ public final class IngestEndpoints implements Endpoints {
             byte[] bytes = Params.takeBody(request);
             bodyBytes = bytes.length;
             body = isBinary(request) ? new BinaryBody(bytes) : new JsonBody(bytes);
-            memory = budget.claim(sender, bodyBytes);
+            memory = budget.claim(Long.hashCode(laneOf(request).of(sender)), bodyBytes);
         }
 
         void start() {

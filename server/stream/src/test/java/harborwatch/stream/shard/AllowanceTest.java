@@ -68,6 +68,6 @@ class AllowanceTest {
     private void step(long nowMs) {
         intake.takeStep(true, 0, nowMs)
                 .forEach(slice -> rowsByVerdict.merge(slice.ifNew(), slice.rows(), Integer::sum));
-        intake.onStepDone(1, 0, 0, nowMs);
+        intake.onStepDone(1, 0, 0, 0, nowMs);
     }
 }
