@@ -30,3 +30,5 @@ With ten ships under each radar the period is learnt rightly, and the first thre
 The last row cost the real radar 0.3 points of live time, since a newborn track's misses then counted sooner. So it holds only beside an edge, or for a track that was taken over before its sensor's period was known.
 
 Two rarer causes showed in further runs. A stray's track that takes a plot after 15 s now begins its life anew, so that it can carry on from a lost one. And two tracks that have hidden each other at once are now merged too.
+
+**What is left.** In the cluster, none of 1,020 ships kept a second track. With the two trackers about one in a thousand does, whose recorded scans wrongly seem to have seen both tracks three times.

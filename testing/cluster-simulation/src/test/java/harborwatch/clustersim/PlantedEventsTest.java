@@ -2,7 +2,6 @@ package harborwatch.clustersim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import harborwatch.alerts.rules.Order.Zone;
@@ -20,12 +19,10 @@ import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
-import harborwatch.testing.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -38,28 +35,20 @@ final class PlantedEventsTest {
     private static final long SEEDS = Long.getLong("seeds", 9);
     private static final double METRES_PER_DEGREE = 111_000;
 
-    private static final Supplier<List<Outcome>> OUTCOMES =
-            Suppliers.memoize(() -> LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-                    .parallel()
-                    .boxed()
-                    .flatMap(seed -> new Run(seed).outcomes())
-                    .toList());
-
-    /** {@code isTracked} unless the tracker showed more objects than the story has, each of which rules must judge. */
+    /** {@code isTracked} unless the tracker showed more objects than the story has. */
     private record Outcome(boolean isRight, boolean isTracked, String account) {}
 
     @Test
-    void eachEventOfCraftThatKeepTheirTracksHasOneAlertAndNoNearMissHasAny() {
-        assertThat(OUTCOMES.get().stream().filter(outcome -> outcome.isTracked && !outcome.isRight))
-                .isEmpty();
-        assertThat(OUTCOMES.get().stream().filter(outcome -> !outcome.isTracked))
-                .hasSizeLessThanOrEqualTo(OUTCOMES.get().size() / 30);
-    }
-
-    @Test
-    @KnownBug(value = "broken-tracks-mislead-rules", intermittent = true)
     void eachEventHasOneAlertAndNoNearMissHasAnyUnderSeededFaults() {
-        assertThat(OUTCOMES.get().stream().filter(outcome -> !outcome.isRight)).isEmpty();
+        List<Outcome> outcomes = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> new Run(seed).outcomes())
+                .toList();
+
+        assertThat(outcomes.stream().filter(outcome -> !outcome.isRight)).isEmpty();
+        assertThat(outcomes.stream().filter(outcome -> !outcome.isTracked))
+                .hasSizeLessThanOrEqualTo(outcomes.size() / 100);
     }
 
     private static final class Run {
