@@ -118,3 +118,18 @@ test('a watch goes on without the provider and without its node, but a person wh
   await soon(() => tokenOf(page)).toBe('');
   await soon(statusOf(token, '/v1/tracks')).toBe(401);
 });
+
+test('the audit log has all that, from the dead node too, and no secret', async () => {
+  const { deeds } = await desk.cluster.read<{ deeds: Record<string, string>[] }>('/v1/audit');
+  expect(deeds.map(({ name, request, status }) => `${name} ${request} ${status}`)).toEqual(
+    expect.arrayContaining([
+      'founding admin PUT /v1/sign-in/provider 200',
+      'relief POST /v1/sectors/North/holder 200',
+      'relief POST /v1/sectors/South/holder 409',
+      'neighbour GET /v1/observations 200',
+      'watcher POST /v1/sign-in 200',
+    ]),
+  );
+  expect(JSON.stringify(deeds)).toContain(CLIENT.client_id);
+  expect(JSON.stringify(deeds)).not.toMatch(new RegExp(`${CLIENT.client_secret}|verifier`));
+});

@@ -31,6 +31,7 @@ import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.ingest.IngestRehearsal;
 import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.api.monitoring.MonitoringEndpoints;
+import harborwatch.api.people.AuditLog;
 import harborwatch.api.people.Sessions;
 import harborwatch.api.people.SignInEndpoints;
 import harborwatch.api.picture.CorrectionEndpoint;
@@ -85,6 +86,7 @@ final class HttpFront implements AutoCloseable {
     private final FoundingToken foundingToken;
     private final Tokens tokens;
     private final Sessions sessions;
+    private final AuditLog auditLog;
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
     private final WebhookSender webhooks;
@@ -111,6 +113,10 @@ final class HttpFront implements AutoCloseable {
         this.foundingToken = foundingToken;
         tokens = new Tokens(foundingToken, contact, clock);
         BooleanSupplier isFinalized = data.rules()::areAllowed;
+        auditLog = new AuditLog(
+                cluster.controller(),
+                config.archive().map(archive -> new AuditLog.Shelf(archive.store(), "audit/", archive.trails())),
+                clock);
         sessions = new Sessions(cluster.controller(), tokens, clock);
         var ledger = new SensorLedger(limits.sensors(), clock);
         Supplier<List<Integer>> nodeIds =
@@ -194,6 +200,7 @@ final class HttpFront implements AutoCloseable {
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
                 new TokenEndpoints(tokens, isFinalized, clock),
                 new SignInEndpoints(sessions, isFinalized),
+                auditLog,
                 new MonitoringEndpoints(
                         metrics,
                         () -> ClusterStatus.whyNotReady(cluster)
@@ -225,6 +232,11 @@ final class HttpFront implements AutoCloseable {
         });
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> archive.review(lowerNodesUp() == 0));
         archive.start();
+        vertx.setPeriodic(AuditLog.TIDY_EVERY_MS, _ -> {
+            if (lowerNodesUp() == 0) {
+                var _ = auditLog.tidy();
+            }
+        });
         recordFoundingToken();
     }
 

@@ -52,4 +52,9 @@ public enum Access {
     public boolean isAudited() {
         return this == HISTORY || this == HISTORY_IN_AREA || this == BACKUP;
     }
+
+    /** Whether a request that is no GET belongs in the audit log. */
+    public boolean isForDeeds() {
+        return this != PUBLIC && this != ANY_TOKEN && this != WRITE;
+    }
 }

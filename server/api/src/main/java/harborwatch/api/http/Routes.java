@@ -10,11 +10,13 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -82,7 +84,7 @@ public final class Routes {
     }
 
     public void delete(String path, Access access, Handler<RoutingContext> handler) {
-        add(HttpMethod.DELETE, path, access).handler(handler);
+        noteDeeds(add(HttpMethod.DELETE, path, access), access).handler(handler);
     }
 
     /** The handler runs once the body, which must be small, has come: see {@link Params#order}. */
@@ -109,7 +111,26 @@ public final class Routes {
         Route route =
                 add(method, path, access).handler(request -> Upload.receive(request, maxBytes, turnstile, memory));
         // A sender can hold a body back until after its token is revoked.
-        return checkToken(route, access);
+        return noteDeeds(checkToken(route, access), access);
+    }
+
+    private Route noteDeeds(Route route, Access access) {
+        return !access.isForDeeds()
+                ? route
+                : route.handler(request -> {
+                    noteDeed(request, caller(request));
+                    request.next();
+                });
+    }
+
+    /** Tells the listener of each deed as it begins, and again once it is answered. It must not block. */
+    public void onDeed(Consumer<Deed> listener, InstantSource clock) {
+        audit.tell(listener, clock);
+    }
+
+    /** For an endpoint that takes no token, and finds out for itself who asks. */
+    public void noteDeed(RoutingContext request, Grant doer) {
+        audit.noteDeed(request, doer);
     }
 
     /** Tells of every reply to a POST, also of those that its handler never sees. Call it before adding that. */
@@ -141,7 +162,7 @@ public final class Routes {
     private Route add(HttpMethod method, String path, Access access) {
         added.add(new OpenApi.Route(method, path, access));
         Route route = checkToken(router.route(method, path), access).handler(connections::admit);
-        return access.isAudited() ? route.handler(audit::record) : route;
+        return access.isAudited() ? route.handler(audit::recordRead) : route;
     }
 
     private Route checkToken(Route route, Access access) {

@@ -17,13 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /** Sign-in through OpenID Connect, with a code and PKCE. The page holds the verifier, so any node can finish a sign-in, with no cookie. */
 public final class SignInEndpoints implements Endpoints {
-    private static final Logger LOG = LoggerFactory.getLogger(SignInEndpoints.class);
     private static final String PROVIDER = "/v1/sign-in/provider";
 
     /** Anyone may ask, and each costs the provider a request. */
@@ -85,7 +82,7 @@ public final class SignInEndpoints implements Endpoints {
                 request -> Replies.json(
                         request,
                         new Offer(sessions.provider().map(Provider::signInPage).orElse(null))));
-        routes.post("/v1/sign-in", Access.PUBLIC, this::signIn);
+        routes.post("/v1/sign-in", Access.PUBLIC, request -> signIn(request, routes));
         routes.post(
                 "/v1/session",
                 Access.ANY_TOKEN,
@@ -108,7 +105,7 @@ public final class SignInEndpoints implements Endpoints {
         Replies.when(request, sessions.setProvider(ProviderSetting.of(request)), _ -> showProvider(request));
     }
 
-    private void signIn(RoutingContext request) {
+    private void signIn(RoutingContext request, Routes routes) {
         JsonNode body = Params.order(request, "code", "verifier", "redirect_uri");
         String code = body.path("code").stringValue("");
         String verifier = body.path("verifier").stringValue("");
@@ -127,12 +124,7 @@ public final class SignInEndpoints implements Endpoints {
                 .thenCompose(address -> sessions.open(code, verifier, URI.create(address)))
                 .whenComplete((_, _) -> signIns.release());
         Replies.when(request, opened, session -> {
-            Grant grant = session.grant();
-            LOG.info(
-                    "signed-in token={} role={} name={}",
-                    grant.id(),
-                    grant.role().label(),
-                    Replies.JSON.writeValueAsString(grant.name()));
+            routes.noteDeed(request, session.grant());
             Replies.json(request, Map.of("token", session.token()));
         });
     }

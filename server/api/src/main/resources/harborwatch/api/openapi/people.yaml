@@ -58,6 +58,37 @@ paths:
       responses:
         '200': {description: Done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/audit:
+    get:
+      operationId: readAuditLog
+      summary: Who changed or exported what, in up to 31 days
+      parameters:
+        - {name: from, in: query, description: 'Default: a day before to.', schema: {type: string}}
+        - {name: to, in: query, description: 'Default: now.', schema: {type: string}}
+      responses:
+        '200':
+          description: The oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next: {type: integer, format: int64, description: 'The from to ask for next, if there are over 10,000.'}
+                  dropped_until: {type: integer, format: int64, description: Deeds up to this time may be missing.}
+                  deeds:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        time: {type: integer, format: int64}
+                        token: {type: string}
+                        name: {type: string}
+                        from: {type: string}
+                        request: {type: string}
+                        body: {type: string}
+                        status: {type: integer}
+        default: {$ref: '#/components/responses/Error'}
 components:
   schemas:
     Provider:
