@@ -192,6 +192,22 @@ class SizeTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 14, 16, 18})
+    void aShipThatStatesOnlyItsLengthTakesTheHullOnItsCourseAndNotABoatOffIt(int seenFromS) {
+        desk.play(0, 40, second -> {
+            plot(second, 6 * second - 20, 100);
+            if (second >= seenFromS) {
+                plot(second, 6 * second, 0);
+            }
+            if (second >= 20 && second % 5 == 0) {
+                ship(6 * second - 140, 6, Outline.of(0, 390, 0, 50));
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(2).anyMatch(row -> desk.missM(row, 6 * 38 - 20, 100) < 25);
+    }
+
     @Test
     void aShipGivesUpEvenAHullWithEndsOnceScansSeeSomethingAtItsAntenna() {
         desk.play(0, 110, second -> {

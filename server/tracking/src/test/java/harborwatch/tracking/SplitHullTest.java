@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +26,12 @@ class SplitHullTest {
     @ValueSource(doubles = {90, 150, 230})
     void twoBoatsInLineAreBothOnIt(double apartM) {
         assertThat(shareOfTimeWithTwo(apartM, 1)).isGreaterThan(0.99);
+    }
+
+    /** These are also the plots of one hull of 140 m that four scans in five split. */
+    @Test
+    void soAreTwoThatNowAndThenGiveOnePlotBetweenThem() {
+        assertThat(shareOfTimeWithTwo(84, 0.8)).isGreaterThan(0.95);
     }
 
     private static double shareOfTimeWithTwo(double apartM, double splitShare) {

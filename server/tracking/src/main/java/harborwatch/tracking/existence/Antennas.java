@@ -30,6 +30,7 @@ public final class Antennas {
     private static final double LED_OFF_M = 30;
 
     private static final double VACANT_M = 60;
+    private static final double RIVAL_SHARE = 0.1;
     /** Among so many craft within a hull's reach, one often lies on the line of its keel. */
     private static final int CROWD = 6;
 
@@ -61,7 +62,7 @@ public final class Antennas {
         }
         way.at(ship.echoEastM - residual.east, ship.echoNorthM - residual.north)
                 .spread(residual.ee, residual.en, residual.nn);
-        return mayLeadToEcho(ship, way) && isOnlyEcho(fix.position, fix.timeMs, way.length(), ship, ship);
+        return mayLeadToEcho(ship, way) && isOnlyEcho(fix.position, fix.timeMs, way, ship, ship);
     }
 
     /** Call it before a fix is filtered. Returns true if it has moved the track, and left its echo where it was. */
@@ -76,7 +77,7 @@ public final class Antennas {
             boolean wasLedOff = ship.timeMs > ship.transponder.heardMs
                     && residual.length() > LED_OFF_M
                     && Identities.followsItsLastFix(ship, fix);
-            boolean wasAnothers = wasLedOff || !isOnlyEcho(fix.position, fix.timeMs, way.length(), ship, ship);
+            boolean wasAnothers = wasLedOff || !isOnlyEcho(fix.position, fix.timeMs, way, ship, ship);
             if (wasAnothers || !mayLeadToEcho(ship, way)) {
                 ship.setEcho(0, 0);
                 // Its echo may soon have a track, which it must look for.
@@ -118,9 +119,11 @@ public final class Antennas {
 
     /**
      * False if another track may as well be the ship's echo: one whose hull scans have shown to reach the antenna, or for
-     * a ship that states no size, one at the antenna, or on the keel and as near to it as the echo is.
+     * a ship that states no size, one at the antenna, or on the keel and as near to it as the echo is. For one that
+     * does, one at a place that is about as likely for its middle.
      */
-    boolean isOnlyEcho(Position antenna, long timeMs, double echoM, Track ship, Track echo) {
+    boolean isOnlyEcho(Position antenna, long timeMs, Measurement toEcho, Track ship, Track echo) {
+        double echoM = toEcho.length();
         boolean isSeenToReach = Hull.isSeenToReach(echo, echoM, timeMs - Hull.ENDS_PLAIN_MS);
         if (isSeenToReach && Hull.isStatedLong(ship)) {
             return true;
@@ -141,7 +144,9 @@ public final class Antennas {
                 boolean isRival = isSeenToReach
                         ? isSteadilySeen(other) && toOther.length() < VACANT_M / 2
                         : reachesTheAntenna(other, ship, echo, timeMs)
-                                || (!Hull.isStatedLong(ship) && isAsNear(other, ship, echo, echoM, timeMs));
+                                || (Hull.isStatedLong(ship)
+                                        ? isAboutAsLikely(other, ship, echo, toEcho)
+                                        : isAsNear(other, ship, echo, echoM, timeMs));
                 neighbours += other.isOnScreen() && toOther.length() < Hull.HALF_LONGEST_M ? 1 : 0;
                 if (isRival || (neighbours >= CROWD && !Hull.isStatedLong(ship))) {
                     return false;
@@ -158,6 +163,18 @@ public final class Antennas {
                 && other.ends.timeMs() > echo.ends.timeMs()
                 && Hull.isSeenToReach(other, toOther.length(), timeMs - Hull.ENDS_HOLD_MS)
                 && Hull.mayLieAlong(ship, toOther);
+    }
+
+    /** Call it with the way to the other set. A stated length leaves room for a neighbour on either side of the antenna. */
+    private boolean isAboutAsLikely(Track other, Track ship, Track echo, Measurement toEcho) {
+        boolean hasAnObject =
+                (other.isOnScreen() && !other.isLean) || (other.hits > 1 && isNewcomer(other, ship.timeMs));
+        if (echo == ship || other.hasIdentity() || !hasAnObject || Pair.cross(ship, other)) {
+            return false;
+        }
+        Keel keel = Keel.of(ship);
+        return keel.ofMiddle(toOther.spread(toEcho.ee, toEcho.en, toEcho.nn), 1)
+                > RIVAL_SHARE * keel.ofMiddle(toEcho, 1);
     }
 
     /** Call it with the way to the other set. A ship keeps the echo that it has more readily than it takes one. */

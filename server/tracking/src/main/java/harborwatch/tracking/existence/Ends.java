@@ -24,6 +24,9 @@ public record Ends(double east, double north, double variance, long timeMs, doub
 
     private static final double LONE = 0.05;
 
+    /** Some radars split some hulls in this share of their scans. */
+    private static final double OFTEN_SPLIT = 0.55;
+
     /** The chance that the ends lie otherwise than they were last seen. */
     private static final double FORGOTTEN = 0.15;
 
@@ -105,6 +108,12 @@ public record Ends(double east, double north, double variance, long timeMs, doub
     /** The chance that a scan which sees a hull gives one plot amidships. */
     public static double ofMiddle(double longShare) {
         return 1 - longShare * (SPLIT + LONE);
+    }
+
+    /** The log odds by which so many scans of each kind favour a hull that is often split over the usual one, if they do. */
+    static double favourOftenSplit(int splits, int middles) {
+        return Math.max(
+                0, splits * Math.log(OFTEN_SPLIT / SPLIT) + middles * Math.log((1 - OFTEN_SPLIT) / ofMiddle(1)));
     }
 
     /** The density, for a long hull, of a scan with two plots this way apart. */

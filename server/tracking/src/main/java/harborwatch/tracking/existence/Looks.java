@@ -31,6 +31,9 @@ public final class Looks {
     private int plotsUntilNews;
     private int judgedMs;
 
+    /** The track on whose hull they may lie, by their last trial. */
+    private long hullId;
+
     /** Plots up to this time may be missing. */
     private long partialUntilMs;
 
@@ -54,6 +57,16 @@ public final class Looks {
     void noteJudged(boolean isInQuestion, long timeMs) {
         judgedMs = (int) timeMs;
         plotsUntilNews = isInQuestion ? 0 : PLOTS_OF_REST;
+    }
+
+    boolean mayBeOn(Track ship) {
+        return hullId == ship.id;
+    }
+
+    void noteHull(Track ship, boolean mayBeOn) {
+        if (mayBeOn || mayBeOn(ship)) {
+            hullId = mayBeOn ? ship.id : 0;
+        }
     }
 
     long partialUntilMs() {

@@ -45,8 +45,16 @@ final class Trial {
     }
 
     Finding asOne() {
-        Finding agile = asOne(AGILE_NOISE);
-        return agile.explained < HOPELESS ? agile : agile.or(asOne(STEADY_NOISE));
+        Finding first = asOne(false);
+        // Its first plot may have been an end, whose mate went to a track that is gone.
+        return ship.hasIdentity() && first.account.splits == 0 && first.account.misses > 1
+                ? first.or(asOne(true))
+                : first;
+    }
+
+    private Finding asOne(boolean beginsSplit) {
+        Finding agile = asOne(AGILE_NOISE, beginsSplit);
+        return agile.explained < HOPELESS ? agile : agile.or(asOne(STEADY_NOISE, beginsSplit));
     }
 
     Finding asTwo() {
@@ -62,7 +70,7 @@ final class Trial {
     }
 
     /** The hull is taken to be long throughout, and pays for that once. Else the first scan that split it would lead it off. */
-    private Finding asOne(double noise) {
+    private Finding asOne(double noise, boolean beginsSplit) {
         var hull = new Account(ship, noise, water, true);
         double logOdds = 0;
         int[] had = new int[2];
@@ -70,10 +78,14 @@ final class Trial {
         for (Scan scan : scans) {
             Reading reading = hull.read(scan, null, null);
             Plot taken = reading.plot();
-            if (hull.hits == 0 && taken != null && !isOfThePair(taken) && reading.otherEnd() == null) {
-                continue;
+            if (hull.hits == 0 && taken != null && (beginsSplit || !isOfThePair(taken)) && reading.otherEnd() == null) {
+                if (!beginsSplit) {
+                    continue;
+                }
+                reading = new Reading(1, null, null, null);
+            } else {
+                hull.take(scan, reading);
             }
-            hull.take(scan, reading);
             logOdds += Numbers.roughLog(reading.odds());
             for (Plot plot : scan.plots()) {
                 if (isOfThePair(plot)) {

@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.existence.Pool.Scan;
 import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.filtering.Gaussian;
@@ -16,6 +17,7 @@ import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,10 @@ final class Twins {
     /** And of a hull that more scans split than most hulls. */
     private static final double TO_MERGE_DOUBTED = 15;
 
+    // The log odds for a hull that is often split at which only one of the two is live: in clear water, and elsewhere.
+    private static final double TO_DOUBT_ALONE = -3;
+    private static final double TO_DOUBT = 3;
+
     /** This far short of a merge, only one of the two is live. */
     private static final double DOUBT_MARGIN = 4;
 
@@ -43,6 +49,11 @@ final class Twins {
 
     /** The share of each track's plots that one ship must account for. */
     private static final double EXPLAINED = 0.6;
+
+    private static final double NEARLY_ALL = 0.9;
+
+    /** No hull is split this often before it first shows its middle. */
+    private static final int SPLITS_IN_A_ROW = 8;
 
     private static final int LEAST_SCANS = 3;
     private static final double REACH_M = 300;
@@ -69,6 +80,18 @@ final class Twins {
 
     private static final double NEAR_ANTENNA_M = 50;
     private static final double AGREEING_SQUARED = 3;
+
+    private enum Verdict {
+        /** The track rests for a few plots. */
+        TWO,
+        /** It is tried again at its next plot, unless scans then mostly see both. */
+        LIKELY_TWO,
+        /** It is tried again at its next plot. */
+        OPEN,
+        /** So it is, and meanwhile only one of the two is live. */
+        DOUBTFUL,
+        MERGED
+    }
 
     private final Tracks tracks;
     private final Changes changes;
@@ -144,17 +167,27 @@ final class Twins {
         return !other.hasIdentity()
                 && other.looks != null
                 && (shown <= MOST_NEAR || Hull.isStatedLong(ship))
-                && !(ship.isAtEase && other.isAtEase && !ship.hasIdentity())
                 && !(ship.mooring != null && other.mooring != null && ship.looks != null)
                 && Hull.mayReach(ship, ship, other, offset)
                 && (ship.hasIdentity()
                         || Math.max(ship.birthMs, other.birthMs) - Math.min(ship.timeMs, other.timeMs)
                                 < Sightings.WINDOW_MS)
-                && (!other.wasEverLive
-                        || takeTurns(ship, other, MOST_TOGETHER)
-                        || Math.max(ship.score, other.score) < Score.TOP - 1)
+                && (other.looks.mayBeOn(ship) || Hull.isStatedLong(ship) || isJustHeard(ship) || !seemTwo(ship, other))
                 && !Pair.areKnownApart(ship, other)
                 && !pasts.areTwo(ship, other);
+    }
+
+    /** Scans may have shown its middle before it had a track. */
+    private boolean isJustHeard(Track ship) {
+        return ship.hasIdentity() && ship.hits < SPLITS_IN_A_ROW && near.size() <= CLEAR_WATER;
+    }
+
+    /** Such a pair may still be doubted, but is not merged. */
+    private boolean seemTwo(Track ship, Track other) {
+        return (ship.isAtEase && other.isAtEase && !ship.hasIdentity())
+                || (other.wasEverLive
+                        && Math.max(ship.score, other.score) >= Score.TOP - 1
+                        && !takeTurns(ship, other, MOST_TOGETHER));
     }
 
     private boolean takeTurns(Track one, Track other, double mostTogether) {
@@ -167,42 +200,77 @@ final class Twins {
     }
 
     private boolean judge(Track ship, Track other) {
+        Looks looks = Objects.requireNonNull(other.looks);
+        boolean wasDoubted = looks.mayBeOn(ship) && other.isUnconfirmed;
+        Verdict verdict = tryPair(ship, other, wasDoubted);
+        looks.noteHull(ship, verdict != Verdict.TWO && verdict != Verdict.LIKELY_TWO);
+        isInQuestion |= verdict != Verdict.TWO;
+        if (verdict == Verdict.DOUBTFUL) {
+            // It holds until the next plot, however slow the radar.
+            other.doubtedAwakeMs = Math.max(other.doubtedAwakeMs, tracks.clock.awakeMs() + (long) other.usualGapMs);
+            tracks.timers.alert(other);
+        }
+        return verdict == Verdict.MERGED;
+    }
+
+    private Verdict tryPair(Track ship, Track other, boolean wasDoubted) {
         List<Scan> scans = scansOf(ship, other);
         var water = new Account.Water(
                 Math.max(1, shown) / (Math.PI * square(REACH_M)), Math.min(1, square((double) USUAL_NEAR / shown)));
         var trial = new Trial(scans, ship, other, water, pair.of(ship, other).gap);
         Trial.Finding one = trial.asOne();
-        if (one.explained() < EXPLAINED || one.account().hits < Math.max(LEAST_SCANS, one.account().misses)) {
-            return false;
+        Account hull = one.account();
+        if (one.explained() < EXPLAINED || hull.hits < Math.max(LEAST_SCANS, hull.misses)) {
+            return Verdict.TWO;
         }
         Trial.Finding two = trial.asTwo();
         double logOdds = one.logOdds() - two.logOdds();
+        Verdict byEnds = two.account().hits == 0 ? Verdict.LIKELY_TWO : byEnds(ship, one, logOdds, wasDoubted);
         // A ship that has had most of the plots takes no new object with the merge.
-        boolean keepsItsEcho = 2 * two.account().hits > one.account().hits;
+        boolean keepsItsEcho = 2 * two.account().hits > hull.hits;
         Course fix = ship.transponder.fix;
         Claim claim =
                 fix != null && Identities.isFresh(ship, tracks.clock.nowMs()) ? new Claim(ship, fix, water) : null;
         if (claim != null) {
-            if (logOddsOfName(claim, other, one.account(), scans.size()) < (keepsItsEcho ? TO_KEEP_NAME : TO_NAME)
-                    || !mayBeItsEcho(claim, other, one.account(), keepsItsEcho)) {
-                isInQuestion = true;
-                return false;
+            double ofName = logOddsOfName(claim, other, hull, scans.size());
+            if (ofName < (keepsItsEcho ? TO_KEEP_NAME : TO_NAME) || !mayBeItsEcho(claim, other, hull, keepsItsEcho)) {
+                boolean sailsInItsPlace = two.account().hits == 0
+                        && ofName > TO_NAME + 1
+                        && claim.fix().speedMps() > Tuning.AT_REST_MPS;
+                return sailsInItsPlace ? Verdict.DOUBTFUL : byEnds;
             }
-            logOdds += claim.favours(one.account(), two.account());
-        } else if (two.account().hits == 0 || (ship.hasIdentity() && !keepsItsEcho)) {
-            return false;
+            logOdds += claim.favours(hull, two.account());
+        } else if (two.account().hits == 0) {
+            return Verdict.TWO;
+        } else if (ship.hasIdentity() && !keepsItsEcho) {
+            return byEnds;
         }
-        double lead = logOdds - bar(ship, other, one.account());
-        if ((lead > 0 && !wereResolved(ship, other)) || glints(ship, other, one)) {
+        double lead = logOdds - bar(ship, other, hull);
+        if (((lead > 0 && !wereResolved(ship, other)) || glints(ship, other, one)) && !seemTwo(ship, other)) {
             merge(ship, other, one.account(), claim);
-            return true;
+            return Verdict.MERGED;
         }
         if (lead > -DOUBT_MARGIN && logOdds > 0) {
-            other.doubtedAwakeMs = Math.max(other.doubtedAwakeMs, tracks.clock.awakeMs());
-            tracks.timers.alert(other);
+            return Verdict.DOUBTFUL;
         }
-        isInQuestion |= lead > -FAR_SHORT || logOdds > 0 || one.account().lopsided > 0;
-        return false;
+        return byEnds != Verdict.LIKELY_TWO || lead > -FAR_SHORT || logOdds > 0 || hull.lopsided > 0
+                ? byEnds
+                : Verdict.TWO;
+    }
+
+    /** A hull that most scans split gives the plots of two boats that a radar only just resolves, so it is never merged. */
+    private Verdict byEnds(Track ship, Trial.Finding one, double logOdds, boolean wasDoubted) {
+        Account hull = one.account();
+        boolean isAlone = near.size() <= CLEAR_WATER;
+        if (hull.turns == 0 || (!isAlone && mayBeStillThings(ship, hull))) {
+            return isAlone && hull.splits > 0 && hull.hits < SPLITS_IN_A_ROW ? Verdict.OPEN : Verdict.LIKELY_TWO;
+        }
+        double ifOftenSplit = logOdds + Ends.favourOftenSplit(hull.splits, hull.hits - hull.splits);
+        double bar = (isAlone ? TO_DOUBT_ALONE : TO_DOUBT) - (wasDoubted ? DOUBT_MARGIN : 0);
+        if (hull.splits > 1 && one.explained() > NEARLY_ALL && ifOftenSplit > bar) {
+            return Verdict.DOUBTFUL;
+        }
+        return ifOftenSplit > -2 * DOUBT_MARGIN ? Verdict.OPEN : Verdict.LIKELY_TWO;
     }
 
     /** With two tracks at a hull's ends, a third has the plots of its middle. */
@@ -223,10 +291,14 @@ final class Twins {
         return pool.scans(tracks.sensors);
     }
 
+    /** Any three things that lie still can be in line, and blink by turns, as echoes of the shore do. */
+    private static boolean mayBeStillThings(Track ship, Account hull) {
+        return hull.splits > 0 && !hull.keel().isKnown() && !ship.hasIdentity() && hull.turns < LEAST_SCANS;
+    }
+
     private double bar(Track ship, Track other, Account hull) {
         int middles = hull.hits - hull.splits;
-        // Any three things that lie still can be in line, and blink by turns, as echoes of the shore do.
-        if (hull.splits > 0 && !hull.keel().isKnown() && !ship.hasIdentity() && hull.turns < LEAST_SCANS) {
+        if (mayBeStillThings(ship, hull)) {
             return Double.MAX_VALUE;
         }
         if (hull.doubt > 1 && !Hull.isStatedLong(ship) && !(hull.ends.areWellApart() && middles >= LEAST_SCANS)) {
@@ -272,7 +344,10 @@ final class Twins {
     private double logOddsOfName(Claim claim, Track other, Account hull, int scans) {
         double otherwise = Claim.chanceUnseen(tracks.radarCover.seesNearlyAll(claim.ship()), scans);
         for (Track third : near) {
-            if (third != claim.ship() && third != other && third.isOnScreen() && third.looks != null) {
+            if (third != claim.ship()
+                    && third != other
+                    && third.isOnScreen()
+                    && (third.looks != null || !third.hasIdentity())) {
                 otherwise += claim.oddsOn(third, tracks.filters.mixture(third, new Gaussian()));
             }
         }
@@ -293,11 +368,7 @@ final class Twins {
                         || isAtTheAntenna
                         || hull.splits > 0
                         || antennas.isOnlyEcho(
-                                ship.positionAt(other.timeMs, new Position()),
-                                other.timeMs,
-                                way.length(),
-                                ship,
-                                other));
+                                ship.positionAt(other.timeMs, new Position()), other.timeMs, way, ship, other));
     }
 
     /** The survivor goes on from the account, unless the ship's own filter agrees with that. A named one stays at its antenna. */

@@ -27,10 +27,31 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, 204, "antenna-offset craft-1 no-dimensions radar-1 receiver-0 split-plots");
     }
 
-    @KnownBug("f3-long-doubles-by-cause")
     @Test
     void soIsOneThatWasMostlySplitWhenItWasFirstSeen() {
         assertFreeOf(Symptom.TWICE, 737, "craft-1 radar-0 split-plots");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "247,craft-5 radar-0 split-plots",
+        "840,craft-2 radar-0 split-plots",
+        "903,craft-1 misses radar-0 split-plots",
+        "1903,comes-and-goes craft-8 misses radar-0 split-plots",
+        "1925,comes-and-goes craft-0 radar-0 split-plots"
+    })
+    void soIsOneThroughARunOfSplitScans(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "670,antenna-offset craft-1 radar-0 receiver-0 split-plots",
+        "969,antenna-offset bias craft-1 moved-from-afar no-dimensions radar-0 receiver-0 split-plots",
+        "371,antenna-offset bias craft-2 radar-0 receiver-0 wild-fixes"
+    })
+    void soIsANamedOneThatLiesAtRestOrGetsUnderWay(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
     }
 
     @KnownBug("f4-small-worlds-break")
