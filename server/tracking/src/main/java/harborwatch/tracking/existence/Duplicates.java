@@ -449,6 +449,7 @@ final class Duplicates {
         Track boat = ship == one ? other : one;
         if (boat.hasIdentity()
                 || !(pasts.isBystander(boat, ship)
+                        || parts.mayHaveAnotherEcho(ship, boat)
                         || Identities.isOffCourseOf(ship, boat.timeMs, boat.latE7, boat.lonE7, boat.errM))) {
             return false;
         }

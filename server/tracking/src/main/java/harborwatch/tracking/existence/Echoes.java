@@ -123,8 +123,12 @@ final class Echoes {
                 && Passage.judge(track, ship, tracks, pair) == Passage.Finding.KEEPS_STATION
                 && (Hull.isSeenToReach(track, echoM, track.timeMs - Hull.ENDS_PLAIN_MS)
                         || !isBesideAnEcho(track, ship, ship))
-                && antennas.isOnlyEcho(
-                        ship.positionAt(track.timeMs, place), track.timeMs, pair.of(ship, track).gap, ship, track);
+                && isOnlyEcho(track, ship);
+    }
+
+    boolean isOnlyEcho(Track track, Track ship) {
+        return antennas.isOnlyEcho(
+                ship.positionAt(track.timeMs, place), track.timeMs, pair.of(ship, track).gap, ship, track);
     }
 
     /**

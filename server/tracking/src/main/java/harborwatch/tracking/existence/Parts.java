@@ -187,6 +187,16 @@ final class Parts {
         return true;
     }
 
+    /** True for a long ship under way that scans miss, if another track is as likely to be its echo as this one. */
+    boolean mayHaveAnotherEcho(Track ship, Track echo) {
+        return ship.hasIdentity()
+                && Hull.isStatedLong(ship)
+                && ship.speedMps() > Tuning.AT_REST_MPS
+                && Identities.isFresh(ship, clock.nowMs())
+                && Pace.recentPlots(ship, clock.awakeMs()) < Pace.recentPlots(echo, clock.awakeMs()) / 2
+                && !echoes.isOnlyEcho(echo, ship);
+    }
+
     private void unite(Track echo, Track ship) {
         Measurement gap = pair.of(ship, echo).gap;
         ship.setEcho(gap.east, gap.north);
