@@ -80,6 +80,7 @@ final class Worker {
     private final long startedAtMs;
     private Pending.@Nullable Restored restored;
     private long lastRecordAtMs;
+    private long lastRowsAtMs;
     private long lastMessageAtMs;
     private long tickMs;
     private long progressAtMs;
@@ -108,6 +109,7 @@ final class Worker {
                 () -> new Composer(config.shard(), epoch, state, context, outgoing, meter));
         recovery = new Recovery(config.shard(), epoch, state, context, stepper);
         lastRecordAtMs = context.monotonicMs() - IDLE_TICK_MS;
+        lastRowsAtMs = lastRecordAtMs;
         lastMessageAtMs = context.monotonicMs();
         startedAtMs = context.monotonicMs();
     }
@@ -319,11 +321,18 @@ final class Worker {
         lost.forEach((long id) -> context.network().send(inquiry.replyNode(), new Dropped(id, true)));
     }
 
-    private long nextRecordAtMs() {
-        // Publishing what was accepted comes before accepting more.
+    /** Publishing what was accepted comes before accepting more. */
+    private long rowsHeldUntilMs() {
         long unpublishedMs = publishingLagMs() - HARMLESS_PUBLISHING_LAG_MS;
-        if (unpublishedMs > 0) {
-            return lastRecordAtMs + Math.min(tickMs + unpublishedMs, 2 * IDLE_TICK_MS);
+        return unpublishedMs > 0 ? lastRowsAtMs + Math.min(tickMs + unpublishedMs, 2 * IDLE_TICK_MS) : Long.MIN_VALUE;
+    }
+
+    private long nextRecordAtMs() {
+        long heldUntilMs = rowsHeldUntilMs();
+        if (heldUntilMs != Long.MIN_VALUE) {
+            // A transfer's reports have been accepted already.
+            boolean passesOn = stepper.incoming().hasWork() || outgoing.wantsRecord();
+            return passesOn ? Math.min(heldUntilMs, lastRecordAtMs + 2 * tickMs) : heldUntilMs;
         }
         if (stepper.composer().hasTracker() && queue.hasFullStep() && recovery.mayAdmit(context.monotonicMs())) {
             return lastRecordAtMs;
@@ -396,7 +405,9 @@ final class Worker {
             stepper.composer().noteOverload(queue.plan().thinning().closed());
         }
         long bornBefore = stepper.composer().tracksBorn();
-        ByteBuffer entry = stepper.step(record, clusterTime, this::takeStep, earlierIds);
+        boolean takesRows = lastRecordAtMs >= rowsHeldUntilMs();
+        lastRowsAtMs = takesRows ? lastRecordAtMs : lastRowsAtMs;
+        ByteBuffer entry = stepper.step(record, clusterTime, takesRows ? this::takeStep : List::of, earlierIds);
         if (entry == null) {
             return;
         }
@@ -412,12 +423,14 @@ final class Worker {
         log.append(epoch, entry);
 
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
-        queue.onStepDone(
-                restores ? Double.NaN : tookMs,
-                stepper.composer().reviewedMs(),
-                commitMs,
-                stepper.composer().tracksBorn() - bornBefore,
-                context.monotonicMs());
+        if (takesRows) {
+            queue.onStepDone(
+                    restores ? Double.NaN : tookMs,
+                    stepper.composer().reviewedMs(),
+                    commitMs,
+                    stepper.composer().tracksBorn() - bornBefore,
+                    context.monotonicMs());
+        }
         boolean lacksTime = !queue.plan().thinning().isEmpty() && !record.meetsFullLinks;
         meter.noteStep(tookMs, lacksTime, context.monotonicMs());
         tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.busyFraction());

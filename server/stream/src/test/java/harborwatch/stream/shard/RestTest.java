@@ -3,6 +3,13 @@ package harborwatch.stream.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.Transfer;
+import harborwatch.stream.message.Message.Delivery;
+import harborwatch.tracking.Parcel;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +53,28 @@ class RestTest {
         assertThat(seconds).isGreaterThan(20);
         commitsIn(1);
         assertThat(commitsIn(6)).isEqualTo(3);
+    }
+
+    @Test
+    void lateReadersHoldBackNewReportsButNoTransfer() {
+        rig.publishingLagMs = 800;
+        while (rig.appended.isEmpty()) {
+            rig.tick();
+        }
+        rig.commitAppended(TERM);
+
+        rig.submit(1, rig.reports("new", 0, 5, 0));
+        Parcel forwarded = Parcel.bare(new TrackRows(0), rig.reports("forwarded", 0, 2, 0));
+        byte[] cargo = new Cargo.Tracks(forwarded, ShardCounters.ZERO, List.of()).encode();
+        rig.replica.receive(new Delivery(1, 0, new Transfer(0, 1, cargo)));
+        for (int tick = 0; tick < 3; tick++) {
+            rig.tick();
+            rig.commitAppended(TERM);
+        }
+
+        assertThat(rig.appliedObservations()).isEqualTo(2);
+        commitsIn(1);
+        assertThat(rig.appliedObservations()).isEqualTo(7);
     }
 
     private boolean hasTracks() {
