@@ -76,7 +76,7 @@ Each unclaimed plot costs one more search of the index, and each rough plot a fe
 
 ## With one likelihood for the ends
 
-[That](../hull-likelihood.md) replaces `Turns` and the rules for ends above. It follows the plots afresh, so a false first velocity no longer matters. Each cause that it left was traced, and each test was seen to fail without its fix.
+[That](../hull-likelihood.md) replaces `Turns` and the rules for ends above. It follows the plots afresh, so a false first velocity no longer matters. Each cause that it left was traced, and each test was seen to fail before its fix.
 
 | cause | fix | test |
 | --- | --- | --- |
@@ -84,7 +84,7 @@ Each unclaimed plot costs one more search of the index, and each rough plot a fe
 | A hull that over half of the scans split was taken for two boats, and not tried again once scans mostly saw both. | The trial also weighs a hull that 55% of scans split. If that is about as likely as two boats, the junior is unconfirmed, and the pair is tried at each plot. It is not merged; see below. | `soIsOneThatWasMostlySplitWhenItWasFirstSeen`, `soIsOneThroughARunOfSplitScans` |
 | A named ship at rest had a track at each end. The account of one hull began at a lone end, whose mate had gone to a track since ended. | An account that finds no split and misses scans is begun again at the first split. | `soIsANamedOneThatLiesAtRestOrGetsUnderWay` |
 | A ship that radars miss got under way, and its echo counted as a passing boat. | A track that sails in such a ship's place is unconfirmed meanwhile. | The same |
-| At a cold start in a crowd, a ship of 398 m that states no heading and no antenna was merged with the first neighbour that fitted, and its own hull kept a track. | No rule merges it while another track is a tenth as likely to be its echo. | `SizeTest.aShipThatStatesOnlyItsLengthTakesTheHullOnItsCourseAndNotABoatOffIt` |
+| At a cold start in a crowd, a ship of 398 m that states no heading and no antenna was merged with the first neighbour that fitted, and its own hull kept a track. | No rule merges it while another track is a tenth as likely to be its echo. | `SizeTest.aShipThatStatesOnlyItsLengthTakesTheHullOnItsCourseAndNotABoatOffIt`. The guard on merges by `Sightings` has only seed 101 to show it. |
 
 Of the 1,174 worlds among the first 2,000 that have a ship, 19 had a craft live twice for over 10 s, and 7 do now. The first 26 s of `real-coast` with seed 101 have no spell of over 5 s, for two of over 7 s. All were tuned on.
 
@@ -96,7 +96,7 @@ same reports, since a plot has no size and a radar does not state its resolution
 Only how common each world is can choose. One track is shown if most scans give the middle, and two with one unconfirmed if about half do. **Both are live, and a hull is doubled, in these cases:**
 
 - Every scan so far [has split it](hull-split-in-every-scan.md), or about four in five: worlds 302, 840 and 903.
-- Its ends lie within about three errors of a plot from each other, where two boats often give one plot: world 1342, with ends 56 m apart.
+- Its ends lie within about three errors of a plot from each other, where two boats often give one plot: worlds 247 and 1342, with ends 83 and 56 m apart.
 
-The other three of the seven (172, 247 and 546) are not split hulls, and count under [worlds that break](f4-small-worlds-break.md).
+The other two of the seven (172 and 546) are aircraft, and count under [worlds that break](f4-small-worlds-break.md).
 A long ship that states neither heading nor antenna can still take a boat that keeps station on a possible line of its keel for its echo, until a scan splits its hull. The same reports would come if that boat were the hull. Seed 101 still does so.
