@@ -1,6 +1,8 @@
 package harborwatch.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +74,14 @@ class ArchitectureTest {
 
         assertThat(CLASSES.stream().map(ArchitectureTest::moduleOf)).containsAll(MAY_USE.keySet());
         assertThat(strays).isEmpty();
+    }
+
+    @Test
+    void theTrackersPackagesFormNoCycle() {
+        slices().matching("harborwatch.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES.that(resideInAPackage("harborwatch.tracking..")));
     }
 
     @Test

@@ -38,5 +38,10 @@ public final class Tuning {
     /** A round of reviews, which passes every track once. */
     public static final long REVIEW_MS = 1_000;
 
+    public static final long OUTAGE_MS = 5_000;
+
+    /** The ints or floats in a cache line. */
+    public static final int CACHE_LINE_WORDS = 16;
+
     private Tuning() {}
 }

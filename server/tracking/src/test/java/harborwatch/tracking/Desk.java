@@ -17,6 +17,7 @@ import harborwatch.model.alert.Alert;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.pipeline.Tracker;
 import harborwatch.tracking.sensor.SensorSnapshot;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;

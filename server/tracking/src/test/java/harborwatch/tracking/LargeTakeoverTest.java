@@ -8,6 +8,7 @@ import harborwatch.model.Correction;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.tracking.pipeline.Tracker;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;

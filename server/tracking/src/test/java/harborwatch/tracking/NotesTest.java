@@ -7,6 +7,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.tracking.pipeline.Tracker;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 

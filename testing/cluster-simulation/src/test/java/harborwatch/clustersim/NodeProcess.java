@@ -24,7 +24,7 @@ import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
 import harborwatch.stream.shard.ShardReplica;
 import harborwatch.stream.shard.ShardSnapshot;
-import harborwatch.tracking.Tracker;
+import harborwatch.tracking.pipeline.Tracker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

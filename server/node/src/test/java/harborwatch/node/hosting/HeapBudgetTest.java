@@ -9,7 +9,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.StrainedAreas;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
-import harborwatch.tracking.Tracker;
+import harborwatch.tracking.pipeline.Tracker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

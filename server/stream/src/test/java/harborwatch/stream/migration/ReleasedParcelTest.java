@@ -8,7 +8,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Territory;
-import harborwatch.tracking.Tracker;
+import harborwatch.tracking.pipeline.Tracker;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -11,7 +11,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
 import harborwatch.tracking.Headroom;
-import harborwatch.tracking.Tracker;
+import harborwatch.tracking.pipeline.Tracker;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -7,7 +7,7 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.message.Message.Claims;
-import harborwatch.tracking.Tracker;
+import harborwatch.tracking.pipeline.Tracker;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;

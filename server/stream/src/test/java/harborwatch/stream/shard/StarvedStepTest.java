@@ -2,8 +2,8 @@ package harborwatch.stream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.tracking.Tracker;
 import harborwatch.tracking.Tracking;
+import harborwatch.tracking.pipeline.Tracker;
 import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 

@@ -16,7 +16,7 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.tracking.Parcel;
-import harborwatch.tracking.Tracker;
+import harborwatch.tracking.pipeline.Tracker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

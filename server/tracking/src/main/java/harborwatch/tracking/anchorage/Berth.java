@@ -4,7 +4,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.track.Track;
 import java.util.Arrays;
 
 /** A place in a {@link CrowdedArea} where a ship may lie, and what a round through the kept scans says of it. */

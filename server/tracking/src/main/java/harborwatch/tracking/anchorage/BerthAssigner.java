@@ -4,16 +4,16 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.anchorage.Berth.State;
-import harborwatch.tracking.association.Assignment;
-import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.estimation.Assignment;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.filtering.Filters;
-import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ final class BerthAssigner {
     private final Tracks tracks;
     private final AwakeClock clock;
     private final Assignment assignment = new Assignment();
-    private final List<Mooring> rows = new ArrayList<>();
+    private final List<Enrolment> rows = new ArrayList<>();
     private final List<Berth> columns = new ArrayList<>();
     private final Position position = new Position();
     private final Measurement spread = new Measurement();
@@ -69,7 +69,7 @@ final class BerthAssigner {
         this.clock = clock;
     }
 
-    boolean isCurrent(Mooring mooring) {
+    boolean isCurrent(Enrolment mooring) {
         return tracks.holds(mooring.track) && mooring.track.mooring == mooring;
     }
 
@@ -77,14 +77,14 @@ final class BerthAssigner {
         boolean moves = track.isLive() && track.speedSquared() > 1.5 && tracks.filters.stillness(track) < 0.3;
         boolean saysSo = track.mooring != null
                 && track.hasIdentity()
-                && clock.nowMs() - MOVING_FIX_MS < track.mooring.movingFixMs;
+                && clock.nowMs() - MOVING_FIX_MS < ((Enrolment) track.mooring).movingFixMs;
         return track.isFlying() || saysSo || (moves && !mayBeWeaving(track));
     }
 
     void assign(CrowdedArea area) {
         pair(area);
         for (int row = 0; row < rows.size(); row++) {
-            Mooring mooring = rows.get(row);
+            Enrolment mooring = rows.get(row);
             Track track = mooring.track;
             int edge = assignment.chosenEdge(row);
             Berth reported = mooring.reportedBerth;
@@ -117,7 +117,7 @@ final class BerthAssigner {
     }
 
     /** A boat that passes close can take a ship's track with it. The radars then still see the ship at its berth. */
-    private static boolean wasCarriedOff(Mooring mooring, Berth reported) {
+    private static boolean wasCarriedOff(Enrolment mooring, Berth reported) {
         Offset place = mooring.area.placeOf(mooring.track.latE7, mooring.track.lonE7);
         return reported.distanceTo(place.east, place.north) > CARRIED_M
                 && reported.absence() < ABSENCE_FOR_A_TRACK
@@ -126,7 +126,7 @@ final class BerthAssigner {
 
     /** A nameless track that began to move in the thick of an anchorage may be taking its ships in turn. */
     private static boolean mayBeWeaving(Track track) {
-        Mooring mooring = track.mooring;
+        Enrolment mooring = (Enrolment) track.mooring;
         return track.anchorage > AMONG_SHIPS_AT_ANCHOR
                 && !track.hasIdentity()
                 && (mooring == null
@@ -145,7 +145,7 @@ final class BerthAssigner {
         }
         rows.clear();
         assignment.clear();
-        for (Mooring mooring : area.moorings) {
+        for (Enrolment mooring : area.moorings) {
             if (isCurrent(mooring) && !mooring.track.isFlying()) {
                 rows.add(mooring);
                 findReportedBerth(mooring);
@@ -156,7 +156,7 @@ final class BerthAssigner {
     }
 
     /** Of two tracks on one berth, the one that officers know is kept. */
-    private void addRow(Mooring mooring) {
+    private void addRow(Enrolment mooring) {
         Track track = mooring.track;
         CrowdedArea area = mooring.area;
         double lackOfStanding = (track.isLive() ? 0 : track.wasEverLive ? 0.5 : 1)
@@ -178,7 +178,7 @@ final class BerthAssigner {
     }
 
     /** Ships that lie side by side are one berth to the radars, but each says where it is. */
-    private void findReportedBerth(Mooring mooring) {
+    private void findReportedBerth(Enrolment mooring) {
         Track track = mooring.track;
         boolean hadOne = mooring.reportedBerth != null;
         mooring.reportedBerth = null;
@@ -204,7 +204,7 @@ final class BerthAssigner {
         return null;
     }
 
-    private void judgePaired(Mooring mooring, Berth berth) {
+    private void judgePaired(Enrolment mooring, Berth berth) {
         Track track = mooring.track;
         Offset place = mooring.area.placeOf(track.latE7, track.lonE7);
         boolean knownBetter = clock.awakeMs() - FILMED_MS < mooring.filmedAwakeMs
@@ -216,7 +216,7 @@ final class BerthAssigner {
         }
     }
 
-    private void judgeUnpaired(Mooring mooring) {
+    private void judgeUnpaired(Enrolment mooring) {
         Track track = mooring.track;
         Offset place = mooring.area.placeOf(track.latE7, track.lonE7);
         if (hasLostItsShip(mooring, place)) {
@@ -239,7 +239,7 @@ final class BerthAssigner {
     }
 
     /** Its neighbours' plots would keep it going, though the scans as a whole show that its berth has been left. */
-    private boolean hasLostItsShip(Mooring mooring, Offset place) {
+    private boolean hasLostItsShip(Enrolment mooring, Offset place) {
         Berth berth = mooring.berth;
         return berth != null
                 && berth.hasBeenLeft()
@@ -249,14 +249,14 @@ final class BerthAssigner {
                 && mooring.area.berthing.isWellKnown(place.east, place.north);
     }
 
-    private boolean liesOnABerth(Mooring mooring, Offset place) {
+    private boolean liesOnABerth(Enrolment mooring, Offset place) {
         return !mooring.track.hasIdentity()
                 && tracks.filters.stillness(mooring.track) > Tuning.SURELY_STILL
                 && occupiedBerthAt(mooring.area, place) != null;
     }
 
     /** A new census starts from the tracks that are shown, and after a failover those know more than it does. */
-    private static void seedBerth(Mooring mooring, Offset place) {
+    private static void seedBerth(Enrolment mooring, Offset place) {
         Berth berth = mooring.area.berthing.propose(place.east, place.north, SEED_CLEARANCE_M);
         Track track = mooring.track;
         if (berth != null && track.isLive() && !mooring.wasAssigned) {
@@ -267,18 +267,18 @@ final class BerthAssigner {
     }
 
     /** It gets an id with its first plot, and can be shown at once. */
-    private Mooring newCandidate(CrowdedArea area) {
+    private Enrolment newCandidate(CrowdedArea area) {
         Track track = tracks.add();
         track.begin(clock.nowMs() - 1_000, clock.awakeMs());
         track.hits = 2;
         track.anchorage = 0.9f;
         track.crowding = 0.7f;
-        Mooring mooring = Mooring.enrol(track, area);
+        Enrolment mooring = Enrolment.enrol(track, area);
         mooring.wasAssigned = true;
         return mooring;
     }
 
-    private void moor(Mooring mooring, Berth berth, Position at) {
+    private void moor(Enrolment mooring, Berth berth, Position at) {
         Track track = mooring.track;
         mooring.moor(berth, clock);
         track.latE7 = at.latE7;

@@ -2,15 +2,15 @@ package harborwatch.tracking.anchorage;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.tracking.existence.Casualties;
+import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Tiling;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Rhythm;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -80,10 +80,10 @@ public final class Census {
         CrowdedArea area = byTile.get(tile);
         if (area == null || track.isBeacon() || Casualties.isLost(track, clock.nowMs())) {
             track.mooring = null;
-        } else if (track.mooring == null || track.mooring.area != area) {
-            Mooring.enrol(track, area);
+        } else if (track.mooring == null || ((Enrolment) track.mooring).area != area) {
+            Enrolment.enrol(track, area);
         } else {
-            track.mooring.age(clock.awakeMs());
+            ((Enrolment) track.mooring).age(clock.awakeMs());
         }
     }
 
@@ -101,7 +101,7 @@ public final class Census {
         }
         if (plot.sensor.radar == null && rhythm.periodMs() < SLOW_SCAN_MS) {
             if (winner != null && winner.mooring != null) {
-                winner.mooring.filmedAwakeMs = clock.awakeMs();
+                ((Enrolment) winner.mooring).filmedAwakeMs = clock.awakeMs();
             }
         } else if (rhythm.isRegular() && keptPlots < MOST_PLOTS && isSharpEnough(plot.error)) {
             keptPlots++;

@@ -4,9 +4,9 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Sensor;
-import harborwatch.tracking.state.AwakeClock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +39,7 @@ final class CrowdedArea {
 
     final BerthGrid berths = new BerthGrid();
     final Berthing berthing = new Berthing(berths);
-    final List<Mooring> moorings = new ArrayList<>();
+    final List<Enrolment> moorings = new ArrayList<>();
 
     private final Position origin = new Position();
     private final AwakeClock clock;

@@ -1,2 +1,2 @@
-/** Counts and places the ships of crowded anchorages from many scans at once. */
+/** Counts ships where they lie thick. */
 package harborwatch.tracking.anchorage;

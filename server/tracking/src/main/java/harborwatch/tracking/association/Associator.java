@@ -1,21 +1,23 @@
 package harborwatch.tracking.association;
 
 import harborwatch.model.Correction.Target;
+import harborwatch.tracking.anchorage.Census;
 import harborwatch.tracking.edges.Edges;
-import harborwatch.tracking.existence.Casualties;
+import harborwatch.tracking.estimation.Assignment;
+import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.NamelessRelays;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.existence.Company;
-import harborwatch.tracking.existence.Score;
-import harborwatch.tracking.filtering.Updater;
-import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.geometry.Numbers;
-import harborwatch.tracking.identity.FixAssociator;
-import harborwatch.tracking.identity.NamelessRelays;
-import harborwatch.tracking.sensor.Aligner;
-import harborwatch.tracking.sensor.Calibration;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.TrackIndex;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Contest;
+import harborwatch.tracking.track.Track;
+import harborwatch.tracking.update.Aligner;
+import harborwatch.tracking.update.Calibration;
+import harborwatch.tracking.update.Updater;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class Associator {
 
     private final Tracks tracks;
     private final Changes changes;
+    private final Census census;
     private final Edges edges;
     private final Updater updater;
     private final Births births;
@@ -63,7 +66,14 @@ public final class Associator {
     private List<Report> plots = List.of();
 
     public Associator(
-            Tracks tracks, Changes changes, Edges edges, Updater updater, Births births, Calibration calibration) {
+            Tracks tracks,
+            Changes changes,
+            Edges edges,
+            Updater updater,
+            Births births,
+            Calibration calibration,
+            Census census) {
+        this.census = census;
         this.calibration = calibration;
         this.tracks = tracks;
         this.changes = changes;
@@ -228,7 +238,7 @@ public final class Associator {
             Report plot = wins.report(i);
             track.column = Track.NONE;
             learnOfSensor(plot, true, true);
-            tracks.census.note(plot, track);
+            census.note(plot, track);
             contest.unopposed(StrayCosts.asClutter(plot, track) - plot.fit.cost + Score.doubt(track));
             if (edges.wasForwarded(plot)) {
                 contest.allowForForwarding();
@@ -251,8 +261,8 @@ public final class Associator {
         }
         Track winner = winner(row);
         countRivals(row);
-        tracks.census.note(plot, winner);
-        Track below = winner == null ? plot.explainedBy : winner;
+        census.note(plot, winner);
+        Track below = winner == null ? (Track) plot.explainedBy : winner;
         if (below != null
                 && (winner == null ? plot.isCoarse() : bids.mayLieBelow(winner, plot))
                 && births.startsFlight(plot, contest)) {
@@ -270,7 +280,7 @@ public final class Associator {
                 applyChoice(row, chosen, taker);
             }
         } else if (plot.explainedBy != null) {
-            updater.list(plot.explainedBy, plot);
+            updater.list((Track) plot.explainedBy, plot);
         } else {
             strays.add(row);
         }

@@ -2,13 +2,15 @@ package harborwatch.tracking.association;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
-import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.estimation.Assignment;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.gating.Gate;
-import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.TrackIndex;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
@@ -91,7 +93,7 @@ final class Bids {
         plot.fit.cost = Gate.NO_FIT;
         for (int i = from; i < to; i++) {
             Track track = tracks.at(slots.getInt(i));
-            if (track == null || track.column == WON || plot.addsNothingTo(track)) {
+            if (track == null || track.column == WON || Identities.addsNothingTo(track, plot)) {
                 continue;
             }
             double cost = gate.cost(track, plot, Tuning.GATE_SQUARED) + Score.doubt(track);

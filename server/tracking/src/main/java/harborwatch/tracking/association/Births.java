@@ -4,26 +4,27 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Status;
 import harborwatch.tracking.Tracking;
-import harborwatch.tracking.existence.Foresight;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Foresight;
+import harborwatch.tracking.evidence.Pace;
+import harborwatch.tracking.evidence.Score;
+import harborwatch.tracking.existence.LateReports;
 import harborwatch.tracking.existence.Lifecycle;
-import harborwatch.tracking.existence.Looks;
-import harborwatch.tracking.existence.Pace;
-import harborwatch.tracking.existence.Score;
-import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.filtering.Filters;
-import harborwatch.tracking.filtering.Gaussian;
-import harborwatch.tracking.filtering.LateReports;
-import harborwatch.tracking.filtering.Motion;
-import harborwatch.tracking.filtering.Updater;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.sensor.Calibration;
+import harborwatch.tracking.pairs.Steadiness;
+import harborwatch.tracking.rows.Changes;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Contest;
+import harborwatch.tracking.track.Looks;
+import harborwatch.tracking.track.Track;
+import harborwatch.tracking.update.Calibration;
+import harborwatch.tracking.update.Updater;
 
 /** Starts a track with a report that fits none. */
 public final class Births {

@@ -1,12 +1,13 @@
 package harborwatch.tracking.association;
 
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -54,7 +55,10 @@ final class CoarsePlots {
     private void consider(Report plot, IntArrayList slots, double gateSquared) {
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
-            if (track != null && track.wasEverLive && plot.addsNothingTo(track) && edges.mayTake(track, plot)) {
+            if (track != null
+                    && track.wasEverLive
+                    && Identities.addsNothingTo(track, plot)
+                    && edges.mayTake(track, plot)) {
                 double cost = gate.cost(track, plot, gateSquared);
                 if (cost < leastCost) {
                     leastCost = cost;

@@ -1,7 +1,7 @@
 package harborwatch.tracking.association;
 
 import harborwatch.tracking.filtering.Filters;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.track.Track;
 import java.util.Arrays;
 
 /**

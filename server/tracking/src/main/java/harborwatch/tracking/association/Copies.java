@@ -1,7 +1,7 @@
 package harborwatch.tracking.association;
 
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.AwakeClock;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 

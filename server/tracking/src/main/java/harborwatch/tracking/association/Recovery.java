@@ -4,16 +4,16 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.existence.Blindness;
-import harborwatch.tracking.existence.Casualties;
-import harborwatch.tracking.existence.Dormancy;
-import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Blindness;
+import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 

@@ -2,9 +2,9 @@ package harborwatch.tracking.association;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.tracking.existence.Score;
-import harborwatch.tracking.filtering.Gaussian;
-import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;

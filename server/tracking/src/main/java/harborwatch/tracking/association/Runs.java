@@ -3,14 +3,14 @@ package harborwatch.tracking.association;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Kind;
-import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Tiling;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Rhythm;
-import harborwatch.tracking.state.AwakeClock;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Sensor;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.track.Track;
 import org.jspecify.annotations.Nullable;
 
 /** A plot that no shown track has moved on with. */

@@ -3,7 +3,7 @@ package harborwatch.tracking.association;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.track.Track;
 
 /** What a report costs if it is of no known track, which is what a track must beat. */
 final class StrayCosts {

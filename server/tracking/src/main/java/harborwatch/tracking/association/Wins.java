@@ -2,10 +2,10 @@ package harborwatch.tracking.association;
 
 import harborwatch.tracking.filtering.Tallies;
 import harborwatch.tracking.filtering.Trails;
-import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.TrackIndex;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** A batch of reports with the tracks that have won them, whose state is fetched together before any is applied. */

@@ -1,5 +1,6 @@
 package harborwatch.tracking.association;
 
+import harborwatch.tracking.estimation.Assignment;
 import harborwatch.tracking.sensor.Report;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;

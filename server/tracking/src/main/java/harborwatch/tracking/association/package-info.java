@@ -1,2 +1,2 @@
-/** Gives each plot of a scan to one track, or starts a track with it. */
+/** Assigns plots and fixes to tracks, and starts tracks for the rest. */
 package harborwatch.tracking.association;

@@ -2,14 +2,14 @@ package harborwatch.tracking.edges;
 
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.filtering.Sweep;
 import harborwatch.tracking.filtering.Trails;
-import harborwatch.tracking.gating.Sweep;
 import harborwatch.tracking.geometry.Box;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -18,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Which neighbours a track is near, from a cache of who owns each tile. */
 public final class Borders {
-    public static final int[] NOBODY = {};
 
     /** How far from a track its plots can fall. */
     private static final double PLOT_SCATTER_M = 200;
@@ -66,10 +65,10 @@ public final class Borders {
         track.inlandMs = (int) (1000 * Math.max(spareM, 0) / (track.speedMps() + Sweep.spreadMps(track) + 1));
         if (spareM > 0) {
             if (track.neighbours.length > 0) {
-                track.neighbours = NOBODY;
+                track.neighbours = Track.NOBODY;
                 track.surveyedMs = Long.MIN_VALUE;
             }
-            return NOBODY;
+            return Track.NOBODY;
         }
         boolean mayHaveSwerved = track.hits < Tuning.PREDICTABLE_HITS && track.hits != track.surveyedHits;
         if (mayHaveSwerved
@@ -80,7 +79,7 @@ public final class Borders {
             if (track.wasEverLive && track.speedSquared() > 1) {
                 addNeighbours(sweep.past(track, trails.chord(track, nowMs, chord), nowMs));
             }
-            track.neighbours = found.isEmpty() ? NOBODY : found.toIntArray();
+            track.neighbours = found.isEmpty() ? Track.NOBODY : found.toIntArray();
             track.surveyedMs = nowMs;
         }
         return track.neighbours;
@@ -195,6 +194,6 @@ public final class Borders {
             }
         }
         owners.remove(territory.self());
-        return owners.isEmpty() ? NOBODY : owners.toIntArray();
+        return owners.isEmpty() ? Track.NOBODY : owners.toIntArray();
     }
 }

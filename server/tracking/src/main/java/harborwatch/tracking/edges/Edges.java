@@ -10,17 +10,16 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.Territory;
-import harborwatch.tracking.existence.Part;
+import harborwatch.tracking.rows.Changes;
+import harborwatch.tracking.rows.RowCodec;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import harborwatch.tracking.sensor.SensorSnapshot;
 import harborwatch.tracking.sensor.Sensors;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.RowCodec;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -170,7 +169,7 @@ public final class Edges {
         }
         long timeMs = Math.min(clock.nowMs(), track.timeMs + 3_000);
         // A part goes with its whole, on which its reports are listed.
-        Track whole = track.part == null ? null : Part.wholeOf(track, tracks);
+        Track whole = track.part == null ? null : tracks.wholeOf(track);
         int owner = whole == null ? borders.ownerAt(track, timeMs) : whole.isGhost() ? whole.ghostOf : territory.self();
         if (owner != territory.self()
                 && handoffs < MOST_HANDOFFS_PER_STEP

@@ -8,19 +8,19 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Correction.Target;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
-import harborwatch.tracking.existence.Counterparts;
-import harborwatch.tracking.existence.Lifecycle;
-import harborwatch.tracking.existence.Removal;
-import harborwatch.tracking.existence.Vigilance;
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Rivalry;
+import harborwatch.tracking.pairs.Counterparts;
+import harborwatch.tracking.rows.Changes;
+import harborwatch.tracking.rows.RowCodec;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.RowCodec;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Removal;
+import harborwatch.tracking.track.Timers;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -87,7 +87,7 @@ public final class Ghosts {
         this.tracks = tracks;
         this.sensors = sensors;
         this.changes = changes;
-        changes.onClosing(track -> send(track, Borders.NOBODY, 0));
+        changes.onClosing(track -> send(track, Track.NOBODY, 0));
         this.borders = borders;
         this.clock = clock;
         codec = new RowCodec(tracks);
@@ -140,7 +140,7 @@ public final class Ghosts {
         if (clock.awakeMs() > Math.max(lapseAwakeMs(ghost), ghost.heardAwakeMs + orphanMs)) {
             tracks.remove(ghost);
         } else {
-            ghost.restsUntilAwakeMs = clock.awakeMs() + Vigilance.routineMs(ghost);
+            ghost.restsUntilAwakeMs = clock.awakeMs() + Timers.routineMs(ghost);
             setTimer(ghost);
         }
     }
@@ -210,7 +210,7 @@ public final class Ghosts {
 
     /** For a track that has just been handed over. */
     void keepAsGhost(Track track, int neighbour) {
-        track.shownTo = Borders.NOBODY;
+        track.shownTo = Track.NOBODY;
         track.restsUntilAwakeMs = 0;
         haunt(track, neighbour, REVIEW_MS);
     }
@@ -247,7 +247,7 @@ public final class Ghosts {
         }
         if (ghost.isLive() && !wasLive) {
             alertTracksNear(ghost, ghost.timeMs);
-        } else if (ghost.isSuppressed() && ghost.downtimeMs > Lifecycle.OUTAGE_MS) {
+        } else if (ghost.isSuppressed() && ghost.downtimeMs > Tuning.OUTAGE_MS) {
             alertTracksNear(ghost, clock.nowMs());
         }
         if (tracks.detections.hasAny(ghost)) {

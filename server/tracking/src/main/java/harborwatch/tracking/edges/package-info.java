@@ -1,2 +1,2 @@
-/** Ghosts, forwarded reports and handovers between neighbouring shards. */
+/** Exchanges ghosts, reports and tracks with neighbouring shards. */
 package harborwatch.tracking.edges;

@@ -4,8 +4,8 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.Thinning;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 

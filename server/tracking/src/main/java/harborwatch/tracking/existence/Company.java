@@ -1,11 +1,14 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Sensors;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 

@@ -3,12 +3,15 @@ package harborwatch.tracking.existence;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.pairs.Pair;
+import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**

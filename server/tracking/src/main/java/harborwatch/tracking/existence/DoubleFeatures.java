@@ -2,13 +2,15 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.roughLog;
 
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.existence.DoubleOdds.Feature;
-import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 
 /** Measures what {@link DoubleOdds} judges a track by. Each feature is about zero for an ordinary track. */
 final class DoubleFeatures {

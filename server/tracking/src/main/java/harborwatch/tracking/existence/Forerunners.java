@@ -1,13 +1,14 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.filtering.Leap;
+import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Former;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Former;
+import harborwatch.tracking.track.Leap;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -3,25 +3,28 @@ package harborwatch.tracking.existence;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
 import harborwatch.model.TrackRows;
-import harborwatch.tracking.Budget;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
-import harborwatch.tracking.filtering.Gaussian;
-import harborwatch.tracking.filtering.LateReports;
-import harborwatch.tracking.filtering.Motion;
-import harborwatch.tracking.gating.Search;
-import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Blindness;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Pace;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.identity.Namesakes;
 import harborwatch.tracking.identity.Swaps;
 import harborwatch.tracking.identity.WildFixes;
+import harborwatch.tracking.pairs.Steadiness;
+import harborwatch.tracking.rows.Budget;
+import harborwatch.tracking.rows.Changes;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.ClutterAlarm;
 import harborwatch.tracking.sensor.ClutterMap;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Sensors;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +45,6 @@ public final class Lifecycle {
     /** A lone fix that is surer than this has stated its velocity. */
     private static final double STATED_SPEED_ERROR_MPS = 2;
 
-    public static final long OUTAGE_MS = 5_000;
     /** Time enough for a ship at rest to get under way, which its filter does not foresee. */
     private static final long LONG_OUTAGE_MS = 30_000;
 
@@ -394,7 +396,7 @@ public final class Lifecycle {
             if (!track.isGhost() && !track.isCandidate() && tracing.hasLost(track)) {
                 lost.add(track);
             }
-            track.downtimeMs = clock.downtimeOf(track);
+            track.downtimeMs = track.downtimeBy(clock);
             track.mayHaveDrifted = tracing.mayHaveDrifted(track);
             track.distinctUntilMs = tracing.distinctUntilMs(track);
         });
@@ -418,8 +420,8 @@ public final class Lifecycle {
 
     /** Downtime is not silence, so it ends no track. But the object has gone on, unwatched. */
     public boolean wasLostInAnOutage(Track track) {
-        long downtimeMs = clock.downtimeOf(track);
-        return downtimeMs > OUTAGE_MS
+        long downtimeMs = track.downtimeBy(clock);
+        return downtimeMs > Tuning.OUTAGE_MS
                 && clock.nowMs() - track.timeMs > track.overdueMs()
                 && (track.mayHaveDrifted
                         || !(track.speedMps() < Motion.ANCHORED_MPS && Identities.isFresh(track, clock.nowMs())))
@@ -597,7 +599,7 @@ public final class Lifecycle {
         return quietMs > (ship ? SHIP_QUIET_TO_END_MS : longestShownQuietMs(track));
     }
 
-    static long longestShownQuietMs(Track track) {
+    public static long longestShownQuietMs(Track track) {
         if (!track.hasIdentity() && track.label == null) {
             return QUIET_TO_END_MS;
         }

@@ -3,16 +3,27 @@ package harborwatch.tracking.existence;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
-import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Hull;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Pace;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.pairs.Aliases;
+import harborwatch.tracking.pairs.Antennas;
+import harborwatch.tracking.pairs.Echoes;
+import harborwatch.tracking.pairs.Echoes.Match;
+import harborwatch.tracking.pairs.Pair;
+import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.rows.Changes;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Part;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,15 +60,6 @@ final class Parts {
     private final Aliases aliases;
     private final IntArrayList nobody = new IntArrayList();
     private final Position place = new Position();
-
-    enum Match {
-        NONE,
-        /** Scans see now one and now both, as they do a hull that they sometimes split. */
-        DOUBTFUL,
-        /** It is enough to keep a track from being shown, but not to hide one. */
-        POSSIBLE,
-        SURE
-    }
 
     Parts(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
         this.tracks = tracks;
@@ -243,7 +245,7 @@ final class Parts {
 
     /** The shown track of a track's object, if there is one. */
     private @Nullable Track wholeOf(Track track) {
-        Track whole = Part.wholeOf(track, tracks);
+        Track whole = tracks.wholeOf(track);
         boolean isPlaced = whole != null
                 && !Casualties.isLost(whole, clock.nowMs())
                 && !Identities.awaitsFix(whole, clock.nowMs());

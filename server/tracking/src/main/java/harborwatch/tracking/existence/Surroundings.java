@@ -1,11 +1,11 @@
 package harborwatch.tracking.existence;
 
-import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.state.TrackIndex;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** The tracks that are now around each of a batch of tracks. Found together, their waits for memory overlap. */

@@ -1,12 +1,14 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.filtering.Gaussian;
-import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.evidence.Foresight;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**

@@ -3,14 +3,18 @@ package harborwatch.tracking.existence;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.evidence.Blindness;
+import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.pairs.Dormancy;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Removal;
+import harborwatch.tracking.track.Roll;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -21,12 +25,12 @@ import java.util.Objects;
  * No trail may hold two objects' points. A nameless track that has gone unseen for long is found again by its place
  * alone, so it ends if a neighbour may have come to that place meanwhile. Its object then gets a new track.
  */
-final class Tracing {
+public final class Tracing {
     /** A backlog can still bridge a shorter silence. None follows a downtime. */
     private static final long UNSEEN_MS = 50_000;
 
     private static final long DOWNTIME_MS = 30_000;
-    static final long DISTINCT_MS = 20_000;
+    public static final long DISTINCT_MS = 20_000;
     private static final double ERRORS = 3;
     private static final double AT_ANCHOR_INTERVAL_S = 60;
     /** Of the way that a ship makes unseen, it may end up this much off its course. */
@@ -68,7 +72,7 @@ final class Tracing {
         return unseen;
     }
 
-    /** Begins a {@link Muster} for each removed boat that may have turned unseen. Call it as {@link #inDoubt}. */
+    /** Begins a {@code Muster} for each removed boat that may have turned unseen. Call it as {@link #inDoubt}. */
     void noteRivalsOfTheEnded() {
         var ended = new ArrayList<Track>();
         tracks.forEach(track -> {
@@ -192,7 +196,7 @@ final class Tracing {
     }
 
     private boolean wasDown(Track track) {
-        return clock.downtimeOf(track) > DOWNTIME_MS;
+        return track.downtimeBy(clock) > DOWNTIME_MS;
     }
 
     private double strayM(Track track) {

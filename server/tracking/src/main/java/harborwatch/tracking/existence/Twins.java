@@ -3,17 +3,32 @@ package harborwatch.tracking.existence;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.existence.Pool.Scan;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.evidence.Hull;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Pace;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.filtering.Filters;
-import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.identity.Identities;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.pairs.Account;
+import harborwatch.tracking.pairs.Antennas;
+import harborwatch.tracking.pairs.Claim;
+import harborwatch.tracking.pairs.Pair;
+import harborwatch.tracking.pairs.Passages;
+import harborwatch.tracking.pairs.Pasts;
+import harborwatch.tracking.pairs.Pool;
+import harborwatch.tracking.pairs.Pool.Scan;
+import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.pairs.Trial;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Ends;
+import harborwatch.tracking.track.Looks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,7 +186,7 @@ final class Twins {
                 && Hull.mayReach(ship, ship, other, offset)
                 && (ship.hasIdentity()
                         || Math.max(ship.birthMs, other.birthMs) - Math.min(ship.timeMs, other.timeMs)
-                                < Sightings.WINDOW_MS)
+                                < Detections.WINDOW_MS)
                 && (other.looks.mayBeOn(ship) || Hull.isStatedLong(ship) || isJustHeard(ship) || !seemTwo(ship, other))
                 && !Pair.areKnownApart(ship, other)
                 && !pasts.areTwo(ship, other);
@@ -362,7 +377,7 @@ final class Twins {
                 && (way.length() < Math.max(NEAR_ANTENNA_M, hull.ends.apartM())
                         || Antennas.mayLeadToEcho(ship, way, true));
         return (isAtTheAntenna || isOnItsHull)
-                && (hull.splits > 1 || Passage.judge(other, ship, tracks, pair) == Passage.Finding.KEEPS_STATION)
+                && (hull.splits > 1 || Passages.judge(other, ship, tracks, pair) == Passages.Finding.KEEPS_STATION)
                 && (keepsItsEcho || tracks.holders.namesake(ship) == null)
                 && (keepsItsEcho
                         || isAtTheAntenna

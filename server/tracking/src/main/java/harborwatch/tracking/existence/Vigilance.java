@@ -3,14 +3,16 @@ package harborwatch.tracking.existence;
 import static harborwatch.tracking.Tuning.REVIEW_MS;
 
 import harborwatch.model.Kind;
-import harborwatch.tracking.filtering.LateReports;
-import harborwatch.tracking.gating.TrackIndex;
-import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.identity.Partings;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.TrackIndex;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Timers;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
@@ -19,12 +21,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * is reviewed ever less often. Any other is reviewed every second. See journal/tracker-upkeep.md.
  */
 public final class Vigilance {
-    /** For a track that is nearing an edge, and for any other. */
-    private static final long SHORT_ROUTINE_MS = 4_000;
-
-    private static final long ROUTINE_MS = 16_000;
-    /** A track rests for no more than this part of its age, since young ones are the likeliest to be false. */
-    private static final int AGE_PER_REST = 3;
 
     private static final long FIRST_REVIEW_MS = 2_500;
 
@@ -62,13 +58,6 @@ public final class Vigilance {
         this.clock = clock;
     }
 
-    /** The longest time between the reviews of a track that gets reports. */
-    public static long routineMs(Track track) {
-        long longestMs =
-                track.speedSquared() < 1 ? ROUTINE_MS : Math.clamp(track.inlandMs, SHORT_ROUTINE_MS, ROUTINE_MS);
-        return Math.clamp(track.spanMs() / AGE_PER_REST, REVIEW_MS, longestMs);
-    }
-
     /** Most such tracks are clutter, and it takes a radar's turn to show that. */
     void noteNewPlot(Track track) {
         tracks.timers.set(track, clock.awakeMs() + FIRST_REVIEW_MS);
@@ -98,7 +87,7 @@ public final class Vigilance {
             tracks.timers.wake(track);
             return REVIEW_MS;
         }
-        restMs = routineMs(track);
+        restMs = Timers.routineMs(track);
         track.restsUntilAwakeMs = awakeMs + restMs;
         putOff(track);
         return restMs;
@@ -131,7 +120,7 @@ public final class Vigilance {
 
     /** Ships are then found again, both by their old tracks and by new ones. */
     private boolean isAfterAnOutage() {
-        return clock.downtimeSince(clock.awakeMs() - AFTER_OUTAGE_MS) > Lifecycle.OUTAGE_MS;
+        return clock.downtimeSince(clock.awakeMs() - AFTER_OUTAGE_MS) > Tuning.OUTAGE_MS;
     }
 
     /** With no news, a ship at rest comes no nearer to another, and a doubt is not lifted. */

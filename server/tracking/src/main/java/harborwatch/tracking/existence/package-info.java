@@ -1,2 +1,2 @@
-/** Decides which tracks are live, unconfirmed, hidden, merged or ended. */
+/** Shows, doubts, hides, merges and ends tracks. A late report refilters the trail. */
 package harborwatch.tracking.existence;

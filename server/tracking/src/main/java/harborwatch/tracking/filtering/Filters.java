@@ -3,12 +3,15 @@ package harborwatch.tracking.filtering;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.estimation.Spot;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.identity.Identities;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import java.util.Arrays;
 
@@ -41,8 +44,8 @@ public final class Filters {
     private static final double STILL_DRIFT_M2_PER_S = 0.06;
     private static final double SEEKING_M2_PER_S = 1.2;
     private static final double LONG_STILL_S = 15;
-    static final double LOOSE_M = 10;
-    static final double LOOSE_MPS = 4;
+    public static final double LOOSE_M = 10;
+    public static final double LOOSE_MPS = 4;
     private static final double LOOSE_STILLNESS = 0.45;
     private static final double UNKNOWN_MPS = 4;
     private static final float SHARE_IN_CLUTTER = 0.05f;
@@ -109,7 +112,7 @@ public final class Filters {
     }
 
     /** Heavy clutter offers plots for any turn or stop, so there the steady model must be presumed. */
-    void presumeSteady(Track track) {
+    public void presumeSteady(Track track) {
         int at = track.slot * STRIDE;
         states[at + AGILITY] = Math.min(states[at + AGILITY], SHARE_IN_CLUTTER);
         if (states[at + STILLNESS] < STILL_IN_CLUTTER) {
@@ -177,7 +180,7 @@ public final class Filters {
      *
      * @param clutterPerM2 the density of false plots, or zero if the report is taken to be the object's
      */
-    void update(Track track, long timeMs, Measurement place, Measurement velocity, double clutterPerM2) {
+    public void update(Track track, long timeMs, Measurement place, Measurement velocity, double clutterPerM2) {
         double seconds = secondsTo(track, timeMs);
         double ahead = seconds > 0 ? seconds : 0;
         double lag = ahead - seconds;

@@ -2,10 +2,11 @@ package harborwatch.tracking.filtering;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.estimation.Trail;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.track.Track;
 import java.util.Arrays;
 
 /**
@@ -14,7 +15,7 @@ import java.util.Arrays;
  * north share one covariance. Each further round gives every leg the process noise that the last found on it, so that
  * a corner stays sharp and a straight course is averaged over its length.
  */
-final class Smoother {
+public final class Smoother {
     private static final int ROUNDS = 3;
     /** In m2/s3. */
     private static final double LEAST_NOISE = 0.004;
@@ -26,16 +27,16 @@ final class Smoother {
     private final Offset offset = new Offset();
     private final Measurement evidence = new Measurement();
 
-    static final class State {
-        double east;
-        double north;
-        double eastMps;
-        double northMps;
+    public static final class State {
+        public double east;
+        public double north;
+        public double eastMps;
+        public double northMps;
         /** The variances of position and velocity, and their covariance. */
-        double pp;
+        public double pp;
 
-        double vv;
-        double pv;
+        public double vv;
+        public double pv;
         /** Where the estimate was before. */
         private double oldEast;
 
@@ -57,17 +58,17 @@ final class Smoother {
         }
     }
 
-    Smoother() {
+    public Smoother() {
         Arrays.setAll(states, _ -> new State());
     }
 
     /** The state at a waypoint, in metres from the track's position. The track itself comes after the last. */
-    State state(int point) {
+    public State state(int point) {
         return states[point];
     }
 
     /** Renews a trail's estimates. Returns false, and leaves them, if rounding has spoilt the result. */
-    boolean smooth(Track track, Trail trail) {
+    public boolean smooth(Track track, Trail trail) {
         int size = trail.size();
         read(track, trail);
         double newestNoise = states[size - 1].noise;

@@ -4,12 +4,13 @@ import static java.lang.Float.floatToRawIntBits;
 import static java.lang.Float.intBitsToFloat;
 
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.gating.Fit;
+import harborwatch.tracking.estimation.Fit;
+import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.track.Track;
 import java.util.Arrays;
 
 /**
@@ -85,7 +86,7 @@ public final class Tallies {
     }
 
     /** Takes in a plot and moves its track, unless it is time for the filter to run. */
-    boolean add(Track track, Fit fit, Measurement error) {
+    public boolean add(Track track, Fit fit, Measurement error) {
         int at = track.slot * STRIDE;
         if (!holdsAny(track)) {
             Arrays.fill(words, at + EE, at + STRIDE, 0);
@@ -125,7 +126,7 @@ public final class Tallies {
     }
 
     /** Puts a track back where its filter has it, and returns true if it has plots for {@link #join}. */
-    boolean rewind(Track track) {
+    public boolean rewind(Track track) {
         if (!holdsAny(track)) {
             return false;
         }
@@ -135,7 +136,7 @@ public final class Tallies {
     }
 
     /** Makes one measurement of a report's place and the tally, given where the filter expected the report. */
-    void join(Track track, Gaussian expected, Measurement place) {
+    public void join(Track track, Gaussian expected, Measurement place) {
         sum(track.slot * STRIDE, place.east - expected.x, place.north - expected.y, place);
         double scale = 1 / (ee * nn - en * en);
         place.spread(nn * scale, -en * scale, ee * scale);

@@ -2,11 +2,14 @@ package harborwatch.tracking.filtering;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.tracking.gating.Sweep;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.estimation.Trail;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.track.Track;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,11 @@ public final class Trails {
 
     /** A right-angle turn in the middle of a gap lies about this share of the distance sailed from the straight way. */
     private static final double DETOUR_SHARE = 0.4;
+
+    /** How far beyond either end of its trail a track that is behind takes reports. */
+    public static final long REACH_MS = 6_000;
+
+    public static final float GAIN_IN_LULL = 1.5f;
 
     private final Filters filters;
     private final Offset offset = new Offset();
@@ -72,7 +80,7 @@ public final class Trails {
     }
 
     /** Takes in a report's place, given from where the trail was thought to be at its time. */
-    void add(Track track, long timeMs, Gaussian thought, Measurement residual, float altM) {
+    public void add(Track track, long timeMs, Gaussian thought, Measurement residual, float altM) {
         Trail trail = trailOf(track);
         int point = isInGap(trail, (int) timeMs, (int) track.timeMs) && makeRoom(track, trail)
                 ? Trail.NONE
@@ -103,7 +111,7 @@ public final class Trails {
                         point, timeMs, other.latE7(from), other.lonE7(from), other.variance(from), other.altM(from));
                 trail.addEvidence(point, other.evidence(from, place));
                 survivor.waypointMs = trail.timeMs(trail.size() - 1);
-                survivor.trailGain += LateReports.GAIN_IN_LULL;
+                survivor.trailGain += GAIN_IN_LULL;
             }
         }
     }
@@ -154,7 +162,7 @@ public final class Trails {
             into.strayM = Math.sqrt(strayed) + DETOUR_SHARE * track.speedMps() * gapS;
         }
         double uncharted = Math.max(0, Math.min(USEFUL_MS - (nowMs - track.timeMs), track.spanMs()) * 1e-3 - span);
-        uncharted = Math.max(uncharted, track.isBehind ? LateReports.REACH_MS * 1e-3 : 0);
+        uncharted = Math.max(uncharted, track.isBehind ? REACH_MS * 1e-3 : 0);
         into.strayM += 3 * track.errM + 3 * track.speedMps() + uncharted * Sweep.spreadMps(track) / 2;
         return into;
     }
@@ -246,5 +254,21 @@ public final class Trails {
 
     private void offsetOf(Track track, Trail trail, int point) {
         offset.between(track.latE7, track.lonE7, trail.latE7(point), trail.lonE7(point));
+    }
+
+    /** The latest time of the reports that a track can take now. */
+    public static long horizonMs(Track track, long nowMs) {
+        return track.isBehind && !track.wasEverLive ? Math.min(nowMs, track.timeMs + REACH_MS) : nowMs;
+    }
+
+    /** A track that has never been shown may be clutter, so it takes only the reports that are near it in time. */
+    public static boolean isWithinReach(Track track, Report report) {
+        long behindMs = track.timeMs - report.timeMs - track.spanMs();
+        if (!track.isBehind) {
+            return behindMs < PAST_MS;
+        }
+        long trailMs = track.trail == null ? 0 : (int) track.timeMs - track.trail.timeMs(0);
+        return report.hasIdentity()
+                || (track.timeMs - report.timeMs - trailMs < REACH_MS && report.timeMs - track.timeMs < REACH_MS);
     }
 }

@@ -1,2 +1,2 @@
-/** Estimates each track's motion from its reports, late ones included. */
+/** Runs three interacting models (still, steady and manoeuvring), and keeps trails. */
 package harborwatch.tracking.filtering;

@@ -2,18 +2,19 @@ package harborwatch.tracking.gating;
 
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.existence.Blindness;
-import harborwatch.tracking.existence.Casualties;
-import harborwatch.tracking.existence.Dormancy;
-import harborwatch.tracking.filtering.Gaussian;
-import harborwatch.tracking.filtering.LateReports;
+import harborwatch.tracking.estimation.Fit;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Blindness;
+import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Says how well a report fits a track, as a negative log likelihood. */
@@ -97,7 +98,7 @@ public final class Gate {
         if (Casualties.excludes(track, report)) {
             return NO_FIT;
         }
-        if (!track.wasEverLive && !LateReports.isWithinReach(track, report)) {
+        if (!track.wasEverLive && !Trails.isWithinReach(track, report)) {
             return NO_FIT;
         }
         if (isFlownOutOfReach(track, report) || (!report.hasIdentity() && Identities.awaitsFix(track, report.timeMs))) {

@@ -1,2 +1,2 @@
-/** Finds the tracks near a report, and says how well it fits each. */
+/** Weighs a report against a track. */
 package harborwatch.tracking.gating;

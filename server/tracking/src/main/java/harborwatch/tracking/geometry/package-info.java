@@ -1,2 +1,2 @@
-/** Positions on the ellipsoid, tiles, and vectors with a covariance. */
+/** Places, offsets and tiles on the Earth. */
 package harborwatch.tracking.geometry;

@@ -3,15 +3,16 @@ package harborwatch.tracking.identity;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.filtering.Filters;
-import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**

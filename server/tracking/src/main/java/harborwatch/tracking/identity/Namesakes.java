@@ -1,9 +1,12 @@
 package harborwatch.tracking.identity;
 
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.NamelessRelays;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Track;
+import harborwatch.tracking.track.Transponder;
 
 /**
  * Two live tracks with one identity claim two transponders. A late relay or a wild fix draws the same picture, and the
@@ -40,7 +43,7 @@ public final class Namesakes {
 
     /** True if a live track, which no radar sees, may be a second one of a namesake's object. */
     public static boolean doubt(Track track, Tracks tracks, long awakeMs) {
-        if (track.transponder.credit != Transponder.Credit.SOUND || NamelessRelays.feedAlone(track, tracks)) {
+        if (track.transponder.credit != Transponder.Credit.SOUND || NamelessRelays.feedAlone(track, tracks.sensors)) {
             return true;
         }
         Track namesake = tracks.holders.namesake(track);

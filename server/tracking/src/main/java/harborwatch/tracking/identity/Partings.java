@@ -3,15 +3,17 @@ package harborwatch.tracking.identity;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Correction.Target;
-import harborwatch.tracking.existence.Hull;
-import harborwatch.tracking.existence.Part;
+import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.pairs.EchoSearch;
+import harborwatch.tracking.pairs.Partners;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.LostEcho;
+import harborwatch.tracking.track.Track;
+import harborwatch.tracking.track.Transponder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +45,7 @@ public final class Partings {
 
     /** Call it at each review of one of our tracks, before its credit is set. */
     public void review(Track track) {
-        Track whole = track.part == null ? null : Part.wholeOf(track, tracks);
+        Track whole = track.part == null ? null : tracks.wholeOf(track);
         if (whole != null && whole.hasIdentity()) {
             notePart(track, whole);
         }
@@ -59,7 +61,7 @@ public final class Partings {
         } else if (!whole.transponder.route.isStraight()
                 && part.isSeenAt(whole.timeMs)
                 && EchoSearch.hasSeenOnly(part, whole)) {
-            link(whole, part, tracks);
+            EchoSearch.link(whole, part, tracks);
         }
     }
 
@@ -74,7 +76,7 @@ public final class Partings {
             Track found = search.find(ship, echo);
             echo = found != null && (echo == null || found.isPublishedLive()) ? found : echo;
         }
-        LostEcho lost = echo == null ? own.lostEcho : link(ship, echo, tracks);
+        LostEcho lost = echo == null ? own.lostEcho : EchoSearch.link(ship, echo, tracks);
         if (lost == null) {
             return;
         }
@@ -86,13 +88,6 @@ public final class Partings {
             if (lost.hasKeptCourse && mayJoin(echo, ship)) {
                 join(echo, ship);
             }
-        }
-    }
-
-    /** Call it for a track that has lost its name to another. Until scans see that one, there is only one echo. */
-    public static void noteDisowned(Track echo, Track ship, Tracks tracks) {
-        if (!ship.isSeenAt(echo.timeMs)) {
-            link(ship, echo, tracks);
         }
     }
 
@@ -121,31 +116,12 @@ public final class Partings {
             return false;
         }
         Track echo = tracks.withId(lost.trackId);
-        return echo == null ? lost.wasLive : isLiveApart(echo, ship, lost);
+        return echo == null ? lost.wasLive : EchoSearch.isLiveApart(echo, ship, lost);
     }
 
     /** True while a named track must be reviewed every second. */
     public static boolean watches(Track track) {
         return track.hasIdentity() && (track.transponder.lostEcho != null || EchoSearch.isOwed(track));
-    }
-
-    /** A part that is first shown while both lie still has been found to be a neighbour. */
-    private static boolean isLiveApart(Track echo, Track ship, LostEcho lost) {
-        return echo.isPublishedLive() && (lost.wasLive || ship.sight.count > 0 || EchoSearch.eitherMoves(echo, ship));
-    }
-
-    private static LostEcho link(Track ship, Track echo, Tracks tracks) {
-        Transponder own = ship.transponder;
-        LostEcho lost = own.lostEcho == null ? new LostEcho(Course.of(echo)) : own.lostEcho;
-        own.lostEcho = lost;
-        lost.hasKeptCourse &= lost.trackId == echo.id;
-        lost.trackId = echo.id;
-        lost.course = Course.of(echo);
-        lost.wasLive = isLiveApart(echo, ship, lost);
-        if (EchoSearch.hasSeenOnly(echo, ship) || EchoSearch.shareOneEcho(echo, ship, tracks)) {
-            lost.missedMs = echo.timeMs;
-        }
-        return lost;
     }
 
     private @Nullable Track follow(LostEcho lost, Track ship) {

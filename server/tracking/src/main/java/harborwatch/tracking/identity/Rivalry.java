@@ -3,15 +3,20 @@ package harborwatch.tracking.identity;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
-import harborwatch.tracking.existence.Hull;
-import harborwatch.tracking.filtering.Motion;
-import harborwatch.tracking.identity.Transponder.Credit;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Hull;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.pairs.Partners;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Former;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Dissent;
+import harborwatch.tracking.track.Former;
+import harborwatch.tracking.track.Route;
+import harborwatch.tracking.track.Track;
+import harborwatch.tracking.track.Transponder;
+import harborwatch.tracking.track.Transponder.Credit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +60,11 @@ public final class Rivalry {
     }
 
     /** Call it before a fix is applied to the track that has its identity. */
-    void noteTurn(Track track, Report fix) {
+    public void noteTurn(Track track, Report fix) {
         Transponder own = track.transponder;
         if (!track.mayHaveNamesake
                 || track.identity != fix.identity
-                || fix.timeMs < own.heardMs + Identities.ECHO_MS / 4) {
+                || fix.timeMs < own.heardMs + Transponder.ECHO_MS / 4) {
             return;
         }
         for (Track other = tracks.holders.first(fix.identity); other != null; other = other.nextWithIdentity) {
@@ -89,7 +94,7 @@ public final class Rivalry {
     }
 
     /** Call it for a track that a fix has just started, with the slots of those around it. */
-    void noteBirth(Track track, Report fix, IntArrayList around) {
+    public void noteBirth(Track track, Report fix, IntArrayList around) {
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null && Identities.excludes(other, fix) && wasDueAt(other, fix, track)) {
@@ -150,7 +155,7 @@ public final class Rivalry {
     }
 
     /** Call it after a fix. The taker's rivals are judged first, since it may only be waiting for them to give way. */
-    void reviewAround(Track taker) {
+    public void reviewAround(Track taker) {
         if (tracks.holds(taker) && hasRivals(taker)) {
             long alias = taker.transponder.alias;
             reviewHolders(taker.identity, taker);
@@ -223,7 +228,7 @@ public final class Rivalry {
         Transponder theirs = other.transponder;
         long heardMs = track.transponder.heardMs;
         return heardMs >= theirs.heardMs
-                && Stations.areTwo(track, other)
+                && Identities.areTwoStations(track, other)
                 && !(theirs.isOverdueAt(heardMs) && other.isSeenAt(heardMs));
     }
 
@@ -288,7 +293,7 @@ public final class Rivalry {
     }
 
     /** An alarm is never doubted for this, and a supervisor's word stands. */
-    static boolean mayCompete(Track track, Track other) {
+    public static boolean mayCompete(Track track, Track other) {
         return other != track && isFree(track) && isFree(other);
     }
 

@@ -3,19 +3,21 @@ package harborwatch.tracking.identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Round;
+import harborwatch.tracking.track.Rounds;
+import harborwatch.tracking.track.Track;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds craft at rest that share an identity. Where their fixes state no velocity, any few of them could be one craft's
  * dashing about. But one craft does not keep dashing back to the very same places, so each such <i>station</i> has its own.
  */
-final class Stations {
-    static final double SIGMAS = 4.5;
+public final class Stations {
     /** So many fixes in a row that lie on a course are one craft's. */
     private static final int FIXES_UNDER_WAY = 10;
 
@@ -24,12 +26,12 @@ final class Stations {
     /** Those of the identity that was last visited, until the track that takes its fix has them. */
     private @Nullable Rounds inHand;
 
-    Stations(Tracks tracks, Changes changes) {
+    public Stations(Tracks tracks, Changes changes) {
         this.tracks = tracks;
         this.changes = changes;
     }
 
-    static boolean mayBeAtRest(Report fix) {
+    public static boolean mayBeAtRest(Report fix) {
         return fix.speedMps < Tuning.AT_REST_MPS
                 && (fix.kind == Kind.DRONE || !fix.isAirborne())
                 && !fix.isCoarse()
@@ -37,24 +39,16 @@ final class Stations {
                 && !fix.cancels();
     }
 
-    /** True for tracks of a shared identity that rest at two places. */
-    static boolean areTwo(Track track, Track namesake) {
-        return track.transponder.isShared
-                && namesake.transponder.isShared
-                && isAtRest(track)
-                && isAtRest(namesake)
-                && Course.of(track).distanceTo(track.timeMs, namesake.latE7, namesake.lonE7)
-                        > Math.max(track.transponder.reachM, namesake.transponder.reachM);
-    }
-
     /** The track of a shared identity that rests where a fix is. */
-    @Nullable
-    Track restingAt(Report fix) {
+    public @Nullable Track restingAt(Report fix) {
         Track nearest = null;
-        double leastM = SIGMAS * fix.errorM;
+        double leastM = Round.SIGMAS * fix.errorM;
         for (Track holder = tracks.holders.first(fix.identity); holder != null; holder = holder.nextWithIdentity) {
             double missM = Course.of(holder).distanceTo(holder.timeMs, fix.position.latE7, fix.position.lonE7);
-            if (holder.transponder.isShared && isAtRest(holder) && holder.isOnScreen() && missM < leastM) {
+            if (holder.transponder.isShared
+                    && Identities.isStationary(holder)
+                    && holder.isOnScreen()
+                    && missM < leastM) {
                 leastM = missM;
                 nearest = holder;
             }
@@ -63,7 +57,7 @@ final class Stations {
     }
 
     /** Notes a fix. If it shows a station that has no track, returns the time between that one's fixes, and else zero. */
-    long visit(Report fix) {
+    public long visit(Report fix) {
         Track foreseer = foreseerOf(fix);
         Rounds rounds = roundsOf(fix);
         Round round = rounds == null ? null : rounds.of(fix);
@@ -82,7 +76,7 @@ final class Stations {
             return 0;
         }
         long gapMs = round.visit(fix);
-        if (gapMs == 0 || (foreseer != null && isAtRest(foreseer))) {
+        if (gapMs == 0 || (foreseer != null && Identities.isStationary(foreseer))) {
             return 0;
         }
         endWanderers(round, fix);
@@ -90,7 +84,7 @@ final class Stations {
     }
 
     /** Call it after each fix, with the track that took it. That one's row then has the count so far. */
-    void leaveCountWith(Track taker) {
+    public void leaveCountWith(Track taker) {
         if (inHand != null && !taker.isGhost()) {
             taker.transponder.rounds = inHand;
             taker.memoIsDue();
@@ -116,7 +110,7 @@ final class Stations {
             next = holder.nextWithIdentity;
             Course last = holder.transponder.fix;
             if (last != null
-                    && !isAtRest(holder)
+                    && !Identities.isStationary(holder)
                     && !holder.isGhost()
                     && !holder.isInDistress()
                     && !holder.isSeenAt(fix.timeMs)
@@ -132,14 +126,11 @@ final class Stations {
         for (Track holder = tracks.holders.first(fix.identity); holder != null; holder = holder.nextWithIdentity) {
             double missM = Course.of(holder).distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7);
             double runM = holder.speedMps() * Math.abs(fix.timeMs - holder.timeMs) * 1e-3;
-            if (missM < SIGMAS * fix.errorM + Tuning.OFF_COURSE_SHARE * runM && (found == null || isAtRest(holder))) {
+            if (missM < Round.SIGMAS * fix.errorM + Tuning.OFF_COURSE_SHARE * runM
+                    && (found == null || Identities.isStationary(holder))) {
                 found = holder;
             }
         }
         return found;
-    }
-
-    private static boolean isAtRest(Track track) {
-        return track.speedMps() < Tuning.AT_REST_MPS + Math.min(2 * track.errMps, 2);
     }
 }

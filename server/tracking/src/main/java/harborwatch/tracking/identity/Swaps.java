@@ -2,14 +2,16 @@ package harborwatch.tracking.identity;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.tracking.existence.Score;
-import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.pairs.EchoSearch;
+import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,7 @@ public final class Swaps {
                 return false;
             }
             changes.disown(track, heir);
-            Partings.noteDisowned(track, namesake, tracks);
+            EchoSearch.noteDisowned(track, namesake, tracks);
             return true;
         }
         Track leftBehind = track.wasEverLive ? leftAtItsBerth(track) : null;

@@ -1,9 +1,11 @@
 package harborwatch.tracking.identity;
 
-import harborwatch.tracking.filtering.Misfit;
-import harborwatch.tracking.filtering.Motion;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Misfit;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
+import harborwatch.tracking.track.Transponder;
 
 /** A transponder now and then reports a place where its ship is not. These rules keep such a fix from showing a track. */
 public final class WildFixes {
@@ -55,7 +57,7 @@ public final class WildFixes {
     public static boolean isBeliedByScans(Track track) {
         return track.missesInARow >= MISSES_TO_BELIE
                 && track.hasIdentity()
-                && track.transponder.heardMs - track.transponder.firstMs < Identities.ECHO_MS
+                && track.transponder.heardMs - track.transponder.firstMs < Transponder.ECHO_MS
                 && track.speedMps() > Motion.ANCHORED_MPS;
     }
 

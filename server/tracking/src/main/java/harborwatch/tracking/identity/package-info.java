@@ -1,2 +1,2 @@
-/** Keeps each transponder's identity on its own object's track. */
+/** Decides how far each transponder is believed, and which track has it. */
 package harborwatch.tracking.identity;

@@ -12,7 +12,7 @@ import harborwatch.tracking.geometry.Position;
  *
  * @param rad clockwise, about the origin, after which all is moved east and north
  */
-record Alignment(int originLatE7, int originLonE7, float rad, float eastM, float northM) {
+public record Alignment(int originLatE7, int originLonE7, float rad, float eastM, float northM) {
     static final Alignment NONE = new Alignment(0, 0, 0, 0, 0);
 
     boolean isNone() {
@@ -27,7 +27,7 @@ record Alignment(int originLatE7, int originLonE7, float rad, float eastM, float
     }
 
     /** This, and after it another. */
-    Alignment then(Alignment next) {
+    public Alignment then(Alignment next) {
         if (isNone()) {
             return next;
         }
@@ -37,7 +37,7 @@ record Alignment(int originLatE7, int originLonE7, float rad, float eastM, float
     }
 
     /** How far it moves a place. */
-    Offset wayFrom(Position place, Offset way) {
+    public Offset wayFrom(Position place, Offset way) {
         way.between(originLatE7, originLonE7, place.latE7, place.lonE7);
         double sag = rad * rad / 2;
         double east = eastM + rad * way.north - sag * way.east;

@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What is known of one sensor's bearings, and the sample of its plots by which the {@link Aligner} is to test them next. */
+/** What is known of one sensor's bearings, and the sample of its plots by which the {@code Aligner} is to test them next. */
 public final class Bearings {
     /** A sample takes one plot from a tile, or a crowd, in which any turn finds ships, would fill it. */
     private static final Tiling THINNED = new Tiling(15);
@@ -30,19 +30,19 @@ public final class Bearings {
     private static final int IS_TESTED = 1;
     private static final int IS_TURNED = 2;
 
-    record Sampled(int latE7, int lonE7, long timeMs, Measurement error) {}
+    public record Sampled(int latE7, int lonE7, long timeMs, Measurement error) {}
 
-    Alignment alignment = Alignment.NONE;
+    public Alignment alignment = Alignment.NONE;
     /** Its plots have been seen to lie on ships. */
-    boolean isTested;
+    public boolean isTested;
     /** The turn that the last test found, on too little evidence to be taken alone; else zero. */
-    double suspectedRad;
+    public double suspectedRad;
 
     /** The most that a test has said for the alignment, as a log likelihood ratio. */
-    double evidence;
+    public double evidence;
 
-    int fruitlessTests;
-    long turnedAwakeMs = Long.MIN_VALUE;
+    public int fruitlessTests;
+    public long turnedAwakeMs = Long.MIN_VALUE;
 
     private final Offset scratch = new Offset();
     private List<Sampled> sample = new ArrayList<>(0);
@@ -67,12 +67,12 @@ public final class Bearings {
         }
     }
 
-    boolean isDue(long awakeMs) {
+    public boolean isDue(long awakeMs) {
         return awakeMs >= dueAwakeMs;
     }
 
     /** Keeps an even sample of the corrected plots. */
-    void offer(Report plot) {
+    public void offer(Report plot) {
         if (plot.isLate() || plot.isAirborne()) {
             return;
         }
@@ -96,16 +96,16 @@ public final class Bearings {
         }
     }
 
-    boolean hasSample(double periodMs) {
+    public boolean hasSample(double periodMs) {
         return offered > 0 && Math.abs(lastMs - firstMs) >= Math.max(SHORTEST_SAMPLE_MS, SAMPLED_TURN * periodMs);
     }
 
-    List<Sampled> sample() {
+    public List<Sampled> sample() {
         return sample;
     }
 
     /** Drops the sample, and begins the next one then. */
-    void restUntil(long awakeMs) {
+    public void restUntil(long awakeMs) {
         sample = new ArrayList<>(0);
         tiles = new LongOpenHashSet(0);
         offered = 0;

@@ -36,7 +36,7 @@ public final class Bias {
     }
 
     /** Gathers what is left between a corrected report and its track. */
-    void learn(Measurement residual, double shiftEast, double shiftNorth) {
+    public void learn(Measurement residual, double shiftEast, double shiftNorth) {
         information += residual.weigh(shiftEast, shiftNorth, shiftEast, shiftNorth);
         pull += residual.weigh(shiftEast, shiftNorth, residual.east, residual.north);
     }

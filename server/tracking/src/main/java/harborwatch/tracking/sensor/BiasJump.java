@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * learnt from them. This is a generalised likelihood ratio test: of all the shifts that put some plot on some track, the
  * best must explain a sample of plots far better than no shift does, and be no {@link Coincidence}.
  */
-final class BiasJump {
+public final class BiasJump {
     private static final double MISFIT_GAIN = 0.1;
     private static final double MISFIT_TO_TEST = 0.4;
     private static final int LEAST_SAMPLES = 8;
@@ -58,10 +58,10 @@ final class BiasJump {
     private long calmUntilAwakeMs;
 
     /** A change of the two components of a bias. */
-    record Shift(double first, double second) {}
+    public record Shift(double first, double second) {}
 
     /** A jump that was found nearby. */
-    record Known(Shift shift, long awakeMs) {
+    public record Known(Shift shift, long awakeMs) {
         boolean isLike(Shift other) {
             return Math.hypot(other.first - shift.first, other.second - shift.second)
                     < LIKENESS * Math.hypot(shift.first, shift.second);
@@ -75,7 +75,7 @@ final class BiasJump {
      * @param nearestId tells this plot's object from the others'
      * @param tracksPerM2 how densely those tracks lie
      */
-    record Sample(
+    public record Sample(
             Coincidence.Plot plot,
             ErrorModel.Axes axes,
             List<Measurement> residuals,
@@ -133,7 +133,7 @@ final class BiasJump {
      *
      * @param routinely test now and then even while plots fit, since in a crowd a shifted plot fits a neighbour
      */
-    boolean wants(boolean fitsWell, boolean routinely, @Nullable Known known, long awakeMs) {
+    public boolean wants(boolean fitsWell, boolean routinely, @Nullable Known known, long awakeMs) {
         misfitShare += (isRecent(known, awakeMs) ? MISFIT_TO_TEST : MISFIT_GAIN) * ((fitsWell ? 0 : 1) - misfitShare);
         if (searches == MOST_SEARCHES
                 || samples.size() == MOST_SAMPLES
@@ -151,7 +151,7 @@ final class BiasJump {
     }
 
     /** A plot's place and error, measured from the first of its test. */
-    Measurement placeOf(Report plot) {
+    public Measurement placeOf(Report plot) {
         if (samples.isEmpty()) {
             origin.set(plot.position.latE7, plot.position.lonE7);
         }
@@ -160,8 +160,7 @@ final class BiasJump {
     }
 
     /** Returns the jump once the samples show one. */
-    @Nullable
-    Shift offer(Sample sample, @Nullable Known known, long awakeMs) {
+    public @Nullable Shift offer(Sample sample, @Nullable Known known, long awakeMs) {
         if (!isRecent(known, awakeMs) && objects.contains(sample.nearestId)) {
             return null;
         }

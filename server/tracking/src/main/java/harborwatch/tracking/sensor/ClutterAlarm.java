@@ -1,6 +1,6 @@
 package harborwatch.tracking.sensor;
 
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.estimation.Estimate;
 
 /**
  * Recognises heavy clutter, such as rain, in one {@link Patch}. A patch's usual estimate counts tracks that came to
@@ -66,7 +66,7 @@ public final class ClutterAlarm {
     }
 
     /** True for a track that the clutter may have confirmed, until a moment after the clutter was believed. */
-    public boolean doubts(Track track, long nowMs) {
+    public boolean doubts(Estimate track, long nowMs) {
         return track.birthMs >= (scansInARow > 0 ? onsetMs : scanStartMs)
                 && !track.hasIdentity()
                 && (!isBelieved() || nowMs < revokesUntilMs());

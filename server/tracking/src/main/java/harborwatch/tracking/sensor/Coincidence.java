@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * How strongly a sample of plots, once moved, says that they are of the ships which they then lie on. Every sudden change to
  * a sensor's plots must pass this, whichever search proposed it. Places are in metres. See journal/radar-alignment.md.
  */
-final class Coincidence {
+public final class Coincidence {
     static final double MATCH_SQUARED = 12;
 
     /** It is not known what share of a sensor's plots is of the ships that they are held against. */
@@ -32,9 +32,9 @@ final class Coincidence {
     private static final double AMONG_SHARE = 0.25;
 
     /** Where a ship was at a plot's time, how well that is known in m2, and how densely ships lie there. */
-    record Ship(long id, double east, double north, double variance, double perM2) {}
+    public record Ship(long id, double east, double north, double variance, double perM2) {}
 
-    record Plot(Measurement place, List<Ship> inReach) {}
+    public record Plot(Measurement place, List<Ship> inReach) {}
 
     record Moved(Plot plot, double east, double north) {
         double wayM() {

@@ -2,10 +2,10 @@ package harborwatch.tracking.sensor;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.tracking.estimation.Estimate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Tiling;
-import harborwatch.tracking.state.Track;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +58,8 @@ public final class Patch implements ErrorModel {
     /** The share of the settled tracks here that lie still: nearly all in an anchorage, and none in a lane. */
     public double stillShare = USUAL_STILL_SHARE;
 
-    /** When it last told the {@link RadarCover} that it is being fed. */
-    long coveredAwakeMs = Long.MIN_VALUE;
+    /** When it last told the {@code RadarCover} that it is being fed. */
+    public long coveredAwakeMs = Long.MIN_VALUE;
 
     private double samples;
     private double scatters;
@@ -136,7 +136,7 @@ public final class Patch implements ErrorModel {
     }
 
     /** A step of expectation-maximisation, which keeps the covariance positive whatever the track's share is. */
-    void learnScatter(Report plot, Measurement residual) {
+    public void learnScatter(Report plot, Measurement residual) {
         Measurement assumed = plot.error;
         plot.sensor.plotScatter.learn(residual.distanceSquared());
         double gain = 1 / Math.min(++scatters / 2 + 1, ERROR_MEMORY);
@@ -162,12 +162,12 @@ public final class Patch implements ErrorModel {
     }
 
     /** The heavy clutter that its sensor has around a track. */
-    public ClutterMap.@Nullable Cell clutterAround(Track track) {
+    public ClutterMap.@Nullable Cell clutterAround(Estimate track) {
         return sensor.clutterMap.at(track.latE7, track.lonE7, track.timeMs);
     }
 
     /** True for a track that heavy clutter may have confirmed, just after that clutter has come to be believed. */
-    public boolean revokes(Track track, long nowMs) {
+    public boolean revokes(Estimate track, long nowMs) {
         ClutterMap.Cell cell = sensor.clutterMap.isRevoking(nowMs) ? clutterAround(track) : null;
         return cell != null && cell.alarm.isBelieved() && cell.alarm.doubts(track, nowMs);
     }

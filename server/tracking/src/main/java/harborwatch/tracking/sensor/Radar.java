@@ -37,7 +37,7 @@ public final class Radar implements ErrorModel {
     /** Clockwise. */
     final Bias bearingRad = new Bias(BEARING_PRIOR_RAD2, BEARING_DRIFT_RAD2, 2 * BEARING_JUMP_RAD);
 
-    final Position site = new Position();
+    public final Position site = new Position();
     private final BiasJump jump = new BiasJump();
     private double rangeScatterM2 = square(15);
     private double bearingScatterRad2 = square(0.003);

@@ -7,14 +7,12 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import harborwatch.tracking.gating.Fit;
+import harborwatch.tracking.estimation.Estimate;
+import harborwatch.tracking.estimation.Fit;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.identity.Identities;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +26,6 @@ public final class Report {
     private static final double COARSE_RATIO = 2.5;
     /** Flights keep further apart than this, and a turn soon takes one as far off its course. */
     public static final double COARSEST_ALOFT_M = 1_000;
-    /** This outlasts a storm's silence. */
-    private static final long SHARP_FOR_MS = 45_000;
 
     /** At this density a false plot often lies in a ship's gate. */
     private static final double DENSE_CLUTTER_PER_M2 = 1e-5;
@@ -84,7 +80,7 @@ public final class Report {
     /** Set if the plot fell where rain or the like is suspected. */
     public ClutterMap.@Nullable Cell clutter;
     /** For a coarse plot, the sharp track that it is most likely of. */
-    public @Nullable Track explainedBy;
+    public @Nullable Estimate explainedBy;
     /** True for a plot of one end of a hull, which is applied together with the other. */
     public boolean isFused;
 
@@ -117,7 +113,7 @@ public final class Report {
     public boolean statesVelocity;
 
     /** True if it lies within the reach of its sensor's known site, and then the way there and its length. */
-    boolean isUnderRadar;
+    public boolean isUnderRadar;
 
     final Offset toSite = new Offset();
 
@@ -133,7 +129,7 @@ public final class Report {
 
     void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch, AwakeClock clock) {
         row = batchRow;
-        fit.slot = Track.NONE;
+        fit.slot = Estimate.NONE;
         // Storing a reference in an old object costs G1 a memory fence.
         if (sensor != source) {
             sensor = source;
@@ -183,7 +179,7 @@ public final class Report {
         return HashCommon.mix(latE7) + lonE7;
     }
 
-    ErrorModel errorModel() {
+    public ErrorModel errorModel() {
         return isUnderRadar && sensor.radar != null ? sensor.radar : patch;
     }
 
@@ -267,15 +263,6 @@ public final class Report {
         return statesError && errorM > COARSE_M;
     }
 
-    /** True for a coarse plot, if far sharper reports feed the track. */
-    public boolean addsNothingTo(Track track) {
-        return isCoarse()
-                && !(track.isFlying() && errorM < COARSEST_ALOFT_M)
-                && ((isFarRougherThan(track.lastErrorM)
-                                && (timeMs - track.timeMs < SHARP_FOR_MS || Identities.isFresh(track, timeMs)))
-                        || Identities.outweighs(track, errorM, timeMs));
-    }
-
     public boolean isFarRougherThan(float otherErrorM) {
         return statesError && isFarRougher(errorM, otherErrorM);
     }
@@ -299,7 +286,7 @@ public final class Report {
     }
 
     /** True if it tells a track anything but a place. */
-    public boolean saysMoreOf(Track track) {
+    public boolean saysMoreOf(Estimate track) {
         return statesMore || (kind != Kind.UNKNOWN && track.kind == Kind.UNKNOWN);
     }
 

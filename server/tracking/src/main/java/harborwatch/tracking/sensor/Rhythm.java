@@ -89,7 +89,7 @@ public final class Rhythm {
         doubtedForMs = DOUBTED_MS;
     }
 
-    boolean isDoubted() {
+    public boolean isDoubted() {
         return doubtedForMs > 0;
     }
 

@@ -2,8 +2,7 @@ package harborwatch.tracking.sensor;
 
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
-import harborwatch.tracking.state.AwakeClock;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.estimation.Estimate;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -81,7 +80,7 @@ public final class ScanQueue {
                 int scan = index(scanKeys.getLong(i));
                 onScan.accept(read(base, scanStarts.getInt(scan), scanStarts.getInt(scan + 1)));
             }
-            ranked.forEach(sensor -> sensor.rank = Track.NONE);
+            ranked.forEach(sensor -> sensor.rank = Estimate.NONE);
             ranked.clear();
         }
         drained = observations.size();
@@ -104,7 +103,7 @@ public final class ScanQueue {
                 to++;
             }
             Sensor sensor = sensors.named(name);
-            if (sensor.rank == Track.NONE) {
+            if (sensor.rank == Estimate.NONE) {
                 sensor.rank = ranked.size();
                 ranked.add(sensor);
             }

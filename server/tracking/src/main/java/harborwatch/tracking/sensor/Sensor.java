@@ -5,8 +5,8 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Correction;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.estimation.Estimate;
 import harborwatch.tracking.geometry.Numbers;
-import harborwatch.tracking.state.Track;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -64,20 +64,20 @@ public final class Sensor {
 
     public long heardAwakeMs;
     /** For how long it has reported, its silences left out. */
-    long watchedMs;
+    public long watchedMs;
 
     /** How many reports its clock and bias have been learnt from. */
-    long residuals;
+    public long residuals;
     /** The {@code Pace} in the patch that it last fed, which a new patch starts from. */
     public double plots;
     /** Its place among the sensors of the batch being sorted. */
-    int rank = Track.NONE;
+    int rank = Estimate.NONE;
 
     /** Set once the sensor is known to be a rotating radar. */
     public @Nullable Radar radar;
 
     /** The last jump of the bias in one of its patches, which the others have most likely made too. */
-    BiasJump.@Nullable Known lastJump;
+    public BiasJump.@Nullable Known lastJump;
 
     /** True once it has reported a moving transponder at the same time as another sensor, which no late relay does. */
     public boolean isPrompt;
@@ -88,7 +88,7 @@ public final class Sensor {
 
     final Siting siting = new Siting(this);
     /** The key of the sensor whose clock its own was last compared with. */
-    int comparedKey;
+    public int comparedKey;
 
     private Sensor clockGroup = this;
     private long progressMs;
@@ -189,7 +189,7 @@ public final class Sensor {
     }
 
     /** What is left of its biases is learnt afresh. */
-    void align(Alignment alignment) {
+    public void align(Alignment alignment) {
         bearings.alignment = alignment;
         bearings.restUntil(0);
         lastJump = null;

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the turn and shift that put most of a sample of plots on ships. Each guess of one plot's ship fixes a point of the
  * motion, and so does a known site. The other plots then vote for the angle. Places are in metres from one origin.
  */
-final class TurnSearch {
-    static final double WIDEST_RAD = Math.toRadians(6);
+public final class TurnSearch {
+    public static final double WIDEST_RAD = Math.toRadians(6);
 
     private static final int BINS = 161;
     private static final double BIN_RAD = 2 * WIDEST_RAD / (BINS - 1);
@@ -33,7 +33,7 @@ final class TurnSearch {
     private static final int REFINEMENTS = 3;
 
     /** Clockwise about the origin, and then east and north. */
-    record Motion(double rad, double east, double north) {
+    public record Motion(double rad, double east, double north) {
         static final Motion NONE = new Motion(0, 0, 0);
 
         static Motion taking(double fromEast, double fromNorth, double toEast, double toNorth, double rad) {
@@ -56,28 +56,29 @@ final class TurnSearch {
     }
 
     /**
+     * The best alignment that was found.
+     *
      * @param evidence the log likelihood ratio against chance, less what the search's freedom is worth
      * @param sigmaRad the angle's standard error
      */
-    record Found(Motion motion, double evidence, double sigmaRad, int ships) {}
+    public record Found(Motion motion, double evidence, double sigmaRad, int ships) {}
 
     private record Guess(Motion motion, double votes) {}
 
     private final List<Plot> plots;
     private final @Nullable Measurement site;
 
-    TurnSearch(List<Plot> plots, @Nullable Measurement site) {
+    public TurnSearch(List<Plot> plots, @Nullable Measurement site) {
         this.plots = plots;
         this.site = site;
     }
 
     /** The log likelihood ratio, against chance, of the plots as they lie. */
-    double evidenceUnturned() {
+    public double evidenceUnturned() {
         return under(Motion.NONE).againstChance();
     }
 
-    @Nullable
-    Found best() {
+    public @Nullable Found best() {
         var guesses = new ArrayList<Guess>();
         if (site != null) {
             guesses.add(vote(site, new Ship(0, site.east, site.north, 0, 0), plots));

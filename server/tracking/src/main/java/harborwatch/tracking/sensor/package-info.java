@@ -1,2 +1,2 @@
-/** Turns observations into corrected reports, scan by scan, and learns each sensor's period, bias, errors and clutter. */
+/** Sorts reports into scans, and learns each sensor's site, period, bias and clutter. */
 package harborwatch.tracking.sensor;

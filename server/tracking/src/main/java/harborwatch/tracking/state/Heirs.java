@@ -1,6 +1,7 @@
 package harborwatch.tracking.state;
 
 import harborwatch.model.Correction.Target;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 

@@ -1,7 +1,9 @@
 package harborwatch.tracking.state;
 
 import harborwatch.tracking.Tracking;
-import harborwatch.tracking.existence.Rival;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Rival;
+import harborwatch.tracking.track.Track;
 import java.util.ArrayDeque;
 import java.util.stream.Stream;
 
@@ -14,7 +16,7 @@ public final class Losses {
     private final ArrayDeque<Loss> losses = new ArrayDeque<>();
     private long knownSinceMs;
 
-    void note(Track track, long nowMs) {
+    public void note(Track track, long nowMs) {
         if (Rival.mayBe(track)) {
             losses.add(new Loss(Rival.of(track), track.birthMs, nowMs));
             while (losses.size() > MOST_KEPT || nowMs - losses.element().endMs > Tracking.CORRECTION_MS) {

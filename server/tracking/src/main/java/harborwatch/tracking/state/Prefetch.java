@@ -1,6 +1,7 @@
 package harborwatch.tracking.state;
 
-import harborwatch.tracking.filtering.Trail;
+import harborwatch.tracking.estimation.Trail;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * so the processor makes them side by side, where the work itself would wait for each in turn. It changes no result.
  */
 public final class Prefetch {
-
-    /** The ints or floats in a cache line. */
-    public static final int LINE = 16;
 
     /** Only keeps the compiler from dropping the reads. */
     int checksum;

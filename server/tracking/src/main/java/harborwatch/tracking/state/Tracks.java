@@ -1,18 +1,19 @@
 package harborwatch.tracking.state;
 
 import harborwatch.model.TrackTable;
-import harborwatch.tracking.anchorage.Census;
-import harborwatch.tracking.existence.Detections;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.evidence.Relays;
 import harborwatch.tracking.filtering.Filters;
-import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.Tallies;
 import harborwatch.tracking.filtering.Trails;
-import harborwatch.tracking.gating.TrackIndex;
-import harborwatch.tracking.identity.Holders;
-import harborwatch.tracking.identity.Labels;
-import harborwatch.tracking.identity.Relays;
-import harborwatch.tracking.sensor.RadarCover;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.track.Holders;
+import harborwatch.tracking.track.Labels;
+import harborwatch.tracking.track.Rota;
+import harborwatch.tracking.track.Timers;
+import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All tracks and ghosts, by slot and by id, with the flat arrays that hold the rest of their state. */
 public final class Tracks {
+
+    private static final int LONGEST_CHAIN = 3;
     public final Filters filters = new Filters();
     public final Tallies tallies = new Tallies();
     public final Detections detections = new Detections();
@@ -39,7 +42,7 @@ public final class Tracks {
     public final AwakeClock clock;
     public final Sensors sensors;
     public final RadarCover radarCover;
-    public final Census census;
+
     public final Timers timers;
     public final Rota rota;
     public final Prefetch prefetch = new Prefetch(this);
@@ -61,7 +64,7 @@ public final class Tracks {
         index.reserve(bySlot.length);
         timers = new Timers(clock);
         rota = new Rota(timers);
-        census = new Census(this, clock);
+
         radarCover = new RadarCover(clock);
     }
 
@@ -136,13 +139,13 @@ public final class Tracks {
         return track;
     }
 
-    void name(Track track, long id) {
+    public void name(Track track, long id) {
         track.id = id;
         byId.put(id, track);
     }
 
     /** Leaves a track with no id, like a candidate. */
-    void unname(Track track) {
+    public void unname(Track track) {
         dropId(track);
         track.id = 0;
     }
@@ -224,5 +227,14 @@ public final class Tracks {
         }
         filters.predict(track, timeMs, into);
         return false;
+    }
+
+    /** The live track that a chain of parts leads to, or the track itself if that is live. */
+    public @Nullable Track wholeOf(Track track) {
+        Track whole = track;
+        for (int step = 0; step < LONGEST_CHAIN && whole != null && whole.part != null; step++) {
+            whole = withId(whole.part.peerId);
+        }
+        return whole != null && whole.isLive() ? whole : null;
     }
 }

@@ -6,7 +6,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.model.Verdict;
-import harborwatch.tracking.gating.Sweep;
+import harborwatch.tracking.filtering.Sweep;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;

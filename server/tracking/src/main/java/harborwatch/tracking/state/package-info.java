@@ -1,2 +1,2 @@
-/** The tracks, their rows, and what a step has changed in them. */
+/** Holds all tracks, and finds them by id, identity and place. */
 package harborwatch.tracking.state;

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.model.Kind;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.state.Track;
+import harborwatch.tracking.track.Track;
 import java.util.DoubleSummaryStatistics;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,6 @@ package harborwatch.tracking.sensor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.tracking.state.AwakeClock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

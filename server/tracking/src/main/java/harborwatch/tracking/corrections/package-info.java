@@ -1,0 +1,2 @@
+/** Applies supervisors' corrections, and keeps them in force. */
+package harborwatch.tracking.corrections;

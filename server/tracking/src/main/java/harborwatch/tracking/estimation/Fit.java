@@ -1,0 +1,21 @@
+package harborwatch.tracking.estimation;
+
+/** How a plot lies against the track that it fits best, kept from the gate for the update. Reused, to save garbage. */
+public final class Fit {
+    /** The track's, or {@link Estimate#NONE} if the report has been gated with none. */
+    public int slot = Estimate.NONE;
+
+    public boolean isAtEase;
+    public double cost;
+    public float distanceSquared;
+
+    /** The plot less the track's prediction. */
+    public float east;
+
+    public float north;
+    /** The covariance of that prediction. */
+    public float xx;
+
+    public float xy;
+    public float yy;
+}

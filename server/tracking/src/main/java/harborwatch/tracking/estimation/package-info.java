@@ -1,0 +1,2 @@
+/** Gaussian beliefs, limits of motion, and optimal assignment. */
+package harborwatch.tracking.estimation;

@@ -1,0 +1,96 @@
+package harborwatch.tracking.evidence;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.track.Contest;
+import harborwatch.tracking.track.Track;
+
+/**
+ * Keeps one invariant: <b>a nameless flight earns nothing by plots that it did not foretell.</b> Its gate is hundreds of
+ * metres wide, so one made of clutter finds plots too. Missed scans speak against it, but none is charged while scans are
+ * skipped or lost. Where in the gate its plots fall needs no knowledge of scans.
+ */
+public final class Foresight {
+
+    private static final int TO_BE_LIVE = 4;
+    private static final int PROVEN = 6;
+    private static final int MOST = 12;
+    private static final int PER_PLOT = 2;
+    private static final int RUN_SHIFT = 4;
+
+    private static final double MARGIN_M = 30;
+    private static final double ERRORS = 3;
+    /** Two sensors that see one stray at once say nothing of a course. */
+    private static final long SAME_MOMENT_MS = 1_000;
+    /** An aircraft that turns is off its course, but clutter does not follow it through every scan of a sensor. */
+    private static final int UNBROKEN_SCANS = 6;
+
+    /** Under a clear sky, a plot is a flight's own even if a turn has put it a mile off. */
+    private static final double MOST_BY_CHANCE = 0.04;
+
+    private static final double CLEAR_PER_M2 = 2.5e-8;
+
+    /** What a plot that was not foretold says of a flight that is in doubt, as log odds. */
+    private static final double AGAINST = -3;
+
+    private Foresight() {}
+
+    /**
+     * Call it before a plot moves a track on.
+     *
+     * @param missM how far the plot lies from where the track expected it
+     * @param seenScans a bit for each of that sensor's last scans that saw the track
+     */
+    public static void weigh(Track track, Report plot, Contest contest, double missM, int seenScans) {
+        if (track.foresight == Track.UNTRIED) {
+            track.foresight = track.isPublishedLive() ? PROVEN : 0;
+        }
+        if (!applies(track)) {
+            return;
+        }
+        track.unbrokenScans = Math.min(Integer.numberOfTrailingZeros(~seenScans), UNBROKEN_SCANS);
+        double errorM = Math.sqrt(plot.error.ee + plot.error.nn);
+        double straysPerM2 = plot.chancePerM2();
+        double byChance = Math.PI * (square(missM) + square(errorM)) * straysPerM2;
+        boolean isBeyondChance = straysPerM2 < CLEAR_PER_M2 && byChance < MOST_BY_CHANCE && !contest.hadRivals();
+        boolean isBorneOut =
+                isBeyondChance || missM < MARGIN_M + ERRORS * errorM || track.unbrokenScans == UNBROKEN_SCANS;
+        if (plot.timeMs - track.timeMs >= SAME_MOMENT_MS || track.lastSensorKey == plot.sensor.key) {
+            track.foresight = Math.clamp(track.foresight + (isBorneOut ? PER_PLOT : -PER_PLOT), 0, MOST);
+        }
+        if (isBeyondChance) {
+            contest.evidence = Math.max(contest.evidence, -Math.log(byChance));
+        } else if (!isBorneOut && track.wasEverLive && track.foresight == 0) {
+            contest.evidence = Math.min(contest.evidence, AGAINST);
+        }
+    }
+
+    /** What a row keeps of this, in a byte that is zero for an untried track. */
+    public static int pack(Track track) {
+        return (track.foresight - Track.UNTRIED) | track.unbrokenScans << RUN_SHIFT;
+    }
+
+    public static void unpack(Track track, int packed) {
+        track.foresight = (packed & ((1 << RUN_SHIFT) - 1)) + Track.UNTRIED;
+        track.unbrokenScans = packed >> RUN_SHIFT;
+    }
+
+    /**
+     * For a track that a run of strays has begun. Sharp ones may have been ships', so it must first foretell a plot, and two
+     * if they were picked from several sensors' clutter.
+     */
+    public static void grant(Track track, Report last, boolean isOfOneSensor) {
+        int toForetell = last.isAmongFew() || isOfOneSensor ? 1 : 2;
+        track.foresight = Math.max(
+                track.foresight, last.isCoarse() && last.isAmongFew() ? PROVEN : TO_BE_LIVE - toForetell * PER_PLOT);
+    }
+
+    public static boolean doubts(Track track) {
+        return applies(track) && track.foresight != Track.UNTRIED && track.foresight < TO_BE_LIVE;
+    }
+
+    private static boolean applies(Track track) {
+        return track.isFlying() && !track.hasIdentity() && track.label == null && !track.isInDistress();
+    }
+}

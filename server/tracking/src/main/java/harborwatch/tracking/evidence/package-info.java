@@ -1,0 +1,2 @@
+/** Says what one track's scans, fixes and hull show. */
+package harborwatch.tracking.evidence;

@@ -1,0 +1,92 @@
+package harborwatch.tracking.pairs;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Removal;
+import harborwatch.tracking.track.Track;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two tracks of a supervisor's merge are one object, so they keep their gap. When a time without reports has cost one of
+ * them its id, the other says where its new track must lie, and how that must move. A doubtful case finds nothing.
+ */
+public final class Counterparts {
+    private static final double REACH_M = 25;
+    private static final double ERRORS = 2;
+    private static final double WIDEST_REACH_M = 80;
+    private static final double UNDER_WAY_MPS = 2;
+    /** A track that is older has come from elsewhere, as a boat does that goes alongside. */
+    private static final long NEW_MS = 30_000;
+
+    private final Tracks tracks;
+    private final Pair pair;
+    private final Position place = new Position();
+    private final Position otherPlace = new Position();
+    private final Offset miss = new Offset();
+    private final Measurement reach = new Measurement().spread(square(WIDEST_REACH_M), 0, square(WIDEST_REACH_M));
+
+    public Counterparts(Tracks tracks) {
+        this.tracks = tracks;
+        pair = new Pair(tracks);
+    }
+
+    /** The track that carries on the survivor of a merged one, if that is itself being reported. */
+    public @Nullable Track survivorOf(Track merged, Removal removal) {
+        return Dormancy.holds(merged) ? null : beside(merged, -removal.gapEastM(), -removal.gapNorthM());
+    }
+
+    /** The new track of a merged one that has long gone unseen. If the two are one hull, the gap has turned with it. */
+    public @Nullable Track heirOf(Track merged, Removal removal, Track survivor) {
+        double eastM = removal.gapEastM();
+        double northM = removal.gapNorthM();
+        Track heir = beside(survivor, eastM, northM);
+        if (heir == null && Math.min(merged.speedMps(), survivor.speedMps()) > UNDER_WAY_MPS) {
+            double speeds = merged.speedMps() * survivor.speedMps();
+            double cosine = (merged.eastMps * survivor.eastMps + merged.northMps * survivor.northMps) / speeds;
+            double sine = (merged.eastMps * survivor.northMps - merged.northMps * survivor.eastMps) / speeds;
+            heir = beside(survivor, cosine * eastM - sine * northM, sine * eastM + cosine * northM);
+        }
+        return heir != null && heir.birthMs > merged.timeMs && heir.spanMs() < NEW_MS && !heir.isGhost() ? heir : null;
+    }
+
+    /** The only track on the screen at a gap from a known one, if it is live and nameless, and keeps station on that. */
+    private @Nullable Track beside(Track known, double eastM, double northM) {
+        if (Double.isNaN(eastM)) {
+            return null;
+        }
+        place.set(known.latE7, known.lonE7).move(eastM, northM);
+        IntArrayList slots = tracks.index.near(place, known.timeMs, reach, 1);
+        Track found = null;
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null && other != known && other.isOnScreen() && liesAtThePlace(other, known)) {
+                if (found != null) {
+                    return null;
+                }
+                found = other;
+            }
+        }
+        return found != null
+                        && found.isLive()
+                        && !found.hasIdentity()
+                        && found.label == null
+                        && !found.isInDistress()
+                        && !found.differsInNatureFrom(known)
+                        && Math.abs(found.timeMs - known.timeMs) < Math.max(found.overdueMs(), known.overdueMs())
+                        && pair.of(known, found).moveAsOne()
+                ? found
+                : null;
+    }
+
+    private boolean liesAtThePlace(Track other, Track known) {
+        other.positionAt(known.timeMs, otherPlace);
+        return miss.between(place.latE7, place.lonE7, otherPlace.latE7, otherPlace.lonE7)
+                        .length()
+                < Math.min(WIDEST_REACH_M, REACH_M + ERRORS * (known.errM + other.errM));
+    }
+}

@@ -1,0 +1,92 @@
+package harborwatch.tracking.rows;
+
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.alert.Craft;
+import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Place;
+import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Distress;
+import harborwatch.tracking.track.Track;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** Shows our own tracks to the alerts, and takes their word on which are casualties. */
+public final class OwnFleet implements Fleet {
+    private final Tracks tracks;
+    private final Changes changes;
+    private final List<Track> marked = new ArrayList<>();
+
+    public OwnFleet(Tracks tracks, Changes changes) {
+        this.tracks = tracks;
+        this.changes = changes;
+    }
+
+    @Override
+    public @Nullable Craft craft(long id) {
+        Track track = id == 0 ? null : tracks.withId(id);
+        return track != null && isOurs(track) ? craftOf(track) : null;
+    }
+
+    @Override
+    public OptionalInt neighbourWith(long id) {
+        Track track = id == 0 ? null : tracks.withId(id);
+        return track != null && track.isGhost() ? OptionalInt.of(track.ghostOf) : OptionalInt.empty();
+    }
+
+    @Override
+    public List<Craft> answeringTo(long identity) {
+        var found = new LinkedHashSet<>(tracks.labels.tracksWith(identity));
+        for (Track track = tracks.holders.first(identity); track != null; track = track.nextWithIdentity) {
+            found.add(track);
+        }
+        return found.stream().filter(this::isOurs).map(OwnFleet::craftOf).toList();
+    }
+
+    @Override
+    public void mark(long id, Emergency emergency, long heardMs) {
+        Track track = tracks.withId(id);
+        if (track == null || !isOurs(track)) {
+            return;
+        }
+        if (emergency != Emergency.NONE) {
+            track.distressMs = Math.max(track.distressMs, heardMs);
+        }
+        if (emergency != Condition.emergency(track.condition)) {
+            Distress.set(track, emergency);
+            changes.touch(track);
+            changes.writeRows();
+            marked.add(track);
+        }
+    }
+
+    /** Call it early in each step, which then shows the new casualties and tells the neighbours. */
+    public void publishMarks() {
+        marked.stream().filter(this::isOurs).forEach(changes::noteCasualty);
+        marked.clear();
+    }
+
+    private boolean isOurs(Track track) {
+        return tracks.holds(track) && !track.isCandidate() && !track.isGhost() && !track.isRelic();
+    }
+
+    private static Craft craftOf(Track track) {
+        Track.Label shown = track.label == null ? track.ownLabel() : track.label;
+        return new Craft(
+                track.id,
+                Identity.text(shown.identity(), shown.text()),
+                track.identity,
+                Condition.emergency(track.condition),
+                new Place(track.latE7, track.lonE7, track.errM),
+                (float) track.speedMps(),
+                track.timeMs,
+                track.transponder.heardMs,
+                track.isOnScreen(),
+                track.isOnlyCalled,
+                track.removal == null ? 0 : track.removal.survivorId);
+    }
+}

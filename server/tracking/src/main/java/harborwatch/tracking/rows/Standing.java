@@ -1,0 +1,108 @@
+package harborwatch.tracking.rows;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.track.Conditions;
+import harborwatch.tracking.track.Fields;
+import harborwatch.tracking.track.Leap;
+import harborwatch.tracking.track.MemoPiece;
+import harborwatch.tracking.track.Part;
+import harborwatch.tracking.track.Passage;
+import harborwatch.tracking.track.Track;
+import harborwatch.tracking.track.Vitals;
+
+/**
+ * What the rules that show, doubt and merge tracks have gathered of one. A memo can be seconds older than its row, but only
+ * for a track that has gone on as before. So its times count from the track's own, and move on with that.
+ */
+final class Standing implements MemoPiece {
+    private static final long DOUBT_MS = 3_000;
+    private static final long PACE_MS = 30_000;
+    /** A power of two, so that scaling by it is exact. */
+    private static final float TICK_MS = 16;
+
+    private final AwakeClock clock;
+    private final Fields fields = new Fields();
+
+    Standing(AwakeClock clock) {
+        this.clock = clock;
+    }
+
+    @Override
+    public void write(Track track, ByteWriter out) {
+        out.putSignedVarint(clock.nowMs() - track.timeMs).putVarint(track.downtimeBy(clock));
+        fields.beginWriting(clock.awakeMs());
+        keepSilence(track, clock.awakeMs());
+        keepContests(track);
+        keepDoubts(track);
+        fields.endWriting(out);
+    }
+
+    @Override
+    public void read(Track track, ByteReader in) {
+        boolean isKept = in.remaining() > 0;
+        long writtenMs = Math.min(track.timeMs + (isKept ? in.getSignedVarint() : 0), clock.nowMs());
+        // Its parcel may have been on its way through an outage.
+        track.downtimeMs = Math.max(isKept ? in.getVarint() : 0, clock.outageSince(writtenMs));
+        long thenAwakeMs = clock.awakeAt(writtenMs);
+        fields.beginReading(in, thenAwakeMs);
+        keepSilence(track, thenAwakeMs);
+        if (isKept) {
+            keepContests(track);
+            keepDoubts(track);
+        } else {
+            track.watchedSinceMs = (int) clock.nowMs();
+        }
+    }
+
+    private void keepSilence(Track track, long awakeMs) {
+        track.heardAwakeMs = fields.whole(track.heardAwakeMs, awakeMs);
+        track.vouchedUntilAwakeMs = fields.awake(track.vouchedUntilAwakeMs, 0, 0);
+    }
+
+    private void keepContests(Track track) {
+        track.usualGapMs = TICK_MS * fields.real(track.usualGapMs / TICK_MS, 0);
+        track.lastErrorM = fields.real(track.lastErrorM, 0);
+        track.plots = fields.real(track.plots, 0);
+        track.plotAwakeMs = fields.awake(track.plotAwakeMs, PACE_MS, clock.awakeMs() - PACE_MS);
+        track.contests = fields.whole(track.contests);
+        track.evidence = fields.real(track.evidence, Vitals.USUAL_EVIDENCE);
+        track.lastingEvidence = fields.real(track.lastingEvidence, Vitals.USUAL_EVIDENCE);
+        track.certainty = fields.real(track.certainty, 1);
+        track.crowding = fields.real(track.crowding, 0);
+        track.anchorage = fields.real(track.anchorage, 0);
+        track.misfit = fields.real(track.misfit, Track.USUAL_MISFIT);
+        track.isAtEase = fields.flag(track.isAtEase);
+        track.isLean = fields.flag(track.isLean);
+        track.sensorRun = fields.whole(track.sensorRun);
+        track.repeats = fields.whole(track.repeats);
+        track.countedAwakeMs = fields.awake(track.countedAwakeMs, PACE_MS, clock.awakeMs() - PACE_MS);
+        track.isBehind = fields.flag(track.isBehind);
+        track.lateEvidence = fields.real(track.lateEvidence, 0);
+    }
+
+    private void keepDoubts(Track track) {
+        track.suspicion = fields.real(track.suspicion, 0);
+        track.nearestM = fields.real(track.nearestM, Track.ALONE_M);
+        track.doubtedAwakeMs = fields.awake(track.doubtedAwakeMs, DOUBT_MS, Long.MIN_VALUE);
+        track.hiddenAwakeMs = fields.awake(track.hiddenAwakeMs, DOUBT_MS, Long.MIN_VALUE);
+        track.crowdedUntilAwakeMs = fields.awake(track.crowdedUntilAwakeMs, 0, 0);
+        track.mayLieInConvoy = !fields.flag(!track.mayLieInConvoy);
+        track.lastFixWasFarOff = fields.flag(track.lastFixWasFarOff);
+        track.hadOnlyStaleFixes = fields.flag(track.hadOnlyStaleFixes);
+        track.mayHaveDrifted = fields.flag(track.mayHaveDrifted);
+        track.isIdInDoubt = fields.flag(track.isIdInDoubt);
+        track.distinctUntilMs = fields.whole(track.distinctUntilMs > track.timeMs ? track.distinctUntilMs : 0, 0);
+        if (fields.flag(Conditions.statesAny(track.condition))) {
+            track.conditionTimeMs = fields.whole(track.conditionTimeMs, track.timeMs);
+        }
+        long peerId = fields.whole(track.part == null ? 0 : track.part.peerId, 0);
+        if (fields.isReading()) {
+            track.part = peerId == 0 ? null : new Part(peerId);
+        }
+        track.leap = Leap.keep(track, fields);
+        track.passage = Passage.keep(track, fields);
+        track.wasAloneInOutage = fields.flag(track.wasAloneInOutage);
+    }
+}

@@ -1,0 +1,54 @@
+package harborwatch.tracking.track;
+
+import harborwatch.tracking.geometry.Numbers;
+
+/** How a report was won, among the tracks that could have had it. Reused, to save garbage. */
+public final class Contest {
+    /** The weight of the newest plot in a track's running means. */
+    private static final double GAIN = 0.18;
+
+    private static final double LASTING_GAIN = 0.05;
+    private static final double LEAST_EVIDENCE = -4;
+    private static final double MOST_EVIDENCE = 8;
+    private static final double FORWARDED_EVIDENCE = 2;
+    private static final double FORWARDED_TRUST = 0.7;
+
+    /** The probability that the report is the winner's. A doubtful one moves the track less. */
+    public double certainty;
+    /** What the report adds to the log odds that the winner is real. */
+    public double evidence;
+    /** From 0 with no rival, towards 1 with many. */
+    public double crowding;
+    /** The share of the rivals that lie still: near 1 in an anchorage, and 0 in a lane or alone. */
+    public double anchorage;
+
+    public Contest unopposed(double gain) {
+        certainty = 1;
+        evidence = gain;
+        crowding = 0;
+        anchorage = 0;
+        return this;
+    }
+
+    public boolean hadRivals() {
+        return crowding > 0;
+    }
+
+    /** A forwarded plot comes without the rest of its scan, so every rival seems free. Its sender has ruled them out. */
+    public void allowForForwarding() {
+        evidence += FORWARDED_EVIDENCE;
+        certainty += FORWARDED_TRUST * (1 - certainty);
+    }
+
+    /** Takes a plot into its track's running means. They are soft state, and return within a few plots. */
+    public void noteOn(Track track) {
+        track.contests = Math.min(track.contests + 1, 255);
+        double gain = Math.max(GAIN, 1.0 / (track.contests + 1));
+        track.evidence += (float) (gain * (Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE) - track.evidence));
+        double lastingGain = Math.max(LASTING_GAIN, 1.0 / (track.contests + 1));
+        track.lastingEvidence += (float) (lastingGain * (track.evidence - track.lastingEvidence));
+        track.certainty += (float) (gain * (certainty - track.certainty));
+        track.crowding += (float) (gain * (crowding - track.crowding));
+        track.anchorage += (float) (gain * (anchorage - track.anchorage));
+    }
+}

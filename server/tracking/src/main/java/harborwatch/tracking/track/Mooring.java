@@ -1,0 +1,21 @@
+package harborwatch.tracking.track;
+
+import harborwatch.tracking.sensor.Report;
+
+/** What the {@code Census} has found of one track in a crowded area. */
+public abstract class Mooring {
+    /** It has lately been put on a berth, and its ship is not known to have left. */
+    public boolean holds;
+
+    /** It has lately had no berth. */
+    public boolean isSpare;
+
+    /** As {@code Berth.absence}. */
+    public double absence;
+
+    /** Another ship's fixes name its berth too. */
+    public boolean isRafted;
+
+    /** Call it for each of the track's fixes. */
+    public abstract void hear(Report fix);
+}

@@ -1,0 +1,2 @@
+/** A track, and the records that ride on it. */
+package harborwatch.tracking.track;
