@@ -63,6 +63,7 @@ public final class Blindness {
         if (!track.wasEverShown
                 && !track.wasEverLive
                 && !track.hasIdentity()
+                && !report.isCoarse()
                 && report.timeMs - track.timeMs > Math.max(STRAY_MS, UNSEEN_GAPS * report.sensor.rhythm.periodMs())) {
             track.birthMs = report.timeMs;
         }
