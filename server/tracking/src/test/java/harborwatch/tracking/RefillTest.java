@@ -78,7 +78,9 @@ final class RefillTest {
                     && ship != null
                     && ship % 2 == 1
                     && desk.everLive.contains(rows.id(row))) {
-                falseMerges += lastSendersOf(rows.mergedInto(row)).contains(ship) ? 0 : 1;
+                // An id that has had no report is no other ship's.
+                Deque<Integer> theirs = lastSendersOf(rows.mergedInto(row));
+                falseMerges += theirs.isEmpty() || theirs.contains(ship) ? 0 : 1;
             }
         }
     }
