@@ -14,107 +14,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bookkeeping of one track, ours or a neighbour's. Its filter, its scans and its place in the index are in flat
  * arrays, at its slot. Times that end in {@code AwakeMs} are by the {@link AwakeClock}; others are event times.
+ *
+ * <p>Each stage has its fields in a superclass of its own. Those here are its identity and its distress.
  */
-public final class Track extends Vitals {
+public final class Track extends Custody {
     private static final float COARSE_M = 250;
     private static final float COARSER = 5;
     /** A row cannot tell ages much above these 40 days apart. */
     private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
 
     private static final int PROVING_HITS = 4;
-
-    public static final int LONGEST_RUN = 4;
-    public static final float USUAL_MISFIT = 2;
-    public static final float ALONE_M = 1_000;
-
-    public static final int[] NOBODY = {};
-
-    /** The trackers in whose cells its reports could fall, and when they were found. */
-    public int[] neighbours = NOBODY;
-
-    /** The neighbours that have its ghost, and when they are next to hear of it, or for a ghost when we are. */
-    public int[] shownTo = NOBODY;
-
-    public long renewalAwakeMs;
-    public boolean isAnnounced;
-    /** It is waiting to be weighed for showing. */
-    public boolean isReady;
-
-    public long surveyedMs = Long.MIN_VALUE;
-    public int surveyedHits;
-    /** For how long after its last review its reports cannot fall in a neighbour's cell. */
-    public int inlandMs;
-
-    /** The period in which the {@code Census} last counted it. */
-    public int countedPeriod = NONE;
-    /** For how many reviews in a row a neighbour has shown a junior double of it. */
-    public int reviewsDoubled;
-
-    /** When a late report last came, and how much they have added to its trail since that was refiltered. */
-    public long lateAwakeMs = Long.MIN_VALUE;
-
-    public float trailGain;
-    /** What late reports say for its object having been there, as log odds. */
-    public float lateEvidence;
-
-    public long countedAwakeMs;
-
-    /** The recent mean of its plots' squared distances, which is 2 if the filter is right. */
-    public float misfit = USUAL_MISFIT;
-
-    /** The last residual, in standard deviations, and how well those of different sensors have agreed. */
-    public float pullEast;
-
-    public float pullNorth;
-    public float pullAgreement;
-
-    /** Its last odds of being a double, and their running mean. */
-    public float odds;
-
-    public float suspicion;
-    /** The gap to its nearest neighbour, or that of a recent closer pass. */
-    public float nearestM = ALONE_M;
-
-    /** When it was last hidden on suspicion, and when it was last doubted. */
-    public long hiddenAwakeMs = Long.MIN_VALUE;
-
-    public long doubtedAwakeMs = Long.MIN_VALUE;
-
-    /** How many scans in a row have seen it in flight; see {@code Foresight}. */
-    public int unbrokenScans;
-
-    /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
-    public int repeats;
-
-    public int repeatedMs;
-    public boolean mayLieInConvoy = true;
-    /** The low bits of the time from which its scans are known: most often its birth. */
-    public int watchedSinceMs;
-
-    /** For a track that was live before an outage: until when that tells it from another such; see {@code Pair}. */
-    public long distinctUntilMs;
-
-    /** How many reports in a row that sensor has given it, up to a few. */
-    public int sensorRun;
-
-    /** Until when its reports keep it on the screen; see {@code Steadiness}. */
-    public long vouchedUntilAwakeMs;
-
-    /** Set once a report has stated its velocity. */
-    public @Nullable StatedVelocity statedVelocity;
-
-    /** It was suppressed and under way in an outage, and no other ship could come where it could; see {@code Dormancy}. */
-    public boolean wasAloneInOutage;
-    /** Its row says that it is dormant; see {@code Dormancy}. */
-    public boolean wasGivenUp;
-
-    /** Until when it is not handed on. */
-    public long stayAwakeMs;
-
-    /** The time of the position with which it came from another shard, if that had shown it there. */
-    public long handedOverMs = Long.MIN_VALUE;
-
-    public final TrailPace trailPace = new TrailPace();
 
     public Sight sight = new Sight();
     /** Blank while the track has no identity. */
@@ -137,10 +46,6 @@ public final class Track extends Vitals {
     public long companionId;
     public long companyMs;
 
-    /** Set while it is hidden as a part of an object that another track shows. */
-    public @Nullable Part part;
-    /** Until when it is taken to lie among too many others to be long; see {@code Room}. */
-    public long crowdedUntilAwakeMs;
     /** Its hull, as {@link harborwatch.model.Outline} packs it. */
     public int outline;
 

@@ -4,11 +4,9 @@ import harborwatch.tracking.estimation.Estimate;
 import harborwatch.tracking.sensor.Patch;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link Track} that the common plot changes, or that its row is written from. See {@link Estimate}. */
-public abstract sealed class Vitals extends Estimate permits Track {
+/** The part of a {@link Track} that the common plot changes. See {@link Estimate}. */
+public abstract sealed class Vitals extends Estimate permits Publication {
     public static final float USUAL_EVIDENCE = 5;
-
-    public static final byte[] NO_NOTES = {};
 
     /** How far a hull may point off its course while nothing is known of its turns, in radians. */
     public static final float UNKNOWN_SLEW = 0.6f;
@@ -16,56 +14,11 @@ public abstract sealed class Vitals extends Estimate permits Track {
     /** For a track that no plot has moved on since it was made, or read from a row of an earlier release. */
     public static final int UNTRIED = -1;
 
-    /** Zero for a candidate that no observation has met yet. */
-    public long id;
-
-    public long version;
-
-    /** The number of its newest row, and whether it has changed since that was written; see {@code Changes}. */
-    public long row = NONE;
-
-    public boolean isUnwritten;
-
-    /** A hash of what decides on a new memo, plus the version, as of the last change. */
-    public long memoStamp;
-
-    /** The notes that its shard's table has under the id {@code notesId}. */
-    public byte[] notes = NO_NOTES;
-
-    public long notesId;
-    /** The low bits of its time when its memo was last written, and when its notes were last compared. */
-    public int memoMs;
-
-    public int notesMs;
-
-    /** It is published as unconfirmed. The tracker's own rules go by the status, which may be live all the same. */
-    public boolean isUnconfirmed;
-
-    /** Live or unconfirmed, so that history has it. */
-    public boolean wasEverShown;
-
-    public int flags;
-
-    /** Its {@link Condition}, and when that was stated. */
-    public char condition;
-
-    public @Nullable String identityText;
-
-    /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. Set by {@code Labels}. */
-    public Track.@Nullable Label label;
-
-    /** What it probably continues. */
-    public @Nullable Former formerly;
-    /** Set while a supervisor has its object removed from the picture. */
-    public @Nullable Removal removal;
-
     /** When an observation last came, or for a ghost a word from its owner. */
     public long heardAwakeMs;
 
     /** The longest outage since then that another tracker knew of; see {@link Track#downtimeBy}. */
     public long downtimeMs;
-    /** Its id is not to go on with whatever is found at its place. */
-    public boolean isIdInDoubt;
 
     public int missesInARow;
     /** What scans have shown of its hull's ends. */
@@ -146,15 +99,10 @@ public abstract sealed class Vitals extends Estimate permits Track {
         super(slot);
     }
 
-    /** Its next row gets a memo, and its notes if they have changed. Else that can take sixteen seconds, and four. */
-    public final void memoIsDue() {
-        memoStamp = 0;
-    }
-
     /** See {@code Prefetch}. */
     public final int fetchVitals() {
         return fetchEstimate()
-                + (int) (id + plotAwakeMs)
+                + (int) (heardAwakeMs + plotAwakeMs)
                 + Float.floatToRawIntBits(crowding)
                 + (mooring == null ? 0 : 1);
     }

@@ -1,0 +1,30 @@
+package harborwatch.tracking.track;
+
+/** The part of a {@link Track} by which it is shown and handed to other shards. */
+public abstract sealed class Custody extends Doubts permits Track {
+    public static final int[] NOBODY = {};
+
+    /** The trackers in whose cells its reports could fall, and when they were found. */
+    public int[] neighbours = NOBODY;
+
+    public long surveyedMs = Long.MIN_VALUE;
+
+    public int surveyedHits;
+
+    /** For how long after its last review its reports cannot fall in a neighbour's cell. */
+    public int inlandMs;
+
+    /** The neighbours that have its ghost, and when they are next to hear of it, or for a ghost when we are. */
+    public int[] shownTo = NOBODY;
+
+    public long renewalAwakeMs;
+
+    public boolean isAnnounced;
+
+    /** Until when it is not handed on. */
+    public long stayAwakeMs;
+
+    Custody(int slot) {
+        super(slot);
+    }
+}

@@ -1,0 +1,59 @@
+package harborwatch.tracking.track;
+
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Track} by which reviews show, doubt and merge it. */
+public abstract sealed class Doubts extends Fitting permits Custody {
+    public static final float ALONE_M = 1_000;
+
+    /** It is waiting to be weighed for showing. */
+    public boolean isReady;
+
+    /** The period in which the {@code Census} last counted it. */
+    public int countedPeriod = NONE;
+
+    /** For how many reviews in a row a neighbour has shown a junior double of it. */
+    public int reviewsDoubled;
+
+    public long countedAwakeMs;
+
+    /** Its last odds of being a double, and their running mean. */
+    public float odds;
+
+    public float suspicion;
+
+    /** The gap to its nearest neighbour, or that of a recent closer pass. */
+    public float nearestM = ALONE_M;
+
+    /** When it was last hidden on suspicion, and when it was last doubted. */
+    public long hiddenAwakeMs = Long.MIN_VALUE;
+
+    public long doubtedAwakeMs = Long.MIN_VALUE;
+
+    public boolean mayLieInConvoy = true;
+
+    /** The low bits of the time from which its scans are known: most often its birth. */
+    public int watchedSinceMs;
+
+    /** For a track that was live before an outage: until when that tells it from another such; see {@code Pair}. */
+    public long distinctUntilMs;
+
+    /** Until when its reports keep it on the screen; see {@code Steadiness}. */
+    public long vouchedUntilAwakeMs;
+
+    /** It was suppressed and under way in an outage, and no other ship could come where it could; see {@code Dormancy}. */
+    public boolean wasAloneInOutage;
+
+    /** Its row says that it is dormant; see {@code Dormancy}. */
+    public boolean wasGivenUp;
+
+    /** Set while it is hidden as a part of an object that another track shows. */
+    public @Nullable Part part;
+
+    /** Until when it is taken to lie among too many others to be long; see {@code Room}. */
+    public long crowdedUntilAwakeMs;
+
+    Doubts(int slot) {
+        super(slot);
+    }
+}
