@@ -3,8 +3,12 @@ package harborwatch.control;
 import com.google.common.collect.Maps;
 import harborwatch.control.balance.Balancer;
 import harborwatch.control.balance.Balancer.Move;
+import harborwatch.control.balance.Packing;
 import harborwatch.control.plan.Claims;
+import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
+import harborwatch.control.plan.Placer;
+import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
 import harborwatch.stream.shard.ShardReport;
@@ -32,6 +36,7 @@ final class CellMover {
     private final Workers workers;
     private final Supplier<Health> health;
     private final Balancer balancer = new Balancer();
+    private final Packing packing = new Packing();
     private final Queue<ShardReport> answers = new ConcurrentLinkedQueue<>();
     private final Queue<Move> declined = new ConcurrentLinkedQueue<>();
     private final Map<Integer, ShardReport> newest = new TreeMap<>();
@@ -47,7 +52,7 @@ final class CellMover {
     }
 
     /** Returns the cell map as now known. */
-    CellMap step(Topology topology, long nowMs) {
+    CellMap step(Topology topology, Placer.Policy policy, long nowMs) {
         workers.takeReports().forEach(this::take);
         for (ShardReport report; (report = answers.poll()) != null; ) {
             take(report);
@@ -68,12 +73,14 @@ final class CellMover {
             Set<Integer> led = now.reports().keySet();
             balancer.setNewcomers(Set.copyOf(Maps.filterValues(
                             now.reports(),
-                            report -> report.group() >= cells.foundingShards()
+                            report -> report.group() >= Placer.shardsOfFounders(cells, policy)
                                     && now.upForMs().getOrDefault(report.leader(), 0L) < NEW_FOR_MS)
                     .keySet()));
             List<ShardReport> current = newest.values().stream()
                     .filter(report -> led.contains(report.shard()))
                     .toList();
+            pack(topology, policy, current, now);
+            balancer.setSpares(spares(topology), nowMs);
             balancer.plan(
                             nowMs,
                             current,
@@ -83,6 +90,24 @@ final class CellMover {
                     .forEach(move -> start(move, nowMs));
         }
         return cells;
+    }
+
+    /** The shards that are to have no cells. With balancing off, the operator may give cells to any. */
+    Set<Integer> spares(Topology topology) {
+        return topology.balancing() ? packing.spares(topology.shardCount()) : Set.of();
+    }
+
+    private void pack(Topology topology, Placer.Policy policy, List<ShardReport> reports, Health now) {
+        // A node that has yet to get its shards opens its own, and not the others'.
+        int nodes = Math.min(
+                topology.nodesThatAre(Standing.ACTIVE).size(),
+                Math.ceilDiv(topology.shardCount(), policy.shardsPerNode()));
+        Map<Integer, GroupReport> led = Maps.filterKeys(now.reports(), group -> group != Topology.CONTROLLER);
+        packing.review(
+                reports,
+                cells,
+                Map.copyOf(Maps.transformValues(led, GroupReport::leader)),
+                new Packing.Bounds(nodes * policy.openPerNode(), nodes * policy.shardsPerNode()));
     }
 
     /** One that was overtaken may claim cells that its shard has since given away. */

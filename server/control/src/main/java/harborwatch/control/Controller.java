@@ -65,7 +65,7 @@ public final class Controller implements LogMachine {
      */
     public record Context(
             Topology founding,
-            Function<Topology, Placer.Policy> policy,
+            Function<ClusterState, Placer.Policy> policy,
             StateCopy copy,
             Supplier<Health> health,
             Workers workers,
@@ -297,22 +297,21 @@ public final class Controller implements LogMachine {
 
         private Topology plan(long nowMs) {
             Topology next = state.topology();
-            var cells = cellMover.step(next, nowMs);
+            Placer.Policy policy = context.policy().apply(state);
+            var cells = cellMover.step(next, policy, nowMs);
             if (!cells.equals(next.cells())) {
                 next = next.with(cells);
             }
             if (nowMs - placedAtMs >= PLACE_EVERY_MS) {
                 placedAtMs = nowMs;
-                next = Placer.next(
-                        next, context.health().get(), context.policy().apply(next));
+                next = Placer.next(next, context.health().get(), policy);
             }
             if (nowMs - spreadAtMs >= SPREAD_EVERY_MS) {
                 spreadAtMs = nowMs;
                 Health health = context.health().get();
                 var barred = new HashSet<>(probation.review(health, nowMs));
-                barred.addAll(Placer.awaitingShards(
-                        state.topology(), health, context.policy().apply(next)));
-                var handovers = WorkerSpread.plan(next, health, barred);
+                barred.addAll(Placer.awaitingShards(state.topology(), health, policy));
+                var handovers = WorkerSpread.plan(next, health, barred, cellMover.spares(next));
                 probation.expect(handovers);
                 handovers.forEach(context.workers()::handOver);
             }

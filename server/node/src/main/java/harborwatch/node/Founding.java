@@ -48,7 +48,9 @@ final class Founding {
     }
 
     /** A node that joins brings as many shards as a founder did, whatever its cores. */
-    static Placer.Policy policy(NodeConfig config, Topology topology) {
-        return config.tuning().policy(Math.max(1, topology.cells().foundingShards() / config.founders()));
+    static Placer.Policy policy(NodeConfig config, ClusterState state) {
+        return config.tuning()
+                .policy(Math.max(1, state.topology().cells().foundingShards() / config.founders()))
+                .plusSpares(state.foundingSpares() / config.founders());
     }
 }

@@ -159,7 +159,7 @@ public final class Node implements Closeable {
                 logs,
                 new Controller.Context(
                         founding,
-                        topology -> Founding.policy(config, topology),
+                        state -> Founding.policy(config, state),
                         copy,
                         gossip::health,
                         workers,

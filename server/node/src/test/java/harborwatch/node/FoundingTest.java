@@ -3,6 +3,7 @@ package harborwatch.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
@@ -49,9 +50,11 @@ final class FoundingTest {
     void aClusterKeepsItsNumberOnOtherMachines() throws IOException {
         NodeConfig config = founder(separate(3), Map.of());
 
-        assertThat(Founding.policy(config, Founding.proposal(config, 2)).shardsPerNode())
+        assertThat(Founding.policy(config, Upgrade.founded(Founding.proposal(config, 2)))
+                        .shardsPerNode())
                 .isEqualTo(2);
-        assertThat(Founding.policy(config, Founding.proposal(config, 8)).shardsPerNode())
+        assertThat(Founding.policy(config, Upgrade.founded(Founding.proposal(config, 8)))
+                        .shardsPerNode())
                 .isEqualTo(6);
     }
 

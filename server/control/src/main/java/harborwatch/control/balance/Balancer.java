@@ -45,6 +45,11 @@ public final class Balancer {
     /** What a slice costs shows within this time, and so does a strain that only paused. */
     private static final long SHOWS_WITHIN_MS = 3_000;
 
+    /** A shard that has been opened is filled with no rests for so long. */
+    private static final long FILLS_WITHIN_MS = 30_000;
+
+    private static final int FILLING_PASSES = 4;
+
     private final Heat recent = new Heat(3, 256);
     private final Heat lasting = new Heat(24, 64);
     private final Gathering gathering = new Gathering();
@@ -52,11 +57,19 @@ public final class Balancer {
     private final Map<Integer, Long> restsUntilMs = new HashMap<>();
     private final Map<Integer, Long> fullUntilMs = new HashMap<>();
     private Set<Integer> newcomers = Set.of();
+    private final Map<Integer, Long> fillsUntilMs = new HashMap<>();
+    private Set<Integer> spares = Set.of();
     private long movedAtMs;
 
     /** Names the shards whose nodes have just joined the cluster, and have yet to show their speed. */
     public void setNewcomers(Set<Integer> shards) {
         newcomers = shards;
+    }
+
+    /** Names the shards that are to have no cells; see {@link Packing}. */
+    public void setSpares(Set<Integer> shards, long nowMs) {
+        Sets.difference(spares, shards).forEach(shard -> fillsUntilMs.put(shard, nowMs + FILLS_WITHIN_MS));
+        spares = shards;
     }
 
     /**
@@ -69,6 +82,7 @@ public final class Balancer {
     public List<Move> plan(
             long nowMs, Collection<ShardReport> reports, CellMap cells, Collection<Move> underWay, boolean gathers) {
         fullUntilMs.values().removeIf(untilMs -> nowMs >= untilMs);
+        fillsUntilMs.values().removeIf(untilMs -> nowMs >= untilMs);
         recent.add(reports);
         lasting.add(reports);
         Set<Integer> workers = new TreeSet<>();
@@ -90,9 +104,17 @@ public final class Balancer {
             free.removeAll(List.of(move.from(), move.to()));
             awaitCostOf(move, nowMs);
         }
+        workers.removeAll(spares);
         var now = layOut(recent, expected, workers);
+        Set<Integer> freeSpares = new TreeSet<>(Sets.intersection(free, spares));
+        free.removeAll(spares);
+        fillOpened(now, free);
         List<Move> moves = relieveStrained(now, free);
         moves.forEach(move -> gathering.spare(move.from()));
+        if (moves.isEmpty() && free.containsAll(workers) && workers.stream().allMatch(this::hasTime)) {
+            freeSpares.forEach(shard -> Levelling.empty(now, shard));
+            moves = now.moves();
+        }
         if (moves.isEmpty() && lasting.isWarm()) {
             var usual = layOut(lasting, expected, workers);
             if (gathers
@@ -121,6 +143,22 @@ public final class Balancer {
     private void awaitCostOf(Move move, long nowMs) {
         if (newcomers.contains(move.to())) {
             fullUntilMs.put(move.to(), nowMs + SHOWS_WITHIN_MS);
+        }
+    }
+
+    private void fillOpened(Layout layout, Set<Integer> free) {
+        double mean = layout.meanCost();
+        Set<Integer> takers = Set.copyOf(Sets.filter(
+                free,
+                shard -> fillsUntilMs.containsKey(shard)
+                        && !newcomers.contains(shard)
+                        && hasTime(shard)
+                        && layout.costOf(shard) < IDLE_OF_MEAN * mean));
+        IntPredicate gives = shard -> free.contains(shard) && layout.costOf(shard) > STRAINED_OVER_MEAN * mean;
+        for (int pass = 0; pass < FILLING_PASSES && !takers.isEmpty(); pass++) {
+            layout.coldestFirst()
+                    .reversed()
+                    .forEach(shard -> Levelling.relieve(layout, shard, gives, takers::contains, mean));
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Moves the ends of ranges from fuller shards to emptier ones, and joins small ranges to their neighbours. */
 final class Levelling {
@@ -78,6 +79,18 @@ final class Levelling {
                     break;
                 }
             }
+        }
+    }
+
+    /** Gives all of a shard's ranges away: each to a neighbour on the curve that has room, or else to the emptiest shard. */
+    static void empty(Layout layout, int from) {
+        for (Range range : layout.rangesOf(from)) {
+            IntStream neighbours = IntStream.concat(
+                            layout.neighbourOf(range, true).stream(), layout.neighbourOf(range, false).stream())
+                    .filter(shard -> layout.costOf(shard) <= JOIN_UP_TO_OVER_MEAN * layout.meanCost());
+            Stream.concat(neighbours.boxed(), layout.coldestFirst().stream())
+                    .findFirst()
+                    .ifPresent(to -> layout.give(range, to));
         }
     }
 

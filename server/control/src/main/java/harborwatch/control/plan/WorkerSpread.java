@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Decides which workers to hand over, until no node runs two more than another that could relieve it. */
 public final class WorkerSpread {
@@ -26,21 +28,31 @@ public final class WorkerSpread {
     private final Set<Integer> busy = new HashSet<>();
     private final List<Handover> handovers = new ArrayList<>();
 
-    private WorkerSpread(Topology topology, Health health, Set<Integer> barred) {
+    private WorkerSpread(Topology topology, Health health, Set<Integer> barred, IntPredicate counts) {
         this.barred = barred;
         this.topology = topology;
         this.health = health;
         lagging = health.laggingNodes();
         new TreeMap<>(health.reports())
-                .tailMap(0)
-                .values()
-                .forEach(report -> workers.computeIfAbsent(report.leader(), _ -> new ArrayList<>())
-                        .add(report));
+                .tailMap(0).values().stream()
+                        .filter(report -> counts.test(report.group()))
+                        .forEach(report -> workers.computeIfAbsent(report.leader(), _ -> new ArrayList<>())
+                                .add(report));
     }
 
     /** {@code barred} nodes get no workers. */
     public static List<Handover> plan(Topology topology, Health health, Set<Integer> barred) {
-        var spread = new WorkerSpread(topology, health, barred);
+        return plan(topology, health, barred, Set.of());
+    }
+
+    /** The workers of spare shards have nothing to do, so they are spread by themselves. */
+    public static List<Handover> plan(Topology topology, Health health, Set<Integer> barred, Set<Integer> spares) {
+        return Stream.<IntPredicate>of(shard -> !spares.contains(shard), spares::contains)
+                .flatMap(counts -> plan(new WorkerSpread(topology, health, barred, counts)).stream())
+                .toList();
+    }
+
+    private static List<Handover> plan(WorkerSpread spread) {
         spread.workers.keySet().stream()
                 .sorted(Comparator.comparingInt(spread::workersOn).reversed())
                 .forEachOrdered(spread::relieve);

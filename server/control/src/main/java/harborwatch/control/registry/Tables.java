@@ -10,6 +10,7 @@ public final class Tables {
     public static final String NODE_KEYS = "node-keys";
     public static final String LEVELS = "levels";
 
+    public static final String LAYOUT = "layout";
     /** Zones and watch lists. They have room of their own, so that they cannot crowd out a token. */
     public static final String ORDERS = "orders";
 

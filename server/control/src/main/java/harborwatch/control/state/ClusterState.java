@@ -1,6 +1,7 @@
 package harborwatch.control.state;
 
 import harborwatch.control.registry.Table;
+import harborwatch.control.registry.Tables;
 import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
@@ -15,6 +16,7 @@ import java.util.Map;
  */
 public record ClusterState(long version, Topology topology, Map<String, Map<String, String>> tables) {
     private static final int FORMAT_VERSION = 1;
+    private static final String SPARES = "spares";
 
     public static ClusterState initial(Topology topology) {
         return new ClusterState(0, topology, Map.of());
@@ -22,6 +24,17 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
 
     public Map<String, String> table(String name) {
         return tables.getOrDefault(name, Map.of());
+    }
+
+    /** How many spare shards the cluster was founded with. */
+    public int foundingSpares() {
+        Map<String, String> layout = version == 0 ? layoutOf(topology) : table(Tables.LAYOUT);
+        return Integer.parseInt(layout.getOrDefault(SPARES, "0"));
+    }
+
+    static Map<String, String> layoutOf(Topology founding) {
+        int spares = Math.max(0, founding.shardCount() - founding.cells().foundingShards());
+        return Map.of(SPARES, Integer.toString(spares));
     }
 
     public long tableChars() {
