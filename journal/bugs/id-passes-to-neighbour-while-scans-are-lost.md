@@ -22,4 +22,5 @@ While scans are missing, two tracks in a crowd are now one only if their places 
 | Merges of two tracks whose last reports were of different ships; of the same ship | 1,188; 672 | 116; 650 |
 | Ship-seconds not live, thousands a replay | 16.8 | 16.5 |
 
-Single plots of a neighbour still fall on a track whose own were lost. Those count as id switches.
+Those seeds were tuned on. **In 48 new replays one such double is left**, of 14 s, and no merge began it. After a gap of 21 s, a neighbour's plot lay 24 m off its ship, halfway to where a named track was expected,
+and came before that track's own. A ship that had slowed by 2 m/s would have given the same plot. The two tracks changed ships, and the next fix, 15 s later, put the id right.
