@@ -1,26 +1,26 @@
-# A craft with false fixes can still be live twice if it shares its identity, or if its false track goes on getting plots
+# A craft with false fixes can still be live twice if a second fault hides that its echo is its own
 
 - State: open
 - Kind: picture
 - Found by: `harbor-watch worlds --with drifting-fixes`, and the scenario `faulty-transponders`
-- Test: `BrokenWorldsTest.soIsOneWithASecondFault`
+- Test: `BrokenWorldsTest.soIsOneThatIsMixedUpWithAnotherEchoOrCraft`
 
-[One echo now bears out one live track](../one-echo-one-track.md). That cures fixes that creep away or freeze at the berth, a flight with two identities, and a ship that a relay repeats too.
+[One echo bears out one live track](../one-echo-one-track.md), and [rivals are judged by pair](../rivals-by-pair.md), across shards too. Each effect befalls 70% of a world's named craft.
 
-| of 200 worlds from seed 880001, with a craft live twice | 0.10.0 | before these seeds were read | now |
-| --- | --- | --- | --- |
-| `drifting-fixes` | 56 | 13 | 11 |
-| `frozen-fixes` | 29 | 11 | 11 |
-| `spoofed-fixes` | 35 | 20 | 21 |
-| no false fixes | 5 | 5 | 5 |
+| worlds with a craft live twice | of 200 from seed 880001, under 0.10.0 | of 300 new ones from seed 7730001, now |
+| --- | --- | --- |
+| `drifting-fixes` | 56 | 9 |
+| `frozen-fixes` | 29 | 6 |
+| `spoofed-fixes` | 35 | 10 |
+| no false fixes | 5 | 1 |
 
-Rivalry by pair came after these runs. Of 200 other worlds, from seed 9910001, it left 13 of 19, which were not traced.
+At least nine of those 25 are [unavoidable](fixes-false-before-any-scan.md): no scan saw the craft while its fixes were true, or none for minutes as they turned false. Two are the world that breaks anyway.
+The rest have no one cause, and are not known to be unavoidable:
 
-Some of the rest are [unavoidable](fixes-false-before-any-scan.md). These are not known to be:
-
-| cause | world |
+| cause | worlds |
 | --- | --- |
-| Two craft share the identity. `Rivalry` now judges them pair by pair, but `Inquiries` does not, so this may remain across shards. | none run |
-| The false track goes on getting plots, from the other end of a hull or from a rough radar. `Partings` asks whether scans see it, and should ask whether one scan sees both. | 770152, 770198 |
-| The ship's echo had a track of its own before its first fix, and was never tied to it. | 880055 |
-
+| The false track lives on one end of a long hull, and scans see both tracks. In the first world that lasts 12 s, until a scan sees the echo alone. | 770152, 7730038, 7730170 |
+| A companion's track has taken the echo over, so no new track shows where it went. | 7710174, 7710047 |
+| The echo's new track begins out of reach, or with a wrong velocity. | 7730249, 7730052 |
+| The false fixes fall on the track of a second ship with that identity, which has just gone. | 7730128 |
+| The fixes come true again, and the false track is live until the next of them. | 7730151 |

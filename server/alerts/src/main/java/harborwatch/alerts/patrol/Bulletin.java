@@ -3,6 +3,7 @@ package harborwatch.alerts.patrol;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
+import java.nio.ByteBuffer;
 
 /** What one shard's rules tell another's, at most once a second. It is in no log, and the next one makes up for one that is lost. */
 final class Bulletin {
@@ -10,6 +11,7 @@ final class Bulletin {
     static final int ENDED = 2;
     static final int QUESTIONS = 3;
     static final int RECEPTION = 4;
+    static final int RECEIPT = 5;
 
     /** Tracks that may come near the receiver's, and the ids of such tracks that have ended. */
     final ByteWriter targets = new ByteWriter();
@@ -21,16 +23,20 @@ final class Bulletin {
 
     final ByteWriter reception = new ByteWriter();
 
+    /** Set if the receiver's questions have come, whether or not anything is known of them. */
+    boolean isAnswer;
+
     byte[] encode() {
         return new ByteWriter()
                 .putSection(TARGETS, targets.view())
                 .putSection(ENDED, ended.view())
                 .putSection(QUESTIONS, questions.view())
                 .putSection(RECEPTION, reception.view())
+                .putSection(RECEIPT, ByteBuffer.allocate(isAnswer ? 1 : 0))
                 .toBytes();
     }
 
     static Sections decode(byte[] bytes) {
-        return Sections.read("a bulletin between shards' rules", new ByteReader(bytes), RECEPTION);
+        return Sections.read("a bulletin between shards' rules", new ByteReader(bytes), RECEIPT);
     }
 }

@@ -22,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public final class Patrol {
     private final Conduct conduct;
     private final Receivers receivers;
     private final Transponders transponders;
+    private final Replies replies;
     private final SortedMap<Integer, byte[]> received = new TreeMap<>();
     private final SortedMap<Integer, Bulletin> unsent = new TreeMap<>();
 
@@ -59,7 +61,8 @@ public final class Patrol {
         holds = new Holds(contacts, alerter, this::edition);
         conduct = new Conduct(holds);
         receivers = new Receivers(shard, tables);
-        transponders = new Transponders(holds, contacts, receivers);
+        replies = new Replies(this::otherShards, () -> nowMs);
+        transponders = new Transponders(holds, contacts, receivers, replies);
         contacts.load(tables.rows(Table.CONTACTS));
     }
 
@@ -280,14 +283,15 @@ public final class Patrol {
         if (pairs != null) {
             pairs.sweep(edition.book(), nowMs, this::bulletinTo);
         }
-        for (String sensor : receivers.takeQuestions()) {
-            beat.cells()
-                    .get()
-                    .owners()
-                    .filter(other -> other != shard)
-                    .forEach(other -> bulletinTo(other).questions.putString(sensor));
+        List<String> questions = receivers.takeQuestions();
+        if (!questions.isEmpty()) {
+            otherShards().forEach(other -> questions.forEach(bulletinTo(other).questions::putString));
         }
         receivers.trim(nowMs);
+    }
+
+    private IntStream otherShards() {
+        return beat.cells().get().owners().filter(other -> other != shard);
     }
 
     private void read(int sender, byte[] bytes) {
@@ -297,6 +301,10 @@ public final class Patrol {
         }
         for (ByteReader in = bulletin.reader(Bulletin.QUESTIONS); in.remaining() > 0; ) {
             receivers.write(in.getString(), bulletinTo(sender).reception);
+            bulletinTo(sender).isAnswer = true;
+        }
+        if (bulletin.reader(Bulletin.RECEIPT).remaining() > 0) {
+            replies.note(sender);
         }
         receivers.read(bulletin.reader(Bulletin.RECEPTION));
     }

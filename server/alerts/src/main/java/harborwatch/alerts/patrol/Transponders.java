@@ -22,14 +22,18 @@ final class Transponders {
     /** Other shards are asked so much sooner, for their answers to be in time. */
     private static final long ASK_AHEAD_MS = 10_000;
 
+    private static final long AWAITS_SHARDS_MS = 60_000;
+
     private final Holds holds;
     private final Contacts contacts;
     private final Receivers receivers;
+    private final Replies replies;
 
-    Transponders(Holds holds, Contacts contacts, Receivers receivers) {
+    Transponders(Holds holds, Contacts contacts, Receivers receivers, Replies replies) {
         this.holds = holds;
         this.contacts = contacts;
         this.receivers = receivers;
+        this.replies = replies;
     }
 
     void listen(TrackedObservations observations) {
@@ -67,7 +71,9 @@ final class Transponders {
                 || pose.timeMs - Sources.seenMs(rows, row) > HELD_BY_RADAR_MS) {
             return;
         }
-        if (dueInMs <= -1_000 && receivers.hasHeardOthers(receiver, heardMs, afterMs, pose.timeMs)) {
+        // A false position can lie in any shard's cells, and only that shard knows that the ship is still heard.
+        boolean isDue = dueInMs <= -1_000 && (dueInMs <= -AWAITS_SHARDS_MS || replies.areAllInTouch());
+        if (isDue && receivers.hasHeardOthers(receiver, heardMs, afterMs, pose.timeMs)) {
             Hold begun = holds.begin(contact, rule.key(), 0);
             begun.sinceMs = heardMs + afterMs;
             holds.raise(contact, rule, begun, null);

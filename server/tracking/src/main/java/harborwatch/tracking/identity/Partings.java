@@ -3,6 +3,8 @@ package harborwatch.tracking.identity;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Correction.Target;
+import harborwatch.model.Kind;
+import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -11,6 +13,7 @@ import harborwatch.tracking.pairs.EchoSearch;
 import harborwatch.tracking.pairs.Partners;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.LostEcho;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
@@ -26,6 +29,8 @@ public final class Partings {
     /** A plot or two may be false. */
     private static final long SEEN_AGAIN_MS = 12_000;
 
+    private static final long BELIED_MS = 300_000;
+    private static final float ALOFT_M = 500;
     private static final long STALE_MS = 14_000;
     private static final double PARTING_MPS = 0.8;
     private static final double APART_SQUARED = 25;
@@ -50,6 +55,10 @@ public final class Partings {
             notePart(track, whole);
         }
         if (track.hasIdentity()) {
+            Track alias = track.isUnconfirmed && !track.isLive() && track.isFlying() ? search.aliasOf(track) : null;
+            if (alias != null) {
+                Partners.notePart(track, alias);
+            }
             reviewNamed(track);
         }
     }
@@ -81,7 +90,7 @@ public final class Partings {
             return;
         }
         if (ship.sight.timeMs > lost.missedMs + SEEN_AGAIN_MS
-                || (lost.trackId == 0 && !search.mayFind(lost.course.timeMs()))) {
+                || (lost.trackId == 0 && !search.mayFind(lost.course.timeMs()) && !isStillBelied(lost, tracks))) {
             own.lostEcho = null;
         } else if (echo != null) {
             lost.hasKeptCourse = lost.hasKeptCourse || search.hasKeptCourse(echo, ship);
@@ -98,7 +107,11 @@ public final class Partings {
         if (successor.sight.count > 0 || (own.lostEcho != null && own.lostEcho.trackId != 0)) {
             return;
         }
-        if (first.lostEcho != null) {
+        if (first.isParted && !first.isShared) {
+            own.lostEcho = new LostEcho(Course.of(forerunner));
+            own.lostEcho.wasLive = true;
+            own.lostEcho.missedMs = forerunner.sight.timeMs;
+        } else if (first.lostEcho != null) {
             own.lostEcho = first.lostEcho;
         } else if (own.lostEcho == null
                 && first.fix != null
@@ -109,14 +122,33 @@ public final class Partings {
         }
     }
 
-    /** True if another track is live on a ship's echo. One that is out of view has gone to another shard. */
+    /** True if a track's place is belied, as by another that is live on its echo. One that is out of view has gone to another shard. */
     static boolean contests(Track ship, Tracks tracks) {
         LostEcho lost = ship.transponder.lostEcho;
+        if (hangsInTheAir(ship)) {
+            return true;
+        }
         if (lost == null || lost.trackId == 0) {
-            return false;
+            return lost != null && isStillBelied(lost, tracks);
         }
         Track echo = tracks.withId(lost.trackId);
         return echo == null ? lost.wasLive : EchoSearch.isLiveApart(echo, ship, lost);
+    }
+
+    /** False fixes do not come true when their craft's echo is lost, as in a shadow.  But echoes of the shore come and go. */
+    private static boolean isStillBelied(LostEcho lost, Tracks tracks) {
+        return lost.wasLive
+                && lost.course.speedMps() > Motion.ANCHORED_MPS
+                && tracks.clock.nowMs() - lost.course.timeMs() < BELIED_MS;
+    }
+
+    /** True for an aircraft aloft whose position has frozen, and that no scan holds. One that hovers still wavers. */
+    static boolean hangsInTheAir(Track track) {
+        Transponder own = track.transponder;
+        return track.kind == Kind.AIRCRAFT
+                && track.altM > ALOFT_M
+                && (own.stuckMs != 0 || (own.lastPrint == own.printBefore && own.intervalS > 0 && !track.isFlying()))
+                && !track.isSeenAt(own.spokeMs);
     }
 
     /** True while a named track must be reviewed every second. */
@@ -133,6 +165,7 @@ public final class Partings {
                         && (echo.isOnScreen() || echo.part != null))) {
             return echo;
         }
+        lost.wasLive &= echo != ship;
         lost.trackId = 0;
         return null;
     }

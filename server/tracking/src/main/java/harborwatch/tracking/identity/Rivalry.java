@@ -179,7 +179,8 @@ public final class Rivalry {
                         || track.transponder.alias != Identity.NONE
                         || track.transponder.partner != Identity.NONE
                         || track.transponder.lostEcho != null
-                        || track.transponder.credit != Credit.SOUND);
+                        || track.transponder.credit != Credit.SOUND
+                        || Partings.hangsInTheAir(track));
     }
 
     /** Sets the credit of one of our tracks. That may end it. */
@@ -319,7 +320,12 @@ public final class Rivalry {
                 boolean yields = isSeen == other.isSeenAt(nowMs)
                         ? isJunior && (!isSeen || !tracks.detections.hasSeenBoth(track, other, tracks.sensors))
                         : !isSeen;
-                lower(track, other, yields ? Credit.CONTESTED : Credit.SOUND);
+                lower(
+                        track,
+                        other,
+                        yields || (!isSeen && other.transponder.lostEcho != null && other.transponder.lostEcho.wasLive)
+                                ? Credit.CONTESTED
+                                : Credit.SOUND);
             }
         }
     }
@@ -369,10 +375,12 @@ public final class Rivalry {
         boolean spokeLast = track.transponder.heardMs > other.transponder.heardMs;
         Track silent = spokeLast ? other : track;
         long nowMs = Math.max(track.transponder.heardMs, other.transponder.heardMs);
-        if (!silent.transponder.isShared
-                && silent.transponder.intervalS > 0
-                && !silent.isSeenAt(nowMs)
-                && !track.isSeenAt(nowMs)) {
+        if (silent.transponder.isShared || track.isSeenAt(nowMs)) {
+            return;
+        }
+        if (silent.isSeenAt(nowMs)) {
+            lower(track, other, silent.transponder.isParted ? Credit.CONTESTED : Credit.SOUND);
+        } else if (silent.transponder.intervalS > 0) {
             weighUnseen(track, other, spokeLast, track.timeMs);
         }
     }

@@ -50,6 +50,7 @@ public final class EchoSearch {
     private static final double FORMATION_MPS = 6;
 
     private final Tracks tracks;
+    private final Aliases aliases;
     private final Position place = new Position();
     private final Measurement gap = new Measurement();
     private final Offset offset = new Offset();
@@ -57,6 +58,7 @@ public final class EchoSearch {
 
     public EchoSearch(Tracks tracks) {
         this.tracks = tracks;
+        aliases = new Aliases(tracks);
     }
 
     public static boolean isFree(Track track) {
@@ -181,6 +183,18 @@ public final class EchoSearch {
                     && mayBeItsEcho(other, flight)
                     && Math.hypot(other.eastMps - flight.eastMps, other.northMps - flight.northMps)
                             < FORMATION_MPS + 2 * other.errMps) {
+                return other;
+            }
+        }
+        return null;
+    }
+
+    /** The live track of another identity that a flight flies as one with. */
+    public @Nullable Track aliasOf(Track flight) {
+        IntArrayList slots = around(Course.of(flight), 0);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null && other.isLive() && aliases.isAlias(flight, other, 1)) {
                 return other;
             }
         }

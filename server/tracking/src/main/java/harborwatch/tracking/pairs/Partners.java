@@ -22,7 +22,7 @@ public final class Partners {
 
     private Partners() {}
 
-    /** The second identity may have a track of its own, which is hidden while the two fly as one. */
+    /** The second identity may have a track of its own, which is hidden or in doubt while the two fly as one. */
     public static void notePart(Track part, Track whole) {
         if (part.identity != whole.identity) {
             whole.transponder.partner = part.identity;
@@ -75,10 +75,17 @@ public final class Partners {
         return hasSplitFrom(track, other) || hasSplitFrom(other, track);
     }
 
+    /** True for a second aircraft that was already sending the identity while the parent had it. */
+    private static boolean isAnothers(Track track, Track parent) {
+        return track.transponder.isShared
+                && track.birthMs < parent.transponder.partnerMs
+                && track.transponder.partner != parent.identity;
+    }
+
     private static boolean hasSplitFrom(Track track, Track parent) {
         Transponder both = parent.transponder;
         return both.partner != Identity.NONE
-                && (track.identity == both.partner
+                && ((track.identity == both.partner && !isAnothers(track, parent))
                         || (track.identity == parent.identity
                                 && track.birthMs > parent.birthMs
                                 && Math.abs(track.birthMs - both.ownMs) < SPLIT_MS));

@@ -213,6 +213,11 @@ class BrokenWorldsTest {
         "880133,craft-1 craft-2 radar-0 receiver-0 shared-identity short-range spoofed-fixes",
         "880193,bias comes-and-goes craft-1 craft-2 drifting-fixes frames misses radar-0 receiver-0",
         "7710002,craft-0 moved-from-afar radar-0 receiver-0 spoofed-fixes",
+        "7710019,craft-0 craft-0-station craft-2 radar-0 receiver-0 second-identity shared-identity spoofed-fixes",
+        "7720027,craft-0 craft-2 drifting-fixes radar-1 receiver-0 receiver-1 rounding speed-changes stragglers",
+        "7720140,bias craft-3 craft-3-station radar-0 receiver-0 second-identity speed-changes spoofed-fixes",
+        "7720149,craft-5 radar-0 receiver-0 shadow spoofed-fixes",
+        "7720159,craft-1 frozen-fixes misses radar-0 receiver-0 whole-seconds",
         "7710028,comes-and-goes craft-0 craft-3 no-velocity radar-1 receiver-0 shared-identity spoofed-fixes",
         "7710051,craft-3 radar-0 receiver-0 spoofed-fixes wild-fixes",
         "7710071,former-craft-0 former-radar former-receiver-0 moved-from-afar radar-0 spoofed-fixes",
@@ -228,7 +233,6 @@ class BrokenWorldsTest {
     @ParameterizedTest
     @CsvSource({
         "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
-        "7710019,craft-0 craft-0-station craft-2 radar-0 receiver-0 second-identity shared-identity spoofed-fixes",
         "7710174,comes-and-goes company craft-16 craft-16b frozen-fixes radar-0 receiver-1 round-errors speed-changes"
     })
     void soIsOneThatIsMixedUpWithAnotherEchoOrCraft(long seed, String names) {
