@@ -1,5 +1,7 @@
 package harborwatch.model;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up what an object is called. Thread-safe, and called once for each update, so it must be quick. */
@@ -9,4 +11,7 @@ public interface Names {
     /** Takes an {@link Identity} key. */
     @Nullable
     Name find(long identity);
+
+    /** From now on tells {@code listener}, which must not block, of the identities whose names change. */
+    default void watch(Consumer<LongList> listener) {}
 }

@@ -3,6 +3,7 @@ package harborwatch.picture;
 import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
 import harborwatch.model.Name;
+import harborwatch.model.Names;
 import harborwatch.model.StrainedAreas;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
@@ -11,6 +12,7 @@ import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.shard.ShardSnapshot;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,7 +28,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link World} and a picture on each of some nodes, in one thread. Nodes 1 to 3 host every shard. */
 final class FakeCluster implements Directory {
@@ -36,7 +40,8 @@ final class FakeCluster implements Directory {
     private record Event(long atMs, long order, Runnable action) {}
 
     final World world;
-    final Map<Long, Name> names = new HashMap<>();
+    private final Map<Long, Name> names = new HashMap<>();
+    private final List<Consumer<LongList>> nameListeners = new ArrayList<>();
     StrainedAreas strainedInShard0 = StrainedAreas.NONE;
     long nowMs = 1_800_000_000_000L;
     /** How far the cluster's time has leapt, as it does after an outage. */
@@ -70,6 +75,11 @@ final class FakeCluster implements Directory {
         IntStream.rangeClosed(1, 4).forEach(id -> nodes.add(new Node(id)));
         tick();
         run(500);
+    }
+
+    void name(long identity, Name name) {
+        names.put(identity, name);
+        nameListeners.forEach(listener -> listener.accept(LongList.of(identity)));
     }
 
     Node node(int id) {
@@ -183,9 +193,17 @@ final class FakeCluster implements Directory {
                     this,
                     FakeCluster.this,
                     this::barrier,
-                    identity -> {
-                        busyNanos += nanosPerName;
-                        return names.get(identity);
+                    new Names() {
+                        @Override
+                        public @Nullable Name find(long identity) {
+                            busyNanos += nanosPerName;
+                            return names.get(identity);
+                        }
+
+                        @Override
+                        public void watch(Consumer<LongList> listener) {
+                            nameListeners.add(listener);
+                        }
                     },
                     () -> nowMs * 1_000_000 + busyNanos,
                     () -> nowMs + leapMs);

@@ -208,7 +208,7 @@ class ReadTest {
         TrackRows rows = tracks(cluster.node(1), Bbox.WORLD).rows();
         List<String> names = List.of("Blue Star", "STARLIGHT", "star", "Moon");
         for (int i = 0; i < names.size(); i++) {
-            cluster.names.put(rows.identity(i), new Name("", names.get(i), "SV" + i));
+            cluster.name(rows.identity(i), new Name("", names.get(i), "SV" + i));
         }
 
         assertThat(search(" Star ", 9)).containsExactly(rows.id(2), rows.id(1), rows.id(0));

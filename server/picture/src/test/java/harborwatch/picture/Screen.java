@@ -28,6 +28,7 @@ final class Screen {
 
     ViewReader.Frame frame = new ViewReader.Frame(false, 0, List.of(), List.of());
     long bytes;
+    int updates;
     int framesWithTracks;
 
     private final ViewQuery query;
@@ -95,6 +96,7 @@ final class Screen {
     }
 
     private void note(long id, long version) {
+        updates++;
         Long before = versions.put(id, version);
         assertThat(before == null || before < version).isTrue();
     }

@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +48,7 @@ class ViewTest {
         cluster.settle();
         TrackRows rows = cluster.world.newest.rows();
         for (int row = 0; row < rows.size(); row++) {
-            cluster.names.put(rows.identity(row), new Name("", "NEW", null));
+            cluster.name(rows.identity(row), new Name("", "NEW", null));
         }
         cluster.run(1_500);
 
@@ -108,7 +109,7 @@ class ViewTest {
         var screen = new Screen(cluster.node(1), EVERYTHING);
         cluster.run(1_000);
         for (int id = 0; id < 1_000; id++) {
-            cluster.names.put(Identity.mmsi(240_000_000 + id), new Name("", "Ἀργώ " + id, "SV" + id));
+            cluster.name(Identity.mmsi(240_000_000 + id), new Name("", "Ἀργώ " + id, "SV" + id));
         }
         cluster.run(4_000);
         cluster.settle();
@@ -196,6 +197,55 @@ class ViewTest {
         cluster.settle();
 
         assertThat(old.frame.staleShards()).isEmpty();
+        old.assertShows(cluster.world);
+        fresh.assertShows(cluster.world);
+    }
+
+    /** A full record takes one look-up of a name, so those count the records that were encoded. */
+    @Test
+    void aCrowdThatArrivesBesideADeadShardSharesItsBarriersAndItsRecords() {
+        cluster.world.tracksPerShard = 40;
+        var first = new Screen(cluster.node(1), EVERYTHING);
+        cluster.run(1_000);
+        first.connection.close();
+        cluster.world.shards.get(2).hasQuorum = false;
+        cluster.world.handsOver = false;
+        cluster.node(1).barriers.clear();
+        List<Screen> crowd = Stream.generate(() -> new Screen(cluster.node(1), new ViewQuery(Bbox.WORLD, true, false)))
+                .limit(50)
+                .toList();
+        cluster.run(2_500);
+        assertThat(cluster.node(1).barriers).hasSizeLessThan(10);
+
+        int versionsBefore = crowd.getFirst().updates;
+        cluster.nanosPerName = 1;
+        cluster.run(500);
+        assertThat(cluster.busyNanos).isPositive().isEqualTo(crowd.getFirst().updates - versionsBefore);
+
+        cluster.world.shards.get(2).hasQuorum = true;
+        cluster.run(4_000);
+        cluster.settle();
+        crowd.forEach(screen -> screen.assertShows(cluster.world));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void screensThatBeginWithoutAShardAreWholeOnceItReturns(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        cluster.world.tracksPerShard = 60;
+        var old = new Screen(cluster.node(1), EVERYTHING);
+        cluster.run(1_000);
+        World.Shard lost = cluster.world.shards.get(2);
+        lost.hasQuorum = false;
+        int lon = cluster.world.centreLon;
+        var box = new Bbox(lon - 1_200_000, LAT - 1_200_000, lon + 1_200_000, LAT + 1_200_000);
+        var fresh = new Screen(cluster.node(1), new ViewQuery(box, true, true));
+        cluster.run(4_000);
+        assertThat(fresh.binary.tracks()).isNotEmpty().noneMatch(track -> track.shard == 2);
+
+        lost.hasQuorum = true;
+        cluster.run(4_500);
+        cluster.settle();
         old.assertShows(cluster.world);
         fresh.assertShows(cluster.world);
     }

@@ -2,10 +2,12 @@ package harborwatch.api.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -16,10 +18,12 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +89,24 @@ public final class Client extends ChannelDuplexHandler {
 
     public void release(Object thing) {
         claim.release(thing);
+    }
+
+    /**
+     * Writes more of a reply whose earlier writes have all completed. The pieces are copied once, to where the socket can read
+     * them, and Vert.x's queues are passed by.
+     */
+    public Future<Void> continueReply(List<byte[]> pieces) {
+        int bytes = 0;
+        for (byte[] piece : pieces) {
+            bytes += piece.length;
+        }
+        ByteBuf chunk = connection.alloc().directBuffer(bytes);
+        pieces.forEach(chunk::writeBytes);
+        ChannelFuture written = connection.writeAndFlush(new DefaultHttpContent(chunk));
+        if (written.isSuccess()) {
+            return Future.succeededFuture();
+        }
+        return Future.future(promise -> written.addListener(_ -> promise.complete(null, written.cause())));
     }
 
     /** From any thread: breaks the connection. */

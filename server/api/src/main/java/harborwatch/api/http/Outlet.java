@@ -27,6 +27,11 @@ public final class Outlet {
         request.addEndHandler(_ -> shut());
     }
 
+    /** Whether news that has come may be sent right now, with no call to {@link #pass}. */
+    public boolean isOpen() {
+        return !isShut && held.isEmpty() && tokens.freshness().isCurrent() && isAuthorised();
+    }
+
     /** Runs {@code send} at once on a healthy node; else later and in order, or never if the request fails first. */
     public void pass(Runnable send) {
         if (!isShut) {
@@ -43,7 +48,7 @@ public final class Outlet {
         }
         // In this order, since a list that is current by now may not have been a moment ago.
         boolean isStale = !tokens.freshness().isCurrent();
-        if (!tokens.isValid(caller.hash()) || hasExpired()) {
+        if (!isAuthorised()) {
             fail(new ApiException(401, "the token has expired, or has been revoked"));
         } else if (!isStale) {
             try {
@@ -59,6 +64,10 @@ public final class Outlet {
         } else {
             request.vertx().setTimer(LOOK_EVERY_MS, _ -> release(waitedMs + LOOK_EVERY_MS));
         }
+    }
+
+    private boolean isAuthorised() {
+        return tokens.isValid(caller.hash()) && !hasExpired();
     }
 
     /** A session may have been renewed since the reply began. */

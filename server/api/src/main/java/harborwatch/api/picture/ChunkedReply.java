@@ -1,5 +1,6 @@
 package harborwatch.api.picture;
 
+import harborwatch.api.http.Client;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -26,6 +27,7 @@ final class ChunkedReply {
     private static final byte[] EMPTY_LAST_BLOCK = {3, 0};
 
     private final HttpServerResponse response;
+    private final Client client;
     private final Context eventLoop;
     private final String contentType;
     private final @Nullable Compressor compressor;
@@ -34,6 +36,7 @@ final class ChunkedReply {
 
     private ChunkedReply(RoutingContext request, String contentType, @Nullable Compressor compressor) {
         response = request.response();
+        client = Client.of(request);
         eventLoop = request.vertx().getOrCreateContext();
         this.contentType = contentType;
         this.compressor = compressor;
@@ -54,6 +57,11 @@ final class ChunkedReply {
     /** How much to write at once. It bounds the copy that waits for a slow client. */
     int sliceBytes() {
         return compressor == null ? SLICE_BYTES : SLICE_BYTES * USUAL_GZIP_RATIO;
+    }
+
+    /** Whether {@link #write} would hand so much to the connection, which counts it, before it returns. */
+    boolean takesAtOnce(long bytes) {
+        return compressor == null && bytes <= SLICE_BYTES;
     }
 
     /** From any thread: these pieces are going to be written. */
@@ -92,15 +100,16 @@ final class ChunkedReply {
         if (response.ended() || response.closed()) {
             return Future.failedFuture("the request has ended");
         }
+        if (response.headWritten()) {
+            return client.continueReply(pieces);
+        }
         var out = new ArrayList<>(pieces);
-        if (!response.headWritten()) {
-            response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
-            // Asks a reverse proxy not to hold lines back.
-            response.putHeader("X-Accel-Buffering", "no");
-            if (compressor != null) {
-                response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
-                out.addFirst(GZIP_HEADER);
-            }
+        response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
+        // Asks a reverse proxy not to hold lines back.
+        response.putHeader("X-Accel-Buffering", "no");
+        if (compressor != null) {
+            response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
+            out.addFirst(GZIP_HEADER);
         }
         // Buffer's public factories would copy the pieces once more.
         return response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(out.toArray(byte[][]::new))));

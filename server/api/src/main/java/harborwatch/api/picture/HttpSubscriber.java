@@ -5,13 +5,16 @@ import harborwatch.api.http.Client;
 import harborwatch.api.http.Outlet;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
-import io.vertx.core.Context;
+import io.netty.util.concurrent.AbstractEventExecutor;
+import io.vertx.core.Future;
+import io.vertx.core.internal.ContextInternal;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -24,14 +27,15 @@ final class HttpSubscriber implements Subscriber {
 
     private final RoutingContext request;
     private final Outlet outlet;
-    private final Context eventLoop;
+    private final ContextInternal eventLoop;
     private final Client client;
     private final ChunkedReply reply;
     private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicInteger queued = new AtomicInteger();
     private volatile boolean closed;
     // The rest belongs to the event loop.
     private final Deque<byte[]> waiting = new ArrayDeque<>();
-    private int writingBytes;
+    private boolean isWriting;
     private boolean isEnding;
 
     HttpSubscriber(RoutingContext request, Outlet outlet, ChunkedReply reply) {
@@ -39,25 +43,34 @@ final class HttpSubscriber implements Subscriber {
         this.outlet = outlet;
         this.reply = reply;
         client = Client.of(request);
-        eventLoop = request.vertx().getOrCreateContext();
+        eventLoop = (ContextInternal) request.vertx().getOrCreateContext();
         request.addEndHandler(_ -> close());
     }
 
     @Override
     public void send(List<byte[]> pieces) {
+        queue(pieces);
+        flush();
+    }
+
+    @Override
+    public void queue(List<byte[]> pieces) {
         unsentBytes.addAndGet(bytesOf(pieces));
         reply.prepare(pieces);
-        onEventLoop(() -> {
-            if (!closed && !isEnding) {
-                pieces.forEach(piece -> client.hold(piece, PIECE_BYTES + piece.length));
-                outlet.pass(() -> {
-                    if (!closed && !isEnding) {
-                        waiting.addAll(pieces);
-                        writeNext();
-                    }
-                });
-            }
-        });
+        queued.incrementAndGet();
+        try {
+            ((AbstractEventExecutor) eventLoop.nettyEventLoop())
+                    .lazyExecute(() -> eventLoop.dispatch(pieces, this::take));
+        } catch (RejectedExecutionException stopped) {
+            closed = true;
+        }
+    }
+
+    @Override
+    public void flush() {
+        if (queued.get() > 0) {
+            onEventLoop(() -> {});
+        }
     }
 
     @Override
@@ -94,7 +107,7 @@ final class HttpSubscriber implements Subscriber {
     public void end(PictureException reason) {
         onEventLoop(() -> {
             isEnding = true;
-            if (writingBytes > 0 || request.response().headWritten()) {
+            if (isWriting || request.response().headWritten()) {
                 writeNext();
             } else {
                 request.fail(reason);
@@ -111,8 +124,26 @@ final class HttpSubscriber implements Subscriber {
         }
     }
 
+    private void take(List<byte[]> pieces) {
+        queued.decrementAndGet();
+        if (closed || isEnding) {
+            return;
+        }
+        if (!isWriting && reply.takesAtOnce(bytesOf(pieces)) && outlet.isOpen()) {
+            write(pieces, List.of());
+            return;
+        }
+        pieces.forEach(piece -> client.hold(piece, PIECE_BYTES + piece.length));
+        outlet.pass(() -> {
+            if (!closed && !isEnding) {
+                waiting.addAll(pieces);
+                writeNext();
+            }
+        });
+    }
+
     private void writeNext() {
-        if (writingBytes > 0 || closed) {
+        if (isWriting || closed) {
             return;
         }
         if (waiting.isEmpty()) {
@@ -127,15 +158,25 @@ final class HttpSubscriber implements Subscriber {
             slice.add(waiting.remove());
             bytes += slice.getLast().length;
         }
-        writingBytes = Math.max(1, bytes);
-        reply.write(slice).onComplete(_ -> eventLoop.runOnContext(_ -> onWritten(slice)), _ -> close());
+        write(slice, slice);
     }
 
-    private void onWritten(List<byte[]> slice) {
-        writingBytes = 0;
+    /** {@code held} are the pieces that the connection has been counting. */
+    private void write(List<byte[]> slice, List<byte[]> held) {
+        isWriting = true;
+        Future<Void> written = reply.write(slice);
+        if (written.succeeded() && waiting.isEmpty()) {
+            onWritten(slice, held);
+        } else {
+            written.onComplete(_ -> eventLoop.runOnContext(_ -> onWritten(slice, held)), _ -> close());
+        }
+    }
+
+    private void onWritten(List<byte[]> slice, List<byte[]> held) {
+        isWriting = false;
         if (!closed) {
             unsentBytes.addAndGet(-bytesOf(slice));
-            slice.forEach(client::release);
+            held.forEach(client::release);
             writeNext();
         }
     }

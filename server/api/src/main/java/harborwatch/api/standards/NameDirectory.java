@@ -129,7 +129,7 @@ public final class NameDirectory implements Names {
                 .toList();
     }
 
-    /** From now on tells {@code listener}, which must not block, of the identities whose names change. */
+    @Override
     public synchronized void watch(Consumer<LongList> listener) {
         listeners.add(listener);
     }
@@ -188,9 +188,7 @@ public final class NameDirectory implements Names {
                     storedText(CALLSIGN + identity),
                     hull == null ? Hull.UNKNOWN : hullOf(hull),
                     voyage == null ? Voyage.UNKNOWN : voyageOf(voyage));
-            if (!name.saysAnything()) {
-                part.remove(key);
-            } else if (!name.equals(part.put(key, name))) {
+            if (name.saysAnything() ? !name.equals(part.put(key, name)) : part.remove(key) != null) {
                 renamed.add(key);
             }
         }

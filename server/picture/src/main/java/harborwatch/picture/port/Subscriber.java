@@ -7,6 +7,13 @@ public interface Subscriber {
     /** Takes pieces to send in order. They are shared with other subscribers, so they must not be changed. */
     void send(List<byte[]> pieces);
 
+    /** As {@link #send}, but they may wait for {@link #flush}. A thread that serves many subscribers is then woken once for all. */
+    default void queue(List<byte[]> pieces) {
+        send(pieces);
+    }
+
+    default void flush() {}
+
     /** The picture now keeps this much memory for it, besides what is unsent. */
     default void onKept(long bytes) {}
 

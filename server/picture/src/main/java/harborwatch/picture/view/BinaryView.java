@@ -43,7 +43,12 @@ final class BinaryView implements ViewFormat {
                     Math.round(ERROR_STEPS_PER_DOUBLING * Math.log(1 + (bits + 0.5) / (1 << TABLE_BITS)) / Math.log(2)))
             .toArray();
 
+    private final TileTable table;
     private final ByteWriter out = new ByteWriter();
+
+    BinaryView(TileTable table) {
+        this.table = table;
+    }
 
     @Override
     public void track(Tile tile, int row, boolean full, long now) {
@@ -132,7 +137,7 @@ final class BinaryView implements ViewFormat {
 
     private void introduce(Entry entry) {
         TrackRows rows = entry.tile.rows;
-        Name name = entry.name;
+        Name name = table.nameOf(entry.tile.rows, entry.slot);
         out.putLong(entry.id).putVarint(entry.version() >>> SHORT_VERSION_BITS).putVarint(entry.shard);
         out.putByte(rows.kind(entry.slot).code());
         out.putString(Strings.nullToEmpty(Identity.text(rows.identity(entry.slot), rows.identityText(entry.slot))));

@@ -1,7 +1,6 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
-import harborwatch.model.Name;
 import org.jspecify.annotations.Nullable;
 
 /** What the {@link TileTable} knows of a track besides its row, which is {@code tile.rows} at {@code slot}. */
@@ -17,10 +16,6 @@ final class Entry {
 
     int sweepsInTransit;
 
-    @Nullable
-    Name name;
-
-    long namedAt;
     /** The name has changed since the last version, so open views lack it. */
     boolean isNameUntold;
 
@@ -31,6 +26,11 @@ final class Entry {
 
     long version() {
         return tile.rows.version(slot);
+    }
+
+    /** The shard that it has been sent to, or else its own. */
+    int receiver() {
+        return transit == null ? shard : transit.receiverOf(id);
     }
 
     boolean isIn(Bbox box) {

@@ -4,65 +4,49 @@ import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2LatLngRect;
 import harborwatch.model.Bbox;
-import harborwatch.model.CellMap;
-import harborwatch.model.Cells;
-import harborwatch.picture.view.ViewFormat.StaleArea;
 import harborwatch.picture.view.ViewFormat.StrainedArea;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** One moment of the table, which must not change while this is in use. It encodes a tile once for all viewers. */
 final class Frame {
-    private record Key(Tile tile, long since, boolean binary) {}
+    /** What viewers must have in common to share sections. */
+    record Form(long since, boolean binary) {}
 
     final long stamp;
     /** By the wall clock. */
     final long now;
 
-    private final TileTable table;
-    private final CellMap cells;
     private final Map<StrainedArea, Bbox> strained;
-    private final ViewFormat binary = new BinaryView();
-    private final ViewFormat json = new JsonView();
-    private final Map<Key, Section> sections = new HashMap<>();
-    private final Map<Integer, Map<Long, Bbox>> cellsByShard = new HashMap<>();
+    private final ViewFormat binary;
+    private final ViewFormat json;
+    private final Map<Form, Function<Tile, Section>> sections = new HashMap<>();
+    private final SlotSet slots = new SlotSet();
     private int[] scratch = IntArrays.EMPTY_ARRAY;
 
-    Frame(TileTable table, CellMap cells, Map<StrainedArea, Bbox> strained, long now) {
+    Frame(TileTable table, Map<StrainedArea, Bbox> strained, long now) {
         this.strained = strained;
-        this.table = table;
-        this.cells = cells;
         this.now = now;
+        binary = new BinaryView(table);
+        json = new JsonView(table);
         stamp = table.cut();
     }
 
-    Section section(Tile tile, long since, boolean isBinary) {
-        return sections.computeIfAbsent(
-                new Key(tile, since, isBinary),
-                _ -> new Section(tile, since, isBinary ? binary : json, now, scratch(tile)));
+    Function<Tile, Section> sections(Form form) {
+        return sections.computeIfAbsent(form, _ -> {
+            var made = new Long2ObjectOpenHashMap<Section>();
+            return tile -> made.computeIfAbsent(tile.key, (long _) -> section(tile, form));
+        });
     }
 
-    /** Has room for a number for each of the tile's slots. The next {@link #section} may overwrite it. */
+    /** Has room for a number for each of the tile's slots. Making a section overwrites it. */
     int[] scratch(Tile tile) {
-        scratch = IntArrays.grow(scratch, tile.entries.size(), 0);
+        scratch = IntArrays.grow(scratch, tile.rows.size(), 0);
         return scratch;
-    }
-
-    /** The cells in a box in which those shards have tracks. */
-    List<StaleArea> areas(List<Integer> shards, Bbox box) {
-        var areas = new ArrayList<StaleArea>();
-        for (int shard : shards) {
-            cellsByShard.computeIfAbsent(shard, this::occupiedCells).forEach((cell, bounds) -> {
-                if (box.intersects(bounds)) {
-                    areas.add(new StaleArea(shard, cell));
-                }
-            });
-        }
-        return areas;
     }
 
     List<StrainedArea> strainedAreas(Bbox box) {
@@ -74,17 +58,11 @@ final class Frame {
                         .toList();
     }
 
-    private Map<Long, Bbox> occupiedCells(int shard) {
-        var occupied = new LinkedHashMap<Long, Bbox>();
-        for (Entry entry : table.entries()) {
-            if (entry.shard == shard) {
-                long leaf = Cells.leafAt(entry.tile.rows.latE7(entry.slot), entry.tile.rows.lonE7(entry.slot));
-                if (cells.ownerOf(leaf) == shard) {
-                    occupied.computeIfAbsent(cells.cellAround(leaf), Frame::boundsOf);
-                }
-            }
-        }
-        return occupied;
+    private Section section(Tile tile, Form form) {
+        int count = tile.changes.after(form.since, slots).listAmong(tile.occupied, scratch(tile));
+        var section = new Section(tile, form.since, count);
+        section.encode(scratch, tile.introductions.after(form.since, slots), form.binary ? binary : json, now);
+        return section;
     }
 
     static Bbox boundsOf(long cell) {

@@ -22,13 +22,19 @@ final class JsonView implements ViewFormat {
     private static final byte[] CLOSED = literal("{\"state\":\"closed\",\"corners\":[");
     private static final byte[] END = literal("}\n");
 
+    private final TileTable table;
     private final JsonBytes out = new JsonBytes();
     private @Nullable List<StrainedArea> strained;
+
+    JsonView(TileTable table) {
+        this.table = table;
+    }
 
     @Override
     public void track(Tile tile, int slot, boolean full, long now) {
         Entry entry = tile.entry(slot);
-        UpdateJson.openObject(out, tile.rows, slot, entry.shard, entry.epoch, entry.name);
+        UpdateJson.openObject(
+                out, tile.rows, slot, entry.shard, entry.epoch, table.nameOf(entry.tile.rows, entry.slot));
         out.put(END);
     }
 

@@ -2,6 +2,7 @@ package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
+import harborwatch.picture.follow.Barriers;
 import harborwatch.picture.follow.CommitReader;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Tail;
@@ -41,11 +42,13 @@ final class Mirror {
     private final Feeds feeds;
     private final TileTable table;
     private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
+    private Barriers barriers;
     private long sweepAtMs = Long.MIN_VALUE;
 
     Mirror(Feeds feeds, TileTable table) {
         this.feeds = feeds;
         this.table = table;
+        barriers = new Barriers(feeds.loop());
     }
 
     Feeds feeds() {
@@ -107,7 +110,13 @@ final class Mirror {
         return feeds.newestLogTime() - logTime(shard) > STALE_AFTER_MS;
     }
 
+    /** None was asked for before the last {@link #poll}, so they serve all the requests that had come by then. */
+    Barriers barriers() {
+        return barriers;
+    }
+
     void poll(long nowMs) {
+        barriers = new Barriers(feeds.loop());
         shards.int2ObjectEntrySet().removeIf(shard -> !follow(shard.getIntKey(), shard.getValue(), nowMs));
         if (nowMs >= sweepAtMs) {
             sweepAtMs = nowMs + SWEEP_INTERVAL_MS;

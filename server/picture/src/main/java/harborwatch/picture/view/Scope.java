@@ -5,6 +5,8 @@ import harborwatch.model.CellMap;
 import harborwatch.picture.follow.Barriers;
 import harborwatch.picture.follow.Loop;
 import harborwatch.stream.cluster.Directory;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -30,7 +32,8 @@ final class Scope {
     private final long cameAtMs;
     private final TreeSet<Integer> unconfirmed = new TreeSet<>();
     private final TreeSet<Integer> met = new TreeSet<>();
-    private Barriers barriers;
+    private @Nullable Barriers barriers;
+    private int edition;
     private int loads;
     private List<Integer> shards = List.of();
     private @Nullable CellMap cells;
@@ -51,17 +54,32 @@ final class Scope {
         this.mirror = mirror;
         this.box = box;
         loop = mirror.feeds().loop();
-        barriers = new Barriers(loop);
         cameAtMs = loop.nowMs();
     }
 
     void poll(long nowMs) {
         followCellMap();
         shards.forEach(mirror::want);
+        if (isConfirmed()) {
+            return;
+        }
         startAgainAfterALoad(nowMs);
         if (nowMs - cameAtMs > LOAD_PATIENCE_MS || unconfirmed.stream().allMatch(shard -> mirror.sequence(shard) > 0)) {
-            if (unconfirmed.removeIf(shard -> mirror.sequence(shard) >= barriers.sequence(shard))
-                    && shards.size() < shardCount) {
+            confirm();
+        }
+    }
+
+    /** Rises whenever other tracks may be withheld than before. */
+    int edition() {
+        return edition;
+    }
+
+    private void confirm() {
+        Barriers own = Objects.requireNonNullElse(barriers, mirror.barriers());
+        barriers = own;
+        if (unconfirmed.removeIf(shard -> mirror.sequence(shard) >= own.sequence(shard))) {
+            edition++;
+            if (shards.size() < shardCount) {
                 widen();
             }
         }
@@ -96,26 +114,33 @@ final class Scope {
         if (unconfirmed.isEmpty()) {
             return false;
         }
-        int receiver = entry.transit == null ? entry.shard : entry.transit.receiverOf(entry.id);
+        int receiver = entry.receiver();
         return unconfirmed.contains(entry.shard) || unconfirmed.contains(receiver) || !shards.contains(receiver);
     }
 
+    /** Whether no track of those shards is withheld from a view. */
+    boolean vouchesFor(int[] some) {
+        return Arrays.stream(some).allMatch(shard -> shards.contains(shard) && !unconfirmed.contains(shard));
+    }
+
     List<Integer> staleShards() {
-        return shards.stream()
-                .filter(shard -> mirror.isStale(shard) || unconfirmed.contains(shard))
-                .toList();
+        var stale = new ArrayList<Integer>();
+        for (int shard : shards) {
+            if (mirror.isStale(shard) || unconfirmed.contains(shard)) {
+                stale.add(shard);
+            }
+        }
+        return stale;
     }
 
     /** That of the stalest shard that has one. */
     long logTime() {
-        if (shards.isEmpty()) {
-            return loop.context().wallTimeMs().getAsLong();
+        long stalest = shards.isEmpty() ? loop.context().wallTimeMs().getAsLong() : 0;
+        for (int shard : shards) {
+            long time = mirror.logTime(shard);
+            stalest = time > 0 && (stalest == 0 || time < stalest) ? time : stalest;
         }
-        return shards.stream()
-                .mapToLong(mirror::logTime)
-                .filter(time -> time > 0)
-                .min()
-                .orElse(0);
+        return stalest;
     }
 
     /** The last that this node has heard from the stalest of the unconfirmed shards, or 0 if it has not heard from one. */
@@ -131,13 +156,14 @@ final class Scope {
      * both brings it. Past the deadline only views are left, and their next frames do.
      */
     private void startAgainAfterALoad(long nowMs) {
-        if (isConfirmed() || isOverdue(nowMs)) {
+        if (isOverdue(nowMs)) {
             return;
         }
         int loadsNow = shards.stream().mapToInt(mirror::loads).sum();
         if (loadsNow != loads) {
             loads = loadsNow;
-            barriers = new Barriers(loop);
+            barriers = null;
+            edition++;
             unconfirmed.addAll(shards);
         }
     }
@@ -173,5 +199,6 @@ final class Scope {
         needed.stream().filter(shard -> !shards.contains(shard)).forEach(unconfirmed::add);
         unconfirmed.retainAll(needed);
         shards = needed;
+        edition++;
     }
 }

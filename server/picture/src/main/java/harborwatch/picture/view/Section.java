@@ -1,7 +1,12 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What changed in one tile after some stamp, encoded once for all the viewers that were at that stamp. Beside the records
@@ -15,24 +20,34 @@ final class Section {
     private static final int FIELDS = 4;
 
     /** All the records, for a viewer whose box holds the whole tile. */
-    final byte[] bytes;
+    byte[] bytes = ByteArrays.EMPTY_ARRAY;
     /** The tracks whose records are full, as a viewer may not have had them in their slots before. */
     final LongArrayList introduced = new LongArrayList();
 
+    final LongList departed;
+
+    private final Tile tile;
     private final int[] fields;
     private final int size;
+    private int @Nullable [] shards;
 
-    /** {@code slots} is scratch, with room for all the tile's. */
-    Section(Tile tile, long since, ViewFormat format, long now, int[] slots) {
-        size = tile.slotsChangedAfter(since, slots);
+    Section(Tile tile, long since, int size) {
+        this.tile = tile;
+        this.size = size;
         fields = new int[(size + 1) * FIELDS];
+        departed = since == 0 ? LongList.of() : tile.departuresAfter(since);
+    }
+
+    /** Call it once, with the slots that changed and those that need a full record. */
+    void encode(int[] slots, SlotSet full, ViewFormat format, long now) {
         // A short loop first, so that its cache misses overlap. What it puts in START is only there to be read.
+        TrackRows rows = tile.rows;
         for (int change = 0; change < size; change++) {
             int slot = slots[change];
-            fields[change * FIELDS + SLOT] = tile.isIntroduced(slot, since) ? ~slot : slot;
-            fields[change * FIELDS + LAT] = tile.rows.latE7(slot);
-            fields[change * FIELDS + LON] = tile.rows.lonE7(slot);
-            fields[change * FIELDS + START] = (int) tile.fetch(slot);
+            fields[change * FIELDS + SLOT] = slot ^ -full.bit(slot);
+            fields[change * FIELDS + LAT] = rows.latE7(slot);
+            fields[change * FIELDS + LON] = rows.lonE7(slot);
+            fields[change * FIELDS + START] = rows.flags(slot) + Float.floatToRawIntBits(rows.altM(slot));
         }
         format.openTile(tile);
         for (int change = 0; change < size; change++) {
@@ -49,6 +64,20 @@ final class Section {
 
     int size() {
         return size;
+    }
+
+    /** Those that have one of its tracks, or have been sent one. */
+    int[] shards() {
+        if (shards == null) {
+            var found = new IntArraySet();
+            for (int change = 0; change < size; change++) {
+                Entry entry = tile.entry(slot(change));
+                found.add(entry.shard);
+                found.add(entry.receiver());
+            }
+            shards = found.toIntArray();
+        }
+        return shards;
     }
 
     boolean isIntroduced(int change) {

@@ -4,12 +4,12 @@ import harborwatch.model.Bbox;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The tracks of one {@link Layer} in a square of about 0.05 degrees. A track keeps its slot while it stays. */
@@ -23,6 +23,8 @@ final class Tile {
 
     final long key;
     final Bbox bounds;
+    /** A stamp. */
+    final long bornAt;
     /** By slot. */
     final TrackRows rows = new TrackRows(4);
     /** By slot; null where it is free. */
@@ -31,18 +33,20 @@ final class Tile {
     /** The stamp of the last change or departure. */
     long changedAt;
 
-    /**
-     * By slot; 0 where it is free. Every frame looks at all of these, and at little else: the stamp of the last change,
-     * and that of the last one that a short record cannot carry.
-     */
-    private final LongArrayList slotChangedAt = new LongArrayList();
+    /** The table has dropped it, as it was empty. */
+    boolean isRetired;
 
-    private final LongArrayList slotIntroducedAt = new LongArrayList();
+    final SlotSet occupied = new SlotSet();
+    final SlotLog changes = new SlotLog();
+    /** The changes that a short record cannot carry. */
+    final SlotLog introductions = new SlotLog();
 
     private final IntArrayList freeSlots = new IntArrayList();
     private final Deque<Departure> departures = new ArrayDeque<>();
+    private long departedAt;
 
-    Tile(long key) {
+    Tile(long key, long bornAt) {
+        this.bornAt = bornAt;
         this.key = key;
         int size = 1 << SIZE_BITS;
         bounds = new Bbox(x() * size, y() * size, x() * size + size - 1, y() * size + size - 1);
@@ -80,20 +84,21 @@ final class Tile {
     int admit(Entry entry) {
         if (freeSlots.isEmpty()) {
             entries.add(entry);
-            slotChangedAt.add(0);
-            slotIntroducedAt.add(0);
+            occupied.add(rows.size());
             return rows.add(entry.id);
         }
         int slot = freeSlots.popInt();
         entries.set(slot, entry);
+        occupied.add(slot);
         return slot;
     }
 
     void dismiss(Entry entry, long stamp) {
         entries.set(entry.slot, null);
-        slotChangedAt.set(entry.slot, 0);
+        occupied.set(entry.slot, false);
         freeSlots.push(entry.slot);
         departures.addFirst(new Departure(entry.id, stamp));
+        departedAt = stamp;
         changedAt = stamp;
     }
 
@@ -101,46 +106,24 @@ final class Tile {
         return Objects.requireNonNull(entries.get(slot));
     }
 
-    /** Reads a word of each cache line that a change of this slot needs. */
-    long fetch(int slot) {
-        return rows.id(slot) + rows.identity(slot) + slotChangedAt.elements()[slot];
-    }
-
     void markChanged(int slot, long stamp) {
-        slotChangedAt.elements()[slot] = stamp;
+        changes.add(slot, stamp);
         changedAt = stamp;
     }
 
-    void markIntroduced(int slot, long stamp) {
-        slotIntroducedAt.elements()[slot] = stamp;
-    }
-
-    boolean isIntroduced(int slot, long afterStamp) {
-        return slotIntroducedAt.elements()[slot] > afterStamp;
-    }
-
-    boolean hasChanged(int slot, long afterStamp) {
-        return slotChangedAt.getLong(slot) > afterStamp;
-    }
-
-    /** Lists them in an array with room for all slots, and returns how many they are. */
-    int slotsChangedAfter(long stamp, int[] slots) {
-        long[] stamps = slotChangedAt.elements();
-        int found = 0;
-        for (int slot = 0; slot < slotChangedAt.size(); slot++) {
-            slots[found] = slot;
-            found += (int) ((stamp - stamps[slot]) >>> 63);
+    /** The ids of the tracks that have left since. */
+    LongList departuresAfter(long stamp) {
+        if (departedAt <= stamp) {
+            return LongList.of();
         }
-        return found;
-    }
-
-    void forEachDeparture(long afterStamp, LongConsumer visitor) {
+        var ids = new LongArrayList();
         for (Departure departure : departures) {
-            if (departure.stamp() <= afterStamp) {
-                return;
+            if (departure.stamp() <= stamp) {
+                break;
             }
-            visitor.accept(departure.id());
+            ids.add(departure.id());
         }
+        return ids;
     }
 
     /** Returns true if nothing is left of the tile. */
@@ -148,6 +131,7 @@ final class Tile {
         while (!departures.isEmpty() && departures.getLast().stamp() <= upToStamp) {
             departures.removeLast();
         }
-        return departures.isEmpty() && freeSlots.size() == entries.size();
+        isRetired = departures.isEmpty() && freeSlots.size() == entries.size();
+        return isRetired;
     }
 }

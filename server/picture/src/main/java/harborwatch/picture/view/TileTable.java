@@ -13,6 +13,7 @@ import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,7 +44,6 @@ final class TileTable {
     /** By now its new shard is one that this node does not follow. Log time would not do: it leaps after an outage. */
     private static final int TRANSIT_LIMIT_SWEEPS = 120;
 
-    private static final long NAME_REFRESH_MS = 2_000;
     private static final int SWEEPS_OF_DEPARTURES = 5;
     private static final int FETCHED_ROWS = 96;
 
@@ -50,7 +51,11 @@ final class TileTable {
     private final ById<Entry> entries = new ById<>();
     private final Long2ObjectOpenHashMap<Tile> tiles = new Long2ObjectOpenHashMap<>();
     /** Holds the overdue tracks, wherever they are. They are still live, so reads list them. */
-    private final Tile overdue = new Tile(Long.MIN_VALUE);
+    private final Tile overdue = new Tile(Long.MIN_VALUE, 0);
+    /** The tiles that were born after {@link #forgottenStamp}, the youngest last. */
+    private final List<Tile> young = new ArrayList<>();
+    /** The identities whose names have changed since the last sweep. */
+    private final LongOpenHashSet renamed = new LongOpenHashSet();
 
     private final Set<Entry> inTransit = new LinkedHashSet<>();
     private final TrackRows unpacked = new TrackRows();
@@ -63,8 +68,6 @@ final class TileTable {
     private ShardCounters snapshotsDependOn = ShardCounters.ZERO;
     private long stamp = 1;
     private long forgottenStamp;
-    /** Only keeps the compiler from dropping the reads that fill the cache. */
-    long fetched;
 
     TileTable(Names names) {
         this.names = names;
@@ -120,6 +123,22 @@ final class TileTable {
         return found;
     }
 
+    /** Those of {@link #tilesIn} that were born after a stamp. */
+    void forEachNewTile(Bbox box, Set<Layer> layers, long afterStamp, Consumer<Tile> visitor) {
+        if (!remembersDeparturesAfter(afterStamp)) {
+            tilesIn(box, layers).stream()
+                    .filter(tile -> tile.bornAt > afterStamp)
+                    .forEach(visitor);
+            return;
+        }
+        for (int i = young.size() - 1; i >= 0 && young.get(i).bornAt > afterStamp; i--) {
+            Tile tile = young.get(i);
+            if (box.intersects(tile.bounds) && layers.contains(tile.layer())) {
+                visitor.accept(tile);
+            }
+        }
+    }
+
     Set<Integer> shardsOfTracksIn(Bbox box) {
         var shards = new TreeSet<Integer>();
         var transits = new HashSet<Transit>();
@@ -143,14 +162,13 @@ final class TileTable {
         return tracks.stream()
                 .map(this::find)
                 .filter(Objects::nonNull)
-                .flatMap(entry -> Stream.of(
-                        entry.shard, entry.transit == null ? entry.shard : entry.transit.receiverOf(entry.id)))
+                .flatMap(entry -> Stream.of(entry.shard, entry.receiver()))
                 .filter(shard -> shard != Transit.UNKNOWN_SHARD)
                 .collect(Collectors.toSet());
     }
 
     void apply(Commit commit) {
-        putAll(commit.rows().unpackInto(unpacked), commit.shard(), commit.epoch(), commit.logTime());
+        putAll(commit.rows().unpackInto(unpacked), commit.shard(), commit.epoch());
         lastCommits.put(commit.shard(), commit);
         Transit transit = Transit.of(commit);
         for (long id : commit.released()) {
@@ -164,12 +182,12 @@ final class TileTable {
     /** Replaces what is known from one shard. */
     void load(ShardSnapshot snapshot) {
         int shard = snapshot.shard();
-        putAll(snapshot.tracks(), shard, snapshot.epoch(), snapshot.logTime());
+        putAll(snapshot.tracks(), shard, snapshot.epoch());
         var owned = new LongOpenHashSet(idsOf(snapshot.tracks()));
         var present = new LongOpenHashSet(owned);
         Transit transit = Transit.of(snapshot);
         for (ShardSnapshot.InTransit transfer : snapshot.inTransit()) {
-            putAll(transfer.tracks(), shard, snapshot.epoch(), snapshot.logTime());
+            putAll(transfer.tracks(), shard, snapshot.epoch());
             for (long id : idsOf(transfer.tracks())) {
                 present.add(id);
                 // It may have come back before the transfer was known to have arrived.
@@ -203,12 +221,13 @@ final class TileTable {
     /** Due about once a second. */
     void sweep(long logTime) {
         sweepTransits(logTime);
-        refreshNames(logTime);
+        markRenamed();
         tombstones.expire(logTime);
         sweepStamps.enqueue(cut());
         if (sweepStamps.size() > SWEEPS_OF_DEPARTURES) {
             forgottenStamp = sweepStamps.dequeueLong();
             tiles.values().removeIf(tile -> tile.forgetDepartures(forgottenStamp));
+            young.removeIf(tile -> tile.bornAt <= forgottenStamp);
             overdue.forgetDepartures(forgottenStamp);
         }
     }
@@ -218,15 +237,25 @@ final class TileTable {
         return rows.identity(row) == Identity.NONE ? null : names.find(rows.identity(row));
     }
 
-    /** For new views. An open one is never sent a version twice, so it learns of a name with the next. */
-    private void refreshNames(long logTime) {
-        for (Entry entry : entries.values()) {
-            if (logTime - entry.namedAt > NAME_REFRESH_MS) {
-                Name name = nameOf(entry.tile.rows, entry.slot);
-                entry.isNameUntold |= !Objects.equals(name, entry.name);
-                entry.name = name;
+    void onRenamed(LongList identities) {
+        if (!entries.isEmpty()) {
+            renamed.addAll(identities);
+        }
+    }
+
+    /** An open view is never sent a version twice, so it learns of a name with the next. */
+    private void markRenamed() {
+        if (renamed.isEmpty()) {
+            return;
+        }
+        for (Tile tile : tiles.values()) {
+            for (int slot = 0; slot < tile.rows.size(); slot++) {
+                if (renamed.contains(tile.rows.identity(slot)) && tile.occupied.has(slot)) {
+                    tile.entry(slot).isNameUntold = true;
+                }
             }
         }
+        renamed.clear();
     }
 
     private void sweepTransits(long logTime) {
@@ -245,29 +274,33 @@ final class TileTable {
     }
 
     /** Takes rows of distinct tracks. The time goes to cache misses, so short loops first make them overlap. */
-    private void putAll(TrackRows rows, int shard, long epoch, long logTime) {
-        @Nullable Entry[] known = new Entry[FETCHED_ROWS];
+    private void putAll(TrackRows rows, int shard, long epoch) {
+        @Nullable Object[] known = new Object[FETCHED_ROWS];
+        @Nullable TrackRows[] homes = new TrackRows[FETCHED_ROWS];
+        int[] slots = new int[FETCHED_ROWS];
         for (int from = 0; from < rows.size(); from += FETCHED_ROWS) {
             int count = Math.min(FETCHED_ROWS, rows.size() - from);
-            long checksum = entries.fetch(rows, from, from + count);
+            entries.find(rows, from, count, known);
             for (int i = 0; i < count; i++) {
-                known[i] = entries.get(rows.id(from + i));
+                Entry entry = (Entry) known[i];
+                homes[i] = entry == null ? null : entry.tile.rows;
+                slots[i] = entry == null ? 0 : entry.slot;
             }
             for (int i = 0; i < count; i++) {
-                Entry entry = known[i];
-                checksum += entry == null ? 0 : entry.tile.fetch(entry.slot) + entry.namedAt;
+                TrackRows home = homes[i];
+                entries.fetched +=
+                        home == null ? 0 : home.id(slots[i]) + home.identity(slots[i]) + home.sentIdentity(slots[i]);
             }
-            fetched += checksum;
             for (int i = 0; i < count; i++) {
-                Entry entry = known[i];
+                Entry entry = (Entry) known[i];
                 if (rows.version(from + i) > (entry == null ? buriedVersion(rows.id(from + i)) : entry.version())) {
-                    put(entry, rows, from + i, shard, epoch, logTime);
+                    put(entry, rows, from + i, shard, epoch);
                 }
             }
         }
     }
 
-    private void put(@Nullable Entry entry, TrackRows rows, int row, int shard, long epoch, long logTime) {
+    private void put(@Nullable Entry entry, TrackRows rows, int row, int shard, long epoch) {
         long id = rows.id(row);
         Status status = rows.status(row);
         if (status.isFinal()) {
@@ -278,16 +311,10 @@ final class TileTable {
             return;
         }
         long key = Tile.keyOf(rows, row);
-        boolean isNew = false;
         if (entry == null || entry.tile.key != key) {
-            entry = place(entry, id, tiles.computeIfAbsent(key, Tile::new));
-            isNew = true;
-        }
-        if (isNew || entry.shard != shard || needsIntroducing(entry, rows, row)) {
-            entry.tile.markIntroduced(entry.slot, stamp);
-            rename(entry, nameOf(rows, row), logTime);
-        } else if (entry.isNameUntold || logTime - entry.namedAt > NAME_REFRESH_MS) {
-            rename(entry, nameOf(rows, row), logTime);
+            entry = place(entry, id, tiles.computeIfAbsent(key, this::newTile));
+        } else if (entry.shard != shard || needsIntroducing(entry, rows, row)) {
+            introduce(entry);
         }
         entry.tile.rows.update(entry.slot, rows, row);
         entry.shard = shard;
@@ -305,19 +332,22 @@ final class TileTable {
 
     private static boolean needsIntroducing(Entry entry, TrackRows rows, int row) {
         TrackRows before = entry.tile.rows;
-        return before.identity(entry.slot) != rows.identity(row)
+        return entry.isNameUntold
+                || entry.transit != null
+                || before.identity(entry.slot) != rows.identity(row)
                 || before.kind(entry.slot) != rows.kind(row)
                 || entry.version() >>> BinaryView.SHORT_VERSION_BITS
                         != rows.version(row) >>> BinaryView.SHORT_VERSION_BITS;
     }
 
-    private void rename(Entry entry, @Nullable Name name, long logTime) {
-        entry.namedAt = logTime;
-        if (entry.isNameUntold || !Objects.equals(name, entry.name)) {
-            entry.name = name;
-            entry.isNameUntold = false;
-            entry.tile.markIntroduced(entry.slot, stamp);
-        }
+    private void introduce(Entry entry) {
+        entry.isNameUntold = false;
+        entry.tile.introductions.add(entry.slot, stamp);
+    }
+
+    private Tile newTile(long key) {
+        young.add(new Tile(key, stamp));
+        return young.getLast();
     }
 
     private Entry place(@Nullable Entry known, long id, Tile tile) {
@@ -329,7 +359,7 @@ final class TileTable {
         }
         entry.tile = tile;
         entry.slot = tile.admit(entry);
-        tile.markIntroduced(entry.slot, stamp);
+        introduce(entry);
         return entry;
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.picture.view;
 
+import com.google.common.collect.Lists;
 import harborwatch.model.Bbox;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
@@ -10,12 +11,13 @@ import harborwatch.picture.view.ViewFormat.StrainedArea;
 import harborwatch.stream.cluster.ClusterTime;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One open view. It remembers the stamp of its last frame and the ids on the screen, and nothing else, so a client
@@ -29,16 +31,19 @@ final class Viewer {
     /** A smaller section is cheaper to copy than to send as a piece of its own. */
     private static final int LEAST_SHARED_BYTES = 1 << 10;
 
+    /** A tile that the box touches. If it is on the box's edge, it comes with the slots whose tracks are shown. */
+    private record Pane(Tile tile, @Nullable SlotSet shownSlots) {}
+
     private final ViewQuery query;
     private final Subscriber subscriber;
     private final ViewFormat format;
     private final TileTable table;
     private final Mirror mirror;
+    private final StaleAreas staleAreas;
     private final Scope scope;
     private final long cameAtAwakeMs;
     private final LongOpenHashSet shown = new LongOpenHashSet();
-    /** By the key of a tile on the box's edge: which slots hold a track that is shown. */
-    private final Long2ObjectOpenHashMap<SlotSet> shownSlots = new Long2ObjectOpenHashMap<>();
+    private final List<Pane> panes = new ArrayList<>();
     /** Tracks of the tile in hand that may have left the box. They are dropped after its records. */
     private final LongArrayList outside = new LongArrayList();
 
@@ -50,9 +55,17 @@ final class Viewer {
     private long logTime;
     private long sentAtMs = Long.MIN_VALUE / 2;
     private boolean hasWithheld;
+    private int scopeEdition;
     private List<StrainedArea> toldStrained = List.of();
 
-    Viewer(ViewQuery query, Subscriber subscriber, ViewFormat format, TileTable table, Mirror mirror) {
+    Viewer(
+            ViewQuery query,
+            Subscriber subscriber,
+            ViewFormat format,
+            TileTable table,
+            Mirror mirror,
+            StaleAreas staleAreas) {
+        this.staleAreas = staleAreas;
         this.query = query;
         this.subscriber = subscriber;
         this.format = format;
@@ -93,6 +106,7 @@ final class Viewer {
 
     void start(Frame frame) {
         send(changes(frame), State.WHOLE, frame);
+        flush();
     }
 
     /** Large views take only some frames, and all of one form take the same ones, so that they share sections. */
@@ -108,11 +122,13 @@ final class Viewer {
         }
     }
 
+    void flush() {
+        subscriber.flush();
+    }
+
     private void send(List<byte[]> pieces, State state, Frame frame) {
         List<Integer> stale = state == State.WAITING ? List.of() : scope.staleShards();
-        List<StaleShard> staleShards = stale.stream()
-                .map(shard -> new StaleShard(shard, mirror.logTime(shard)))
-                .toList();
+        List<StaleShard> staleShards = Lists.transform(stale, shard -> new StaleShard(shard, mirror.logTime(shard)));
         if (query.tellsOverload() && state != State.WAITING) {
             List<StrainedArea> areas = frame.strainedAreas(query.box());
             if (!areas.equals(toldStrained)) {
@@ -120,9 +136,9 @@ final class Viewer {
                 toldStrained = areas;
             }
         }
-        format.enclose(pieces, new Header(state, logTime, frame.now, staleShards, frame.areas(stale, query.box())));
+        format.enclose(pieces, new Header(state, logTime, frame.now, staleShards, staleAreas.of(stale, query.box())));
         tellMemory();
-        subscriber.send(pieces);
+        subscriber.queue(pieces);
         sentAtMs = mirror.feeds().loop().nowMs();
     }
 
@@ -143,17 +159,22 @@ final class Viewer {
             }
         }
         // What was withheld must be sent once it is confirmed, whether or not it has changed.
-        boolean looksAtAll = hasWithheld || !scope.isConfirmed();
-        for (Tile tile : table.tilesIn(query.box(), query.layers())) {
-            tile.forEachDeparture(hasStarted() ? since : frame.stamp, this::dropIfOutOfView);
-            if (looksAtAll) {
-                addOneByOne(tile, frame);
-            } else if (tile.changedAt > since && tile.liesWithin(query.box())) {
-                addWhole(frame.section(tile, since, query.binary()), pieces);
-            } else if (tile.changedAt > since) {
-                addPart(tile, frame);
+        boolean looksAtAll = (hasWithheld || !scope.isConfirmed()) && scopeEdition != scope.edition();
+        panes.removeIf(pane -> pane.tile.isRetired);
+        table.forEachNewTile(
+                query.box(),
+                query.layers(),
+                since,
+                tile -> panes.add(new Pane(tile, tile.liesWithin(query.box()) ? null : new SlotSet())));
+        Function<Tile, Section> sections = frame.sections(new Frame.Form(since, query.binary()));
+        for (Pane pane : panes) {
+            if (looksAtAll && hasStarted()) {
+                addOneByOne(pane, frame);
+            } else if (pane.tile.changedAt > since) {
+                add(pane, sections.apply(pane.tile), frame, pieces);
             }
         }
+        scopeEdition = scope.edition();
         hasWithheld = !scope.isConfirmed();
         since = frame.stamp;
         // A JSON client may know of no other sign that tracks are missing, so its time stands still until all are in.
@@ -166,6 +187,21 @@ final class Viewer {
         return pieces;
     }
 
+    private void add(Pane pane, Section section, Frame frame, List<byte[]> pieces) {
+        if (!scope.isConfirmed() && !scope.vouchesFor(section.shards())) {
+            addOneByOne(pane, frame);
+            return;
+        }
+        for (int i = 0; i < section.departed.size(); i++) {
+            dropIfOutOfView(section.departed.getLong(i));
+        }
+        if (pane.shownSlots == null) {
+            addWhole(section, pieces);
+        } else {
+            addPart(pane.tile, pane.shownSlots, section, frame);
+        }
+    }
+
     private void addWhole(Section section, List<byte[]> pieces) {
         shown.addAll(section.introduced);
         if (section.bytes.length >= LEAST_SHARED_BYTES) {
@@ -176,15 +212,13 @@ final class Viewer {
     }
 
     /** For a tile on the box's edge. A track that stays inside, or outside, needs no look-up. */
-    private void addPart(Tile tile, Frame frame) {
-        SlotSet slots = shownSlotsOf(tile);
-        Section section = frame.section(tile, since, query.binary());
+    private void addPart(Tile tile, SlotSet slots, Section section, Frame frame) {
         int[] changes = frame.scratch(tile);
         for (int i = 0, count = section.select(query.box(), slots, changes); i < count; i++) {
             int change = changes[i];
             int slot = section.slot(change);
             boolean isInside = section.isIn(change, query.box());
-            boolean isAsBefore = !section.isIntroduced(change) && isInside == (slots.bit(slot) != 0);
+            boolean isAsBefore = !section.isIntroduced(change) && isInside == slots.has(slot);
             if (isInside) {
                 open(tile);
                 if (isAsBefore || section.isIntroduced(change)) {
@@ -203,27 +237,29 @@ final class Viewer {
     }
 
     /** While some shard is unconfirmed, what this viewer may have differs from what others may. */
-    private void addOneByOne(Tile tile, Frame frame) {
-        SlotSet slots = shownSlotsOf(tile);
+    private void addOneByOne(Pane pane, Frame frame) {
+        Tile tile = pane.tile;
+        tile.departuresAfter(since).forEach(this::dropIfOutOfView);
+        SlotSet changed = tile.changes.after(since, new SlotSet());
+        SlotSet introduced = tile.introductions.after(since, new SlotSet());
         for (Entry entry : tile.entries) {
             if (entry == null) {
                 continue;
             }
             boolean isInside = entry.isIn(query.box());
-            if (!isInside) {
+            boolean isShown = shown.contains(entry.id);
+            if (isShown && !isInside) {
                 outside.add(entry.id);
-            } else if (shown.contains(entry.id) ? tile.hasChanged(entry.slot, since) : !scope.withholds(entry)) {
+            } else if (isShown ? changed.has(entry.slot) : isInside && !scope.withholds(entry)) {
                 boolean isNew = shown.add(entry.id);
                 open(tile);
-                format.track(tile, entry.slot, isNew || tile.isIntroduced(entry.slot, since), frame.now);
+                format.track(tile, entry.slot, isNew || introduced.has(entry.slot), frame.now);
             }
-            slots.set(entry.slot, isInside && shown.contains(entry.id));
+            if (pane.shownSlots != null) {
+                pane.shownSlots.set(entry.slot, isInside && shown.contains(entry.id));
+            }
         }
         close();
-    }
-
-    private SlotSet shownSlotsOf(Tile tile) {
-        return shownSlots.computeIfAbsent(tile.key, _ -> new SlotSet()).withRoomFor(tile);
     }
 
     private void open(Tile tile) {
@@ -238,14 +274,12 @@ final class Viewer {
             isTileOpen = false;
             format.closeTile();
         }
-        outside.forEach(this::dropIfOutOfView);
-        outside.clear();
+        while (!outside.isEmpty()) {
+            dropIfOutOfView(outside.popLong());
+        }
     }
 
     private void dropIfOutOfView(long id) {
-        if (!shown.contains(id)) {
-            return;
-        }
         Entry entry = table.find(id);
         boolean isInView = entry != null
                 && entry.tile != table.overdue()

@@ -13,19 +13,21 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** A node's copy of the picture, and all the views and reads that it serves. */
 public final class Views {
     private static final long STRAINED_EVERY_MS = 1_000;
-    /** A crowd of new views starts in turns of this length, the smallest first, with frames for the others between them. */
+    /** A crowd of new views starts in turns of this much work, the smallest first, with frames for the others between them. */
     private static final long STARTING_MS = 100;
 
     private final Feeds feeds;
     private final TileTable table;
     private final Mirror mirror;
     private final Reads reads;
-    private final ViewFormat json = new JsonView();
-    private final ViewFormat binary = new BinaryView();
+    private final ViewFormat json;
+    private final ViewFormat binary;
+    private final StaleAreas staleAreas;
     private final List<Viewer> starting = new ArrayList<>();
     private final List<Viewer> started = new ArrayList<>();
     private final FramePace pace = new FramePace();
@@ -37,6 +39,10 @@ public final class Views {
         table = new TileTable(feeds.loop().context().names());
         mirror = new Mirror(feeds, table);
         reads = new Reads(table, mirror);
+        json = new JsonView(table);
+        binary = new BinaryView(table);
+        staleAreas = new StaleAreas(table, feeds.loop());
+        feeds.loop().context().names().watch(identities -> feeds.loop().postNews(() -> table.onRenamed(identities)));
     }
 
     /** Its public methods may be called from any thread. */
@@ -45,7 +51,7 @@ public final class Views {
     }
 
     public void open(ViewQuery query, Subscriber subscriber) {
-        starting.add(new Viewer(query, subscriber, query.binary() ? binary : json, table, mirror));
+        starting.add(new Viewer(query, subscriber, query.binary() ? binary : json, table, mirror, staleAreas));
     }
 
     /** A read keeps its shards in the mirror. A frame waits for its commits, and has only the last of them still to apply. */
@@ -85,6 +91,8 @@ public final class Views {
                 clusterTimeMs,
                 (context.nanoTime().getAsLong() - fromNanos) / 1e6,
                 (context.waitedNanos().getAsLong() - waitedBefore) / 1e6);
+        started.forEach(Viewer::flush);
+        starting.forEach(Viewer::flush);
     }
 
     private void startViewers(long nowMs) {
@@ -93,14 +101,21 @@ public final class Views {
                 .sorted(Comparator.comparingDouble(viewer -> Reads.areaOf(viewer.box())))
                 .toList();
         if (!ready.isEmpty()) {
-            long fromMs = feeds.loop().nowMs();
+            long fromMs = workedMs();
             Frame frame = cut();
-            for (int i = 0; i < ready.size() && (i == 0 || feeds.loop().nowMs() - fromMs < STARTING_MS); i++) {
+            for (int i = 0; i < ready.size() && (i == 0 || workedMs() - fromMs < STARTING_MS); i++) {
                 ready.get(i).start(frame);
                 started.add(ready.get(i));
             }
             starting.removeIf(Viewer::hasStarted);
         }
+    }
+
+    /** A clock that runs only while this thread does. */
+    private long workedMs() {
+        PictureContext context = feeds.loop().context();
+        return TimeUnit.NANOSECONDS.toMillis(
+                context.nanoTime().getAsLong() - context.waitedNanos().getAsLong());
     }
 
     private Frame cut() {
@@ -115,7 +130,7 @@ public final class Views {
                 areas.closed().forEach(area -> noteStrained(area, true));
             }
         }
-        return new Frame(table, context.directory().cells(), strained, now);
+        return new Frame(table, strained, now);
     }
 
     private void noteStrained(int area, boolean isClosed) {
