@@ -30,12 +30,12 @@ class Cluster:
         subprocess.run([launcher, *words, "--data", self.folder], check=True, stdout=subprocess.DEVNULL)
 
     def get(self, node: int, path: str) -> HTTPResponse:
-        return self._ask(node, path, None, {})
+        return self.ask(node, path, None, {})
 
     def post(self, node: int, observations: bytes) -> HTTPResponse:
-        return self._ask(node, "/v1/observations", observations, {"Content-Type": "application/vnd.harborwatch.observations"})
+        return self.ask(node, "/v1/observations", observations, {"Content-Type": "application/vnd.harborwatch.observations"})
 
-    def _ask(self, node: int, path: str, body: bytes | None, headers: dict[str, str]) -> HTTPResponse:
+    def ask(self, node: int, path: str, body: bytes | None, headers: dict[str, str]) -> HTTPResponse:
         url = "http://" + re.findall(r"(?m)^  http: (\S+)", (self.folder / f"node-{node}.yaml").read_text())[0]
         request = urllib.request.Request(url + path, body, headers | {"Authorization": "Bearer " + self.token})
         reply: HTTPResponse = urllib.request.urlopen(request, timeout=20)
@@ -77,11 +77,20 @@ def running(command: Sequence[str], output: Path, java_options: str = "") -> Ite
 @contextlib.contextmanager
 def fresh_cluster(launcher: Sequence[str], base_port: int, settings: Sequence[str], java_options: str = "") -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as scratch:
-        folder, log = Path(scratch, "cluster"), Path(scratch, "cluster.log")
-        command = [*launcher, "cluster", "--nodes", "3", "--data", str(folder), "--base-port", str(base_port)]
-        with running(command + [f"--set={setting}" for setting in settings], log, java_options) as process:
-            while "ready" not in log.read_text().splitlines():
-                if process.poll() is not None:
-                    raise SystemExit(log.read_text())
-                time.sleep(0.2)
-            yield Cluster(folder)
+        with started_cluster(launcher, Path(scratch, "cluster"), base_port, settings, java_options) as cluster:
+            yield cluster
+
+
+@contextlib.contextmanager
+def started_cluster(
+    launcher: Sequence[str], folder: Path, base_port: int, settings: Sequence[str], java_options: str = ""
+) -> Iterator[Cluster]:
+    log = folder.with_suffix(".log")
+    log.unlink(missing_ok=True)
+    command = [*launcher, "cluster", "--nodes", "3", "--data", str(folder), "--base-port", str(base_port)]
+    with running(command + [f"--set={setting}" for setting in settings], log, java_options) as process:
+        while "ready" not in log.read_text().splitlines():
+            if process.poll() is not None:
+                raise SystemExit(log.read_text())
+            time.sleep(0.2)
+        yield Cluster(folder)

@@ -6,6 +6,7 @@ import { download, downloadObservations, exported } from '../state/exports';
 import { choose, chooseRecent, keepLoaded, loaded, period, play, unfound } from '../state/playback';
 import { faultOf } from '../state/settings';
 import { playheadMs, playRate, selectedId } from '../state/store';
+import { Incident } from './incident';
 import { PastAlerts } from './past-alerts';
 
 const RATES = [1, 5, 20, 60, 300];
@@ -121,6 +122,7 @@ function Contents(summary: Summary) {
       <button onClick={() => void downloadObservations(summary)}>
         Export {selectedId.value && "this track's "}observations
       </button>
+      <Incident {...(period.value ?? summary)} />
       <PastAlerts {...(period.value ?? summary)} />
     </div>
   );

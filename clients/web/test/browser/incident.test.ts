@@ -3,6 +3,7 @@ import { execFileSync } from 'node:child_process';
 import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import { setTimeout as delay } from 'node:timers/promises';
 import { afterAll, beforeAll, expect, test } from 'vitest';
 import type { AlertList } from '../../src/server/shapes';
 import { click, Desk, soon, textOf } from '../rig/desk';
@@ -31,7 +32,7 @@ beforeAll(async () => {
   await desk.trackOf(CALLER.identity);
   const call = async () =>
     (await desk.cluster.read<AlertList>('/v1/alerts')).alerts.find(({ on }) => on === 'distress');
-  await soon(call).toBeDefined();
+  while (!(await call())) await delay(100);
   await desk.cluster.save(
     `/v1/alerts/${(await call())?.alert}`,
     JSON.stringify({ action: 'note', note: 'Lifeboat <i>out' }),

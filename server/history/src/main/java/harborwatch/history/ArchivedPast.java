@@ -14,9 +14,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -25,8 +25,9 @@ import java.util.stream.IntStream;
  * whatever they had dropped is in the manifests.
  */
 final class ArchivedPast implements Past {
-    /** Decoding takes a core for each. */
-    private static final int SCANS_AT_ONCE = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    /** Each takes a core, and up to a hundred megabytes. */
+    private static final Semaphore SCANS =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
 
     private final Past replicas;
     private final Archive archive;
@@ -175,11 +176,19 @@ final class ArchivedPast implements Past {
                     manifests = now.stream()
                             .map(manifest -> manifest.ownedBy(cluster))
                             .toList();
-                    return shards.stream()
-                            .gather(Gatherers.mapConcurrent(
-                                    isScan ? SCANS_AT_ONCE : Archive.REQUESTS_AT_ONCE,
-                                    shard -> read.apply(now.get(shard))))
+                    return Archive.each(
+                                    shards.stream().map(now::get),
+                                    manifest -> isScan ? inTurn(read, manifest) : read.apply(manifest))
                             .toList();
                 });
+    }
+
+    private static <T> T inTurn(Function<Manifest, T> scan, Manifest manifest) {
+        SCANS.acquireUninterruptibly();
+        try {
+            return scan.apply(manifest);
+        } finally {
+            SCANS.release();
+        }
     }
 }

@@ -9,6 +9,7 @@ import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Kept;
 import harborwatch.history.archive.Manifest;
 import harborwatch.history.archive.Series;
+import harborwatch.history.archive.Settled;
 import harborwatch.history.archive.ShardArchiver;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.alert.Alert;
@@ -43,6 +44,9 @@ public final class Archiver {
         Optional<List<Extent>> holds();
 
         Optional<List<Alert>> closedAlerts();
+
+        /** The highest {@link Archiver#shardsBegun} that the cluster has noted for an archive. */
+        int shardsBegun(String url);
     }
 
     /**
@@ -118,6 +122,12 @@ public final class Archiver {
                         .toList());
     }
 
+    /** How many shards, from the first on, have a manifest. */
+    public int shardsBegun() {
+        return (int)
+                manifests.stream().takeWhile(manifest -> manifest.version() > 0).count();
+    }
+
     Past behind(Past shards) {
         return new ArchivedPast(shards, archive, cluster, manifests);
     }
@@ -152,6 +162,8 @@ public final class Archiver {
         if (inventory == null || inventory == replica.done) {
             return true;
         }
+        history.settle(Settled.NOTHING);
+        replica.archiver.checkThatItIsNewIfEmpty(history.shard < sources.shardsBegun(settings.url()));
         boolean isDone = !history.isWorker()
                 || replica.archiver.advance(withAlerts(history.shard, inventory, sources), shards, sources::holds);
         history.settle(replica.archiver.settled(inventory));
@@ -173,6 +185,11 @@ public final class Archiver {
                 now -> now.stream().map(manifest -> manifest.ownedBy(cluster)).toList());
         if (!isBehind(nowMs)) {
             upToDateAtMs = nowMs;
+        }
+        if (manifests.stream()
+                .anyMatch(
+                        manifest -> manifest.version() > 0 && !manifest.terms().areThoseOf(settings))) {
+            throw ArchiveException.disagreement();
         }
         return true;
     }

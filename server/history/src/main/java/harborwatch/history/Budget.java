@@ -24,7 +24,15 @@ final class Budget {
      * @param erasAhead these lie in the future, as after a fast clock, and go too
      * @param observationsAgeMs so do the segments that are at least this old
      */
-    record Cut(int oldestEra, List<Integer> erasAhead, long observationsAgeMs) {}
+    record Cut(int oldestEra, List<Integer> erasAhead, long observationsAgeMs) {
+        long oldestTime() {
+            return oldestEra * ERA_MS;
+        }
+
+        boolean takes(int era) {
+            return era < oldestEra || erasAhead.contains(era);
+        }
+    }
 
     /** With an archive, only a full disk forces anything out. */
     record Cuts(Cut forced, Optional<Cut> onceArchived) {}

@@ -115,7 +115,7 @@ public final class ShardHistory implements CommitListener {
             drop(cuts.forced(), Settled.ALL);
             cuts.onceArchived().ifPresent(cut -> {
                 drop(cut, settled);
-                inventory = takeInventory();
+                inventory = takeInventory(cut);
             });
         }
     }
@@ -134,7 +134,7 @@ public final class ShardHistory implements CommitListener {
         settled = inArchive;
     }
 
-    private Inventory takeInventory() {
+    private Inventory takeInventory(Budget.Cut due) {
         long firstUnstored = recording.open.all().stream()
                 .mapToLong(minute -> minute.number)
                 .reduce(OpenMinutes.lastFinalAt(timeline.logTime()) + 1, Math::min);
@@ -144,8 +144,8 @@ public final class ShardHistory implements CommitListener {
                 timeline.stepsBack(),
                 origin(),
                 List.of(
-                        ObservationLayout.stockOf(observations, timeline),
-                        TrailLayout.stockOf(stored, timeline, firstUnstored)));
+                        ObservationLayout.stockOf(observations, due.oldestTime(), due.observationsAgeMs(), timeline),
+                        TrailLayout.stockOf(stored, due, timeline, firstUnstored)));
     }
 
     private void drop(Budget.Cut cut, Settled mayGo) {
@@ -155,11 +155,7 @@ public final class ShardHistory implements CommitListener {
         int endEra = Math.min(cut.oldestEra(), Keys.eraOfMinute(Minute.of(mayGo.trailsThrough())));
         stored.dropErasBefore(stored.firstUnsettledEra(0, endEra, mayGo));
         stored.forgetHorizonJustAfter(lastMinute);
-        observations.expire(
-                (long) cut.oldestEra() * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS,
-                cut.observationsAgeMs(),
-                mayGo.items(),
-                timeline);
+        observations.expire(cut.oldestTime(), cut.observationsAgeMs(), mayGo.items(), timeline);
     }
 
     /** What a reader starts from. Minutes before the first of these are in the store. */

@@ -32,7 +32,7 @@ final class TrailLayout implements Layout {
     private record Placed(long cell, FiledChunk filed) {}
 
     /** On the replica's thread. */
-    static Inventory.Stock stockOf(StoredMinutes stored, Timeline timeline, long firstUnstoredMinute) {
+    static Inventory.Stock stockOf(StoredMinutes stored, Budget.Cut due, Timeline timeline, long firstUnstoredMinute) {
         var items = new ArrayList<Inventory.Item>();
         stored.forEachWriting((minute, generation) -> {
             Period span = Minute.span(minute, minute);
@@ -41,6 +41,7 @@ final class TrailLayout implements Layout {
                     span,
                     stored.sizeOf(minute),
                     timeline.ageOf(span.from(), span.to()),
+                    due.takes(Keys.eraOfMinute(minute)),
                     () -> contentOf(stored, minute, generation)));
         });
         return new Inventory.Stock(

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.ArchiveException;
+import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Kept;
@@ -224,7 +225,7 @@ class ArchiveTest {
 
     @Test
     void aDamagedPackStopsNoUploadAndIsReported() {
-        coast.run(20);
+        coast.run(29);
         String pack = coast.store.list("shard-1/trails/").stream()
                 .filter(name -> name.contains("/7-"))
                 .findAny()
@@ -293,6 +294,76 @@ class ArchiveTest {
         coast.run(3);
         assertThat(coast.store.bytes("/2025-")).isZero();
         assertThat(coast.archiver.report(coast.now).observations().from()).isBetween(minute(85), minute(95));
+    }
+
+    @Test
+    void whatWasRestoredFromABackupIsArchivedToo() {
+        try (var earlier = new Twins(12, MONTH, MONTH, ROOMY)) {
+            earlier.run(40);
+            coast.now = minute(45);
+            coast.lastTrack = earlier.lastTrack;
+            coast.renumber();
+            for (OneNode node : List.of(coast.whole, coast.archived)) {
+                node.commit(coast.now);
+                earlier.whole.copyTo(node);
+            }
+        }
+        coast.run(80);
+
+        assertThat(coast.archived.history.reach(coast.now).trailsFrom()).isGreaterThan(minute(90));
+        assertReadsAlike(new Random(12), 40);
+    }
+
+    @Test
+    void aWipedShardIsReadFromTheArchiveAndGoesOnWritingIt() {
+        coast.run(30);
+        long through = coast.archiver.report(coast.now).observations().through();
+        coast.archived.shards.set(0, coast.archived.new Shard(0));
+
+        for (int minutes : new int[] {2, 60}) {
+            coast.run(minutes);
+            assertAlike(node -> lines(node, query(0, through - 1, Bbox.WORLD)));
+            assertAlike(node -> lines(node, query(minute(30) + 1, END, Bbox.WORLD)));
+            assertAlike(node -> play(node, Bbox.WORLD, List.of(), minute(5), minute(20)));
+        }
+    }
+
+    @Test
+    void packsThatAreLostBeforeTheReplicasDropTheirItemsAreUploadedAgain() {
+        coast.run(20);
+        coast.store.objects.keySet().removeIf(name -> name.matches("shard.*/[3-9]-\\w+"));
+        coast.run(40);
+
+        assertThat(coast.archived.history.reach(coast.now).trailsFrom()).isGreaterThan(minute(20));
+        assertReadsAlike(new Random(13), 10);
+        assertThat(coast.archiver.report(coast.now).damaged()).isEmpty();
+    }
+
+    @Test
+    void aStoreThatHasLostItsManifestsIsNotBegunAnewByARestartedNode() {
+        coast.run(24);
+        coast.store.objects.keySet().removeIf(name -> name.startsWith("manifests"));
+        coast.run(20);
+        assertThat(coast.archived.history.bytes()).isEqualTo(coast.whole.history.bytes());
+
+        var restarted = new ShardArchiver(0, "coast", new Archive(coast.store), coast.settings);
+        assertThatThrownBy(() -> restarted.checkThatItIsNewIfEmpty(false)).hasMessageContaining("now has none");
+        coast.store.objects.clear();
+        assertThatThrownBy(() -> restarted.checkThatItIsNewIfEmpty(true)).hasMessageContaining("now has none");
+    }
+
+    @Test
+    void aWorkerWithAShorterRetentionDeletesNothingAtOnce() {
+        coast.run(40);
+        var mistaken = new ArchiveSettings("memory", coast.store, Duration.ofMinutes(5), MONTH);
+        Inventory inventory =
+                Objects.requireNonNull(coast.archived.shards.getFirst().recorder.inventory());
+        new ShardArchiver(0, "coast", new Archive(coast.store), mistaken).advance(inventory, 2, coast::holds);
+        coast.archived.history.tendArchive(coast, coast.now + 20_000);
+
+        assertThat(coast.archiver.report(coast.now).problem()).contains("other retentions");
+        coast.run(5);
+        assertAlike(node -> lines(node, query(0, END, Bbox.WORLD)));
     }
 
     @Test

@@ -61,6 +61,11 @@ final class Twins implements AutoCloseable, Archiver.Sources {
         return "mmsi:" + (240_000_000 + ship);
     }
 
+    /** As after a restore, which leaves no track live. */
+    void renumber() {
+        ships.forEach(ship -> ship.track = ++lastTrack);
+    }
+
     void run(int minutes) {
         for (int step = 0; step < minutes * 60_000 / STEP_MS; step++) {
             now += STEP_MS;
@@ -79,6 +84,11 @@ final class Twins implements AutoCloseable, Archiver.Sources {
     @Override
     public Optional<List<Alert>> closedAlerts() {
         return Optional.of(closed);
+    }
+
+    @Override
+    public int shardsBegun(String url) {
+        return archiver.shardsBegun();
     }
 
     @Override

@@ -15,7 +15,9 @@ import harborwatch.picture.alerts.AlertSource;
 import harborwatch.stream.gateway.AlertDesk;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -25,10 +27,13 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
     public static final long REVIEW_EVERY_MS = 10_000;
 
     private static final long PATIENCE_S = 5;
+    /** By URL. */
+    private static final String SHARDS_BEGUN = "archives";
 
     private final History history;
     private final AlertSource alerts;
     private final AlertDesk desk;
+    private final Registry registry;
     private final Holds holds;
     private final InstantSource clock;
     private final Thread thread = Thread.ofPlatform().name("archive").daemon().unstarted(this::run);
@@ -39,6 +44,7 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
         this.alerts = alerts;
         this.desk = desk;
         this.clock = clock;
+        this.registry = registry;
         holds = new Holds(registry);
     }
 
@@ -62,6 +68,10 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
                     report.map(Archiver.Report::problem).orElse(null))));
         }
         if (report.isPresent()) {
+            int begun = history.archiver().orElseThrow().shardsBegun();
+            if (begun > shardsBegun(report.get().url())) {
+                var _ = registry.update(SHARDS_BEGUN, Map.of(report.get().url(), "" + begun), Set.of());
+            }
             var _ = alerts.read(alert -> alert.on() == Cause.DISTRESS)
                     .thenComposeAsync(
                             found -> found.missingShards().isEmpty()
@@ -80,6 +90,11 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
     @Override
     public Optional<List<Alert>> closedAlerts() {
         return await(alerts.read(Alert::isClosed)).map(AlertList::alerts);
+    }
+
+    @Override
+    public int shardsBegun(String url) {
+        return Integer.parseInt(registry.table(SHARDS_BEGUN).getOrDefault(url, "0"));
     }
 
     @Override

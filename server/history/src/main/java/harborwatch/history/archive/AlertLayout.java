@@ -30,6 +30,7 @@ public final class AlertLayout implements Layout {
                                 spanOf(alert),
                                 USUAL_BYTES,
                                 0,
+                                false,
                                 () -> new ByteWriter()
                                         .putBlob(AlertCodec.encode(alert))
                                         .view()))

@@ -160,6 +160,22 @@ public final class Archive {
         return manifest(shard, versionsIn(Manifest.FOLDER + shard + "/"));
     }
 
+    /** Unless it must look again, one that is in the cache is. */
+    boolean isSound(Piece piece, boolean looksAgain) {
+        try {
+            if (looksAgain || cache.getIfPresent(piece) == null) {
+                var _ = piece.readFrom(store);
+            }
+            return true;
+        } catch (ArchiveException e) {
+            if (!e.isDamage()) {
+                throw e;
+            }
+            cache.invalidate(piece);
+            return false;
+        }
+    }
+
     List<PackEntry> packsOf(Day day) {
         return load(
                         day.listing(),
@@ -206,7 +222,7 @@ public final class Archive {
         }
         // An empty mount point must not pass for a new archive.
         if (version == 0) {
-            throw ArchiveException.unusable("shard " + shard + " had a manifest there, and now has none");
+            throw ArchiveException.withoutManifest(shard);
         }
         String name = Manifest.name(shard, version);
         Manifest newest = Manifest.decode(name, store.read(name));

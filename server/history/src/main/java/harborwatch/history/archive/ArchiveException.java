@@ -13,6 +13,16 @@ public final class ArchiveException extends RuntimeException {
         return new ArchiveException("the archive cannot be used: " + why, false);
     }
 
+    static ArchiveException withoutManifest(int shard) {
+        return unusable("shard " + shard
+                + " had a manifest there, and now has none; if it is lost for good, name another folder or prefix");
+    }
+
+    public static ArchiveException disagreement() {
+        return new ArchiveException(
+                "the archive was last written with other retentions than this node's; give all nodes the same", false);
+    }
+
     public static ArchiveException missing(String object) {
         return new ArchiveException("the archive's object " + object + " is missing", true);
     }

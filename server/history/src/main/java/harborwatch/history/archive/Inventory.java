@@ -25,9 +25,10 @@ public record Inventory(long logTime, long runningMs, long stepsBack, Origin ori
      *
      * @param id the same on every replica
      * @param ageMs for how long the shard has run since
+     * @param isDue the replica would drop it now, if the archive had it
      * @param content in the form of a block. It fails if the replica has dropped the item meanwhile.
      */
-    public record Item(long id, Period span, long bytes, long ageMs, Supplier<ByteBuffer> content) {
+    public record Item(long id, Period span, long bytes, long ageMs, boolean isDue, Supplier<ByteBuffer> content) {
         public static long idOf(long... parts) {
             return Arrays.stream(parts).reduce(1, (hash, part) -> HashCommon.murmurHash3(31 * hash + part));
         }

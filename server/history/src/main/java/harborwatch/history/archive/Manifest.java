@@ -14,7 +14,14 @@ import java.util.List;
  * @param catalogs by {@link Series}
  */
 public record Manifest(
-        int shard, long version, String cluster, int shards, Clock clock, List<Catalog> catalogs, Origin origin) {
+        int shard,
+        long version,
+        String cluster,
+        int shards,
+        Clock clock,
+        Terms terms,
+        List<Catalog> catalogs,
+        Origin origin) {
     static final String FOLDER = "manifests/";
 
     private static final int FORMAT = 1;
@@ -31,6 +38,23 @@ public record Manifest(
         }
     }
 
+    /** The worker's retentions. After a change nothing expires for a day, so that one node's wrong file can be mended in time. */
+    public record Terms(long observationsMs, long trailsMs, long inForceAtKeptMs) {
+        public boolean areThoseOf(ArchiveSettings settings) {
+            return observationsMs == settings.observations().toMillis()
+                    && trailsMs == settings.trails().toMillis();
+        }
+    }
+
+    Terms termsBy(ArchiveSettings settings, long keptMs) {
+        return terms.areThoseOf(settings)
+                ? terms
+                : new Terms(
+                        settings.observations().toMillis(),
+                        settings.trails().toMillis(),
+                        version == 0 ? 0 : keptMs + Day.LENGTH_MS);
+    }
+
     static Manifest none(int shard) {
         return new Manifest(
                 shard,
@@ -38,6 +62,7 @@ public record Manifest(
                 "",
                 0,
                 new Clock(0, 0, 0, 0),
+                new Terms(0, 0, 0),
                 Arrays.stream(Series.values()).map(Catalog::empty).toList(),
                 Origin.NONE);
     }
@@ -68,6 +93,7 @@ public record Manifest(
                 .putLong(clock.runningMs)
                 .putLong(clock.stepsBack)
                 .putLong(clock.keptMs);
+        out.putLong(terms.observationsMs).putLong(terms.trailsMs).putLong(terms.inForceAtKeptMs);
         Encoding.writeAll(out, catalogs, Catalog::write);
         origin.write(out);
         byte[] compressed = Piece.compress(out.toBytes());
@@ -89,6 +115,7 @@ public record Manifest(
                 in.getString(),
                 in.getVarintAsInt(),
                 new Clock(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
+                new Terms(in.getLong(), in.getLong(), in.getLong()),
                 Encoding.readAll(in, Catalog::read),
                 Origin.read(in));
         if (!name.equals(name(manifest.shard, manifest.version))) {

@@ -32,10 +32,11 @@ public interface ObjectStore {
     static ObjectStore at(String url, Map<String, String> environment) {
         if (url.matches("file:///.+")) {
             String path = url.substring("file://".length());
-            return new FolderStore(Path.of(URLDecoder.decode(path.replace("+", "%2B"), StandardCharsets.UTF_8)));
+            return new TimedStore(
+                    new FolderStore(Path.of(URLDecoder.decode(path.replace("+", "%2B"), StandardCharsets.UTF_8))));
         }
         if (url.matches("s3://[\\w.-]+(/[\\w.=-]+)*/?")) {
-            return new S3Store(URI.create(url), environment);
+            return new TimedStore(new S3Store(URI.create(url), environment));
         }
         throw new FormatException(
                 "an archive is named file:///folder or s3://bucket/prefix, with only letters, digits and _.=- in a prefix's parts");

@@ -92,9 +92,16 @@ final class Revision {
     }
 
     /** Empty if another worker came first. */
-    Optional<Manifest> commit(String cluster, int shards) {
+    Optional<Manifest> commit(String cluster, int shards, Manifest.Terms terms) {
         var next = new Manifest(
-                base.shard(), base.version() + 1, cluster, shards, clock, List.copyOf(catalogs), inventory.origin());
+                base.shard(),
+                base.version() + 1,
+                cluster,
+                shards,
+                clock,
+                terms,
+                List.copyOf(catalogs),
+                inventory.origin());
         String name = Manifest.name(next.shard(), next.version());
         // A worker that has slept can take a name that has been used and deleted since.
         if (!archive.store.create(name, next.encode())
@@ -137,7 +144,7 @@ final class Revision {
                 .toList();
     }
 
-    private static long versionOf(String name) {
+    static long versionOf(String name) {
         Matcher version = VERSION_IN_NAME.matcher(name);
         return version.find() ? Long.parseLong(version.group(1)) : Long.MAX_VALUE;
     }
@@ -159,7 +166,7 @@ final class Revision {
                 .collect(Collectors.toSet());
     }
 
-    private static String folderOf(int shard) {
+    static String folderOf(int shard) {
         return "shard-" + shard + "/";
     }
 

@@ -1,8 +1,7 @@
 package harborwatch.history.archive;
 
-import harborwatch.history.archive.Inventory.Item;
+import com.google.common.collect.Comparators;
 import harborwatch.history.archive.Inventory.Stock;
-import harborwatch.history.gaps.Gaps;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -47,21 +46,24 @@ public final class ShardArchiver {
         return damage.values();
     }
 
+    /** An archive that has lost its manifests, or is not mounted, must not be begun anew: sweeps would delete its old packs. */
+    public void checkThatItIsNewIfEmpty(boolean wasBegun) {
+        if (ownManifest().version() == 0
+                && (wasBegun
+                        || archive.store.list(Revision.folderOf(shard)).stream()
+                                .anyMatch(name -> Revision.versionOf(name) > 1))) {
+            throw ArchiveException.withoutManifest(shard);
+        }
+    }
+
     /** A replica believes nobody but the store itself, so one that was given another store than its worker drops nothing. */
     public Settled settled(Inventory inventory) {
         Manifest manifest = ownManifest();
         var ids = new LongOpenHashSet();
         for (Stock stock : inventory.stocks()) {
             Catalog catalog = manifest.of(stock.layout().series());
-            // Dropping a later one would look like a gap. But one that a wrong clock has dated ahead must not hold up
-            // the rest.
-            stock.items().stream()
-                    .filter(item -> item.span().to() < catalog.through()
-                            || item.span().to() > inventory.logTime() + Gaps.LATEST_MS)
-                    .forEach(item -> ids.add(item.id()));
-            Upload.awaited(archive, catalog, stock, retentionOf(stock)).stream()
-                    .mapToLong(Item::id)
-                    .forEach(ids::remove);
+            ids.addAll(new Comparison(archive, catalog, stock, retentionOf(stock))
+                    .settled(manifest.version(), inventory.logTime()));
         }
         return new Settled(ids::contains, manifest.of(Series.TRAILS).through());
     }
@@ -83,16 +85,18 @@ public final class ShardArchiver {
             damage.clear();
         }
         var revision = new Revision(archive, base, inventory);
+        Manifest.Terms terms = base.termsBy(settings, revision.clock.keptMs());
         boolean isDone = true;
-        Optional<List<Extent>> heeded = holds.get();
+        Optional<List<Extent>> heeded =
+                revision.clock.keptMs() >= terms.inForceAtKeptMs() ? holds.get() : Optional.empty();
         for (Stock stock : inventory.stocks()) {
             isDone &= Upload.add(revision, stock, retentionOf(stock));
             isDone &= keepUp(new Upkeep(revision, stock.layout()), retentionOf(stock), heeded);
         }
-        if (heeded.isPresent() && !heeded.equals(holds.get())) {
+        if (heeded.isPresent() && !mayMatter(heeded, inventory).equals(mayMatter(holds.get(), inventory))) {
             return false;
         }
-        Manifest next = revision.commit(cluster, shards).orElse(null);
+        Manifest next = revision.commit(cluster, shards, terms).orElse(null);
         if (next == null) {
             return false;
         }
@@ -103,6 +107,14 @@ public final class ShardArchiver {
         }
         last = new Step(base, next);
         return isDone;
+    }
+
+    /** The holds of recent distress change all the time, and must not keep a long revision from committing. */
+    private Optional<List<Extent>> mayMatter(Optional<List<Extent>> holds, Inventory inventory) {
+        long recent = inventory.logTime()
+                - Comparators.min(settings.observations(), settings.trails()).toMillis() / 2;
+        return holds.map(all ->
+                all.stream().filter(hold -> hold.period().from() < recent).toList());
     }
 
     private boolean keepUp(Upkeep upkeep, Duration retention, Optional<List<Extent>> holds) {

@@ -3,18 +3,16 @@ package harborwatch.history.archive;
 import harborwatch.history.archive.Inventory.Item;
 import harborwatch.history.archive.Inventory.Stock;
 import harborwatch.history.gaps.Period;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Compares what a replica holds with what the archive has, and adds the difference. */
+/** Adds to the archive what a replica holds and it lacks. */
 final class Upload {
     private static final long PACK_BYTES = 32 << 20;
     /** A backlog goes in several commits, so that a failure loses little work. */
@@ -22,26 +20,11 @@ final class Upload {
 
     private Upload() {}
 
-    /** Those that are not in the archive, and have not expired there either. */
-    static List<Item> awaited(Archive archive, Catalog catalog, Stock stock, Duration retention) {
-        LongSet days = LongOpenHashSet.toSet(
-                stock.items().stream().mapToLong(item -> Day.of(item.span().to())));
-        var archived = new LongOpenHashSet();
-        catalog.days().stream()
-                .filter(day -> days.contains(day.number()))
-                .flatMap(day -> readablePacks(archive, day).stream())
-                .forEach(pack -> archived.addAll(pack.items()));
-        return stock.items().stream()
-                .filter(item -> !archived.contains(item.id()))
-                .filter(item -> item.span().to() >= catalog.expiredBefore()
-                        || (catalog.series() != Series.ALERTS && item.ageMs() < retention.toMillis()))
-                .toList();
-    }
-
     /** False if some are left for the next revision. */
     static boolean add(Revision revision, Stock stock, Duration retention) {
         Series series = stock.layout().series();
-        var left = new ArrayDeque<>(awaited(revision.archive, revision.of(series), stock, retention));
+        var known = new Comparison(revision.archive, revision.of(series), stock, retention);
+        var left = new ArrayDeque<>(known.awaited());
         var packsByDay = new TreeMap<Long, List<PackEntry>>();
         for (int packs = 0; packs < PACKS_AT_ONCE && !left.isEmpty(); packs++) {
             long day = Day.of(left.getFirst().span().to());
@@ -49,30 +32,20 @@ final class Upload {
                     .computeIfAbsent(day, _ -> new ArrayList<>())
                     .add(pack(revision, stock.layout(), day, takePack(left)));
         }
-        packsByDay.forEach((number, packs) -> {
-            Optional<Day> old = revision.of(series).days().stream()
-                    .filter(day -> day.number() == number
-                            && !readablePacks(revision.archive, day).isEmpty())
-                    .findFirst();
-            old.map(revision.archive::packsOf).ifPresent(packs::addAll);
-            revision.list(series, number, old.orElse(null), packs);
+        known.listings.forEach((day, old) -> {
+            List<PackEntry> added = Objects.requireNonNullElse(packsByDay.remove(day.number()), List.of());
+            List<PackEntry> packs = Stream.concat(
+                            old.stream().filter(pack -> !known.replaceable.contains(pack)), added.stream())
+                    .toList();
+            if (!packs.equals(old)) {
+                revision.list(series, day.number(), day, packs);
+            }
         });
+        packsByDay.forEach((number, packs) -> revision.list(series, number, null, packs));
         long through = left.stream().mapToLong(item -> item.span().from()).reduce(stock.finishedBefore(), Math::min);
         revision.change(
                 series, catalog -> catalog.advancedTo(through, stock.droppedBefore(), revision.hasSteppedBack()));
         return left.isEmpty();
-    }
-
-    /** What a damaged listing had is uploaded again, as far as the replica still holds it. Reads and the sweep name the damage. */
-    private static List<PackEntry> readablePacks(Archive archive, Day day) {
-        try {
-            return archive.packsOf(day);
-        } catch (ArchiveException e) {
-            if (!e.isDamage()) {
-                throw e;
-            }
-            return List.of();
-        }
     }
 
     private static List<Item> takePack(Deque<Item> items) {

@@ -42,8 +42,8 @@ public final class ObservationLayout implements Layout {
     /** Its earliest rows, if a segment fills several blocks. */
     private static final int LATE_ONE_IN = 8;
 
-    /** On the replica's thread. */
-    public static Inventory.Stock stockOf(ObservationStore store, ShardClock clock) {
+    /** On the replica's thread. What is due is as in {@link ObservationStore#expire}. */
+    public static Inventory.Stock stockOf(ObservationStore store, long dueBefore, long dueAgeMs, ShardClock clock) {
         ObservationStore.View view = store.view();
         long unfinished = Math.min(view.held().open().span().earliest(), clock.logTime() - Gaps.LATEST_MS);
         return new Inventory.Stock(
@@ -56,6 +56,7 @@ public final class ObservationLayout implements Layout {
                                         segment.span().latest()),
                                 segment.bytes(),
                                 clock.runningMs() - segment.writtenAt(),
+                                store.isOver(segment, dueBefore, dueAgeMs),
                                 () -> contentOf(segment, store.view())))
                         .toList(),
                 unfinished,

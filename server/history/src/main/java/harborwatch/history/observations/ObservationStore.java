@@ -203,12 +203,13 @@ public final class ObservationStore {
      */
     public void expire(long before, long ageMs, LongPredicate mayGo, ShardClock clock) {
         readAhead.cleanUp();
-        if (forget(
-                segment -> (segment.span().latest() < before || runningMs - segment.writtenAt() >= ageMs)
-                        && mayGo.test(segment.id()),
-                clock)) {
+        if (forget(segment -> isOver(segment, before, ageMs) && mayGo.test(segment.id()), clock)) {
             shelf.expireBelow(expired.below());
         }
+    }
+
+    boolean isOver(Segment segment, long before, long ageMs) {
+        return segment.span().latest() < before || runningMs - segment.writtenAt() >= ageMs;
     }
 
     /** Writes the open segment as it is now, on any thread. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,16 @@ class ObjectStoreTest {
         assertThatThrownBy(() -> store.read("a/raced"))
                 .isInstanceOfSatisfying(
                         ArchiveException.class, e -> assertThat(e.isDamage()).isFalse());
+    }
+
+    @Test
+    void aFolderThatHangsIsGivenUp(@TempDir Path folder) throws Exception {
+        Path pipe = folder.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+
+        assertThatThrownBy(() -> new TimedStore(new FolderStore(folder), Duration.ofMillis(50)).read("pipe"))
+                .hasMessageContaining("did not answer");
     }
 
     @Test

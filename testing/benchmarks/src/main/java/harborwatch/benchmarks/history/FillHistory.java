@@ -99,7 +99,7 @@ public final class FillHistory implements Callable<Integer> {
         recorders.forEach(recorder -> recorder.onCommit(commit(from + 2 * PIECE_MS, new TrackRows())));
     }
 
-    private static Commit commit(long logTime, TrackRows updates) {
+    static Commit commit(long logTime, TrackRows updates) {
         ByteBuffer none = ByteBuffer.allocate(0);
         return new Commit(
                 0,
