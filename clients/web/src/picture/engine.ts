@@ -70,12 +70,16 @@ export class Engine {
   constructor(origin: string) {
     const open = async (node: string, query: string, signal: AbortSignal) =>
       (await requestView(`${node}/v1/view?format=binary&${query}`, this.token, signal)).body ?? new ReadableStream();
+    const readersLagMs = async (node: string, signal: AbortSignal) => {
+      const reply = await fetch(`${node}/readyz`, { signal });
+      return reply.ok ? (((await reply.json()) as { readers_lag_ms?: number }).readers_lag_ms ?? 0) : Infinity;
+    };
     const listener = {
       onFrame: (frame: Frame, askedAtMs: number) => this.take(frame, askedAtMs),
       // Nodes fail in different ways, and the officer is not given each in turn: the first stands until a node gives its own.
       onFailure: (error: unknown) => (this.failure = isAnswer(error) ? { error } : (this.failure ?? { error })),
     };
-    this.link = new Link(origin, open, listener, Math.random);
+    this.link = new Link(origin, open, readersLagMs, listener, Math.random);
   }
 
   /** An empty token signs out, and forgets all that was seen. */

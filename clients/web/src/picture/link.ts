@@ -30,11 +30,13 @@ export class Link {
   nodes: readonly string[];
   private readonly lag = new LagWatch();
   private session?: AbortController;
+  private readonly fresher: string[] = [];
 
   constructor(
     /** The node in use, or last used. */
     public node: string,
     private readonly open: OpenView,
+    private readonly readersLagMs: (node: string, signal: AbortSignal) => Promise<number>,
     private readonly listener: LinkListener,
     private readonly random: () => number,
   ) {
@@ -71,6 +73,7 @@ export class Link {
       if (closed.aborted) return;
       const others = this.nodes.filter((node) => node !== this.node);
       candidates = this.someOf(failures % 2 === 0 && others.length > 0 ? others : [this.node, ...others]);
+      if (this.fresher.length > 0) candidates = this.fresher.splice(0);
     }
   }
 
@@ -99,15 +102,26 @@ export class Link {
           ok();
           patienceMs = SILENCE_MS;
           this.listener.onFrame(frame, askedAtMs);
-          // Even with one node, a new stream leaves behind what is queued on the way.
           const canMove = frame.staleShards.length === 0 && frame.stalestMs > 0;
-          if (canMove && this.lag.shouldLeave(frame.stalestMs, performance.now())) throw new Error('The node lags.');
+          if (canMove && this.lag.shouldLeave(frame.stalestMs, performance.now())) this.seekFresher(attempt.signal);
+          if (this.fresher.length > 0) throw new Error('The node lags.');
         }
       }
     } finally {
       clearTimeout(silence);
       clearTimeout(waiting);
       attempt.abort();
+    }
+  }
+
+  /** Even with one node, a new stream leaves behind what is queued on the way. */
+  private seekFresher(signal: AbortSignal): void {
+    const others = this.nodes.filter((node) => node !== this.node);
+    for (const node of others.length > 0 ? this.someOf(others) : [this.node]) {
+      this.readersLagMs(node, signal).then(
+        (lagMs) => lagMs < this.lag.betterLagMs && this.fresher.push(node),
+        () => undefined,
+      );
     }
   }
 

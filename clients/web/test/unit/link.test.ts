@@ -32,10 +32,11 @@ function watching(health: Record<string, Health>) {
       };
       resolve(new ReadableStream({ start }));
     });
+  const lagMs = (node: string) => Promise.resolve(health[node] === 'well' ? 50 : 1500);
   const heard: number[] = [];
   const failures: unknown[] = [];
   const listener = { onFrame: () => heard.push(Date.now()), onFailure: (error: unknown) => failures.push(error) };
-  const link = new Link(Object.keys(health)[0] ?? '', open, listener, () => 0);
+  const link = new Link(Object.keys(health)[0] ?? '', open, lagMs, listener, () => 0);
   link.setNodes(Object.keys(health));
   link.watch('here');
   const longestGapMs = () =>
@@ -63,6 +64,15 @@ test('a node whose picture falls behind is left for one that keeps up', async ()
   health.a = 'slow';
   await vi.advanceTimersByTimeAsync(3000);
   expect([...streams]).toEqual(['b?here']);
+});
+
+test('but not for one that is behind too', async () => {
+  const health: Record<string, Health> = { a: 'well', b: 'slow' };
+  const { streams, failures } = watching(health);
+  await vi.advanceTimersByTimeAsync(3000);
+  health.a = 'slow';
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect([[...streams], failures]).toEqual([['a?here'], []]);
 });
 
 test('a node that answers without a picture is left', async () => {

@@ -26,11 +26,15 @@ record Deadline(long time, long ownTime) {
         if (clusterTime.isEmpty()) {
             return NONE;
         }
-        boolean isOverloaded = Math.abs(now - overloadAt) < CALM_AFTER_MS;
+        boolean isOverloaded = isShort(overloadAt, now);
         return parts.stream()
                 .map(part -> of(part, isOverloaded, now, clusterTime.getAsLong()))
                 .max(Comparator.comparingLong(Deadline::time))
                 .orElseThrow();
+    }
+
+    static boolean isShort(long overloadAt, long now) {
+        return Math.abs(now - overloadAt) < CALM_AFTER_MS;
     }
 
     /** A calm cluster may take as long as its answer is awaited, so that a takeover costs no report. */

@@ -47,6 +47,7 @@ public final class Follower implements AutoCloseable {
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final Lock delivering = new ReentrantLock();
     private final Thread thread;
+    private CompletableFuture<URI> fresher = new CompletableFuture<>();
 
     Follower(Nodes nodes, Source source, Duration leastPatience) throws IOException {
         this.nodes = nodes;
@@ -111,9 +112,14 @@ public final class Follower implements AutoCloseable {
     }
 
     private void reconnect() throws RefusedException, InterruptedException {
+        URI preferred = fresher.getNow(null);
+        fresher = new CompletableFuture<>();
         try {
             follow(nodes.soonestToAnswer(
-                    this::connect, HEAD_START, late -> late.reply.wire().close()));
+                    preferred,
+                    this::connect,
+                    HEAD_START,
+                    late -> late.reply.wire().close()));
         } catch (RefusedException e) {
             throw e;
         } catch (IOException e) {
@@ -127,7 +133,10 @@ public final class Follower implements AutoCloseable {
             for (Message message = connection.first; !done.isDone(); message = connection.messages.next()) {
                 deliver(message);
                 long nowMs = nowMs();
-                if (lag.shouldLeave(message.logTime, wire.takeWaitedMs(), nowMs) && nodes.hasSeveral()) {
+                if (lag.shouldLeave(message.logTime, wire.takeWaitedMs(), nowMs)) {
+                    fresher = nodes.seekFresher(connection.node, lag.betterLagMs());
+                }
+                if (fresher.isDone()) {
                     break;
                 }
                 wire.setPatience(Duration.ofMillis(nodes.hasSeveral() ? patience.ms(nowMs) : MOST_PATIENCE_MS));

@@ -151,6 +151,7 @@ public final class HarborClient implements AutoCloseable {
     /** Like {@link #post}, for what is urgent and safe to repeat. A node that is silent for a second is not waited for. */
     public byte[] postUrgently(String path, byte[] body) throws IOException {
         return nodes.soonestToAnswer(
+                null,
                 node -> nodes.call(
                         node, nodes.request(node, path).POST(BodyPublishers.ofByteArray(body)), CALL_TIMEOUT),
                 HEAD_START,

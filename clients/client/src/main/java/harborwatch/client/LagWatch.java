@@ -11,6 +11,10 @@ final class LagWatch {
 
     private static final long LONGEST_TRIAL_MS = 30_000;
 
+    private static final long CALM_MS = 400;
+    /** What a move to a busy node can cost. */
+    private static final long MOVE_MS = 2_000;
+
     private long leastAgeMs = Long.MAX_VALUE;
     private long trialMs = FIRST_TRIAL_MS;
     private boolean isOnTrial;
@@ -50,5 +54,10 @@ final class LagWatch {
         lagBeforeMs = lagMs;
         waitedInTrialMs = 0;
         return leaves;
+    }
+
+    /** After {@link #shouldLeave}: another node is better only if its own readers lag by less than this. */
+    long betterLagMs() {
+        return Math.max(CALM_MS, lagBeforeMs - MOVE_MS);
     }
 }

@@ -4,8 +4,10 @@ import harborwatch.client.Packet.Part;
 import harborwatch.model.ObservationFormat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
@@ -31,6 +33,7 @@ final class Lane {
     private static final int FIRST_WINDOW_ROWS = 40_000;
     private static final double SAVED_MEMORY_MS = 1_500;
     private static final long LONGEST_FADING_MS = 500;
+    private static final long MOST_SPREAD_MS = 250;
     /** Distress has these to itself. */
     private static final int MAX_DISTRESS_REQUESTS = 32;
     /** So many stay under 32 KiB. A larger body waits its turn at the node, behind any flood under the same token. */
@@ -42,7 +45,7 @@ final class Lane {
     final Detour detour = new Detour();
 
     private final Queue<Part> distress = new ArrayDeque<>();
-    private final Queue<Part> resends = new ArrayDeque<>();
+    private final Queue<Part> resends = new PriorityQueue<>(Comparator.comparingLong(part -> part.packet().sentAt));
     /** Apart, since their deadlines have passed. */
     private final Queue<Part> inquiries = new ArrayDeque<>();
 
@@ -72,8 +75,10 @@ final class Lane {
     /**
      * The whole parts for one more request, if one is due. The more requests are under way, the longer a partial one
      * waits to fill. Otherwise a slow spell would use them all up at its start, and the rest would queue behind it.
+     *
+     * @param isHurried whether deadlines are short. A request has that of its youngest part, which must not let a much older one be saved.
      */
-    synchronized List<Part> takeRequest(long now) {
+    synchronized List<Part> takeRequest(long now, boolean isHurried) {
         int freeForDistress = MAX_REQUESTS + MAX_DISTRESS_REQUESTS - requests;
         boolean isUrgent = !distress.isEmpty() && freeForDistress > 0;
         Queue<Part> inDoubt = resends.isEmpty() ? inquiries : resends;
@@ -91,7 +96,12 @@ final class Lane {
             room = Math.clamp(
                     2L * distress.size() / freeForDistress, SMALL_REQUEST_ROWS, ObservationFormat.MAX_PER_REQUEST);
         }
-        while (!source.isEmpty() && source.element().rows().size() <= room) {
+        long latestSentAt = isHurried && !isUrgent && !source.isEmpty() && (!resends.isEmpty() || inquiries.isEmpty())
+                ? source.element().packet().sentAt + MOST_SPREAD_MS
+                : Long.MAX_VALUE;
+        while (!source.isEmpty()
+                && source.element().rows().size() <= room
+                && source.element().packet().sentAt <= latestSentAt) {
             room -= source.element().rows().size();
             rowsUnderWay += source.element().rows().size();
             parts.add(take(source));

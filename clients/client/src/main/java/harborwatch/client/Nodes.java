@@ -35,10 +35,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The nodes that a client knows, and which of them have failed it. Thread-safe. */
 final class Nodes {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final int ASKED_AT_ONCE = 3;
     private static final Executor AFTER_A_MOMENT = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
     interface Call<T> {
@@ -124,9 +126,12 @@ final class Nodes {
      * Like {@link #firstToAnswer}, but also asks the next node whenever so long passes in silence. Only the nodes that
      * another has beaten count as failed, since a round that all turn down says nothing of any. Later answers go to {@code discard}.
      */
-    <T> T soonestToAnswer(Call<T> call, Duration headStart, Consumer<T> discard) throws IOException {
+    <T> T soonestToAnswer(@Nullable URI first, Call<T> call, Duration headStart, Consumer<T> discard)
+            throws IOException {
         var isWanted = new AtomicBoolean(true);
-        List<URI> order = failedLast();
+        List<URI> order = failedLast().stream()
+                .sorted(Comparator.comparing(node -> !node.equals(first)))
+                .toList();
         var failures = new ArrayList<String>();
         var asked = new IdentityHashMap<Future<T>, Integer>();
         var answers = new ExecutorCompletionService<T>(Thread::startVirtualThread);
@@ -279,6 +284,31 @@ final class Nodes {
                 .filter(other -> !other.equals(node) && !failed.containsKey(other))
                 .findFirst()
                 .orElse(node);
+    }
+
+    /** Completes if one of the next few nodes says that its readers lag by less than so much. */
+    CompletableFuture<URI> seekFresher(URI node, long lagMs) {
+        var found = new CompletableFuture<URI>();
+        failedLast().stream()
+                .filter(other -> !other.equals(node))
+                .limit(ASKED_AT_ONCE)
+                .forEach(other -> {
+                    var _ = sendAsync(
+                                    () -> HttpRequest.newBuilder(other.resolve("/readyz"))
+                                            .build(),
+                                    PROBE_TIMEOUT)
+                            .thenAccept(reply -> {
+                                if (reply.statusCode() == 200
+                                        && JsonMapper.shared()
+                                                        .readTree(reply.body())
+                                                        .path("readers_lag_ms")
+                                                        .asLong(0)
+                                                < lagMs) {
+                                    found.complete(other);
+                                }
+                            });
+                });
+        return found;
     }
 
     boolean hasSeveral() {

@@ -182,9 +182,10 @@ public final class Sender implements AutoCloseable {
                     .forEach(part ->
                             shedding.add(part, "the cluster is taking observations more slowly than they come"));
             long strainedAt = lane.isBehind(clock.millis()) ? clock.millis() : overloadAt;
-            for (List<Part> parts = lane.takeRequest(clock.millis());
+            boolean isHurried = Deadline.isShort(strainedAt, clock.millis());
+            for (List<Part> parts = lane.takeRequest(clock.millis(), isHurried);
                     !parts.isEmpty();
-                    parts = lane.takeRequest(clock.millis())) {
+                    parts = lane.takeRequest(clock.millis(), isHurried)) {
                 ship(
                         new Shipment(
                                 parts,

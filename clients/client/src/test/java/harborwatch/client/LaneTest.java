@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.client.Packet.Part;
 import harborwatch.model.Observations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LaneTest {
@@ -31,8 +33,8 @@ class LaneTest {
         lane.onRequestEnded(10_000, true, 1_000);
 
         assertThat(lane.takeOverdue(1_200)).hasSize(8);
-        assertThat(lane.takeRequest(1_200)).containsExactly(resend);
-        assertThat(lane.takeRequest(1_200)).containsExactly(recent);
+        assertThat(lane.takeRequest(1_200, false)).containsExactly(resend);
+        assertThat(lane.takeRequest(1_200, false)).containsExactly(recent);
     }
 
     @Test
@@ -61,12 +63,26 @@ class LaneTest {
     }
 
     @Test
+    void anOldPartDoesNotShareAYoungOnesShortDeadline() {
+        List<Part> parts = LongStream.of(2_900, 0, 3_000, 100)
+                .mapToObj(sentAt -> new Part(new Packet(new Observations(), sentAt), IntArrayList.of(0), 1, 0, false))
+                .toList();
+
+        parts.forEach(lane::add);
+        assertThat(lane.takeRequest(3_000, true)).containsExactly(parts.get(1), parts.get(3));
+        assertThat(lane.takeRequest(3_010, true)).containsExactly(parts.get(0), parts.get(2));
+
+        parts.forEach(lane::add);
+        assertThat(lane.takeRequest(3_020, false)).hasSize(4);
+    }
+
+    @Test
     void keepsSendingThroughASlowSpell() {
         long longestGap = 0;
         long lastSent = 0;
         for (long now = 0; now < 3_000; now += 5) {
             lane.add(new Part(new Packet(new Observations(), 0), IntArrayList.of(0), 0, 0, false));
-            lastSent = lane.takeRequest(now).isEmpty() ? lastSent : now;
+            lastSent = lane.takeRequest(now, false).isEmpty() ? lastSent : now;
             longestGap = Math.max(longestGap, now - lastSent);
         }
         assertThat(longestGap).isLessThan(200);
@@ -77,7 +93,7 @@ class LaneTest {
         fillAndShip(40);
         Part distress = part(0).withRows(IntArrayList.of(0), true);
         lane.add(distress);
-        assertThat(lane.takeRequest(0)).containsExactly(distress);
+        assertThat(lane.takeRequest(0, false)).containsExactly(distress);
 
         lane.add(distress);
         lane.onRequestEnded(10_000, true, 100);
@@ -88,7 +104,7 @@ class LaneTest {
     void muchDistressGoesInSmallRequestsUnlessTheyWouldRunOut() {
         Part distress = part(0).withRows(IntArrayList.of(0), true);
         IntStream.range(0, 400).forEach(_ -> lane.add(distress));
-        assertThat(IntStream.range(0, 8).map(_ -> lane.takeRequest(0).size()))
+        assertThat(IntStream.range(0, 8).map(_ -> lane.takeRequest(0, false).size()))
                 .containsExactly(64, 64, 64, 64, 64, 64, 16, 0);
 
         IntStream.range(0, 60_000).forEach(_ -> lane.add(distress));
@@ -110,7 +126,9 @@ class LaneTest {
     }
 
     private int shipAll(long now) {
-        return IntStream.range(0, 40).map(i -> lane.takeRequest(now).size()).sum();
+        return IntStream.range(0, 40)
+                .map(i -> lane.takeRequest(now, false).size())
+                .sum();
     }
 
     private void fillAndShip(int parts) {

@@ -12,6 +12,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,6 +22,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NodesTest {
+    @Test
+    void aLaggingReaderIsPointedOnlyToANodeThatLagsLess() throws Exception {
+        try (var late = new FakeNode();
+                var fresh = new FakeNode();
+                var http = HttpClient.newHttpClient()) {
+            var lateHasAnswered = new CompletableFuture<Boolean>();
+            late.on("/readyz", exchange -> {
+                FakeNode.reply(exchange, 200, "{\"readers_lag_ms\":900}");
+                lateHasAnswered.complete(true);
+            });
+            fresh.on("/readyz", exchange -> {
+                lateHasAnswered.join();
+                FakeNode.reply(exchange, 200, "{\"readers_lag_ms\":50}");
+            });
+            URI own = URI.create("http://127.0.0.1:1");
+            var nodes = new Nodes(http, List.of(own, late.url(), fresh.url()), "t");
+
+            assertThat(nodes.seekFresher(own, 400).get(30, TimeUnit.SECONDS)).isEqualTo(fresh.url());
+        }
+    }
+
     private static final Duration SHORT = Duration.ofMillis(500);
     private static final Duration LONG = Duration.ofSeconds(30);
 

@@ -82,7 +82,7 @@ final class TestServer implements AutoCloseable {
                         metrics),
                 routes -> List.of(more).forEach(group -> group.addTo(routes)),
                 new TokenEndpoints(tokens, () -> true, InstantSource.system()),
-                new MonitoringEndpoints(metrics, () -> whyNotReady, () -> Optional.of("its readers are behind")),
+                new MonitoringEndpoints(metrics, () -> whyNotReady, () -> 2_500),
                 routes -> routes.subscription(
                         "/v1/stream",
                         Access.READ,

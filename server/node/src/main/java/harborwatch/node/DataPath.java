@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -41,8 +40,6 @@ record DataPath(
         Backups backups,
         NameDirectory names,
         Editions rules) {
-    /** Of the 3 s that are promised, the rest is for a report's wait before its commit. */
-    private static final long LONGEST_READERS_LAG_MS = 2_000;
 
     static DataPath create(
             NodeConfig config, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names, Editions rules)
@@ -89,12 +86,8 @@ record DataPath(
         return network.router();
     }
 
-    /** A reader would do better on another node. */
-    Optional<String> whyReadersLag() {
-        long lagMs = picture.latenessMs() + PictureEndpoints.readersLagMs(picture);
-        return lagMs > LONGEST_READERS_LAG_MS
-                ? Optional.of("this node's readers are %d ms behind".formatted(lagMs))
-                : Optional.empty();
+    long readersLagMs() {
+        return picture.latenessMs() + PictureEndpoints.readersLagMs(picture);
     }
 
     private static Executor thread(String name) {

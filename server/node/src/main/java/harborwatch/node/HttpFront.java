@@ -207,7 +207,7 @@ final class HttpFront implements AutoCloseable {
                                 .or(warmUp::whyNotReady)
                                 .or(contact::whyNotReady)
                                 .or(cluster::whyAWorkerIsOutOfReach),
-                        data::whyReadersLag));
+                        data::readersLagMs));
         ClusterMetrics.register(metrics, cluster);
         AlertMetrics.register(metrics, data.alerts(), clock);
     }

@@ -56,6 +56,8 @@ final class Succession {
         return voters.stream()
                 .filter(node -> node != lost)
                 .sorted(Comparator.<Integer>comparingInt(node -> led.getOrDefault(node, 0))
+                        // Nodes that are lost together must not all pick the same heirs.
+                        .thenComparing(node -> node < lost)
                         .thenComparing(Comparator.naturalOrder()))
                 .toList();
     }

@@ -17,23 +17,24 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Metrics, and the probes for supervisors and load balancers. */
 public final class MonitoringEndpoints implements Endpoints {
     private static final int SCRAPES_AT_ONCE = 64;
+    /** Of the 3 s that are promised, the rest is for a report's wait before its commit. */
+    private static final long LONGEST_READERS_LAG_MS = 2_000;
 
     private final Permits scrapes = new Permits(SCRAPES_AT_ONCE);
     private final PrometheusRegistry metrics;
     private final Supplier<Optional<String>> whyNotReady;
-    private final Supplier<Optional<String>> whyReadersLag;
+    private final LongSupplier readersLagMs;
 
-    /** {@code whyNotReady} is empty while this node can save observations, and {@code whyReadersLag} while it serves its readers in time. */
+    /** {@code whyNotReady} is empty while this node can save observations. */
     public MonitoringEndpoints(
-            PrometheusRegistry metrics,
-            Supplier<Optional<String>> whyNotReady,
-            Supplier<Optional<String>> whyReadersLag) {
-        this.whyReadersLag = whyReadersLag;
+            PrometheusRegistry metrics, Supplier<Optional<String>> whyNotReady, LongSupplier readersLagMs) {
+        this.readersLagMs = readersLagMs;
         this.metrics = metrics;
         this.whyNotReady = whyNotReady;
         ProcessMetrics.builder().register(metrics);
@@ -49,12 +50,15 @@ public final class MonitoringEndpoints implements Endpoints {
     }
 
     private void readiness(RoutingContext request) {
-        // A sensor that left a node for its readers' sake would send its reports over the very links that are behind.
-        boolean isForSensors = Params.flag(request, "sensors");
-        whyNotReady.get().or(isForSensors ? Optional::empty : whyReadersLag).ifPresent(reason -> {
+        whyNotReady.get().ifPresent(reason -> {
             throw new ApiException(503, reason);
         });
-        Replies.json(request, Map.of("status", "ready"));
+        long lagMs = readersLagMs.getAsLong();
+        // A sensor that left a node for its readers' sake would send its reports over the very links that are behind.
+        if (!Params.flag(request, "sensors") && lagMs > LONGEST_READERS_LAG_MS) {
+            throw new ApiException(503, "this node's readers are %d ms behind".formatted(lagMs));
+        }
+        Replies.json(request, Map.of("status", "ready", "readers_lag_ms", lagMs));
     }
 
     private void metrics(RoutingContext request) {

@@ -331,7 +331,12 @@ components:
       description: It does.
       content:
         application/json:
-          schema: {type: object, required: [status], properties: {status: {type: string}}}
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string}
+              readers_lag_ms: {type: integer, description: Only from /readyz. How far behind this node's readers are.}
     Token:
       description: The token.
       content:

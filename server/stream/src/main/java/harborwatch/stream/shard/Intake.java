@@ -130,6 +130,8 @@ final class Intake {
     private int takenRows;
     private int allowedRows = Integer.MAX_VALUE;
     private long allowedMs = Long.MAX_VALUE;
+    private long deliveryMs;
+    private long plannedDeliveryMs;
     private final SlowStart freshRows = new SlowStart();
     private final BirthRation ration = new BirthRation();
     /** For how long every step has left rows behind. */
@@ -211,6 +213,11 @@ final class Intake {
         allowedMs = areLinksFull ? LONGEST_ON_FULL_LINKS_MS : Long.MAX_VALUE;
     }
 
+    /** A row now takes so long from its step to a screen. In a strain, that comes off every sender's wait. */
+    void expectDeliveryIn(long ms) {
+        deliveryMs = ms;
+    }
+
     Stream<Batch> waiting() {
         return Stream.concat(urgent.stream(), senders.values().stream().flatMap(queue -> queue.batches.stream()));
     }
@@ -238,10 +245,13 @@ final class Intake {
         stepWork = 0;
         takenRows = 0;
         freshRows.beginStep(nowMs < warmAtMs, nowMs);
+        long timelyWaitMs = isStrained && deliveryMs > LONGEST_GAP_MS
+                ? Math.max(LONGEST_STRAINED_MS - LONGEST_GAP_MS, LONGEST_MS - deliveryMs)
+                : Long.MAX_VALUE;
         long longestWaitMs = !hasRoom
                 ? -1
                 : Math.min(
-                        Math.min(longestMs, allowedMs) - pathMs,
+                        Math.min(Math.min(longestMs, allowedMs) - pathMs, timelyWaitMs),
                         slowStepMs == 0 ? Long.MAX_VALUE : LONGEST_MS - 2 * slowStepMs);
         while (!urgent.isEmpty() && stepWork < MOST_STEP_ROWS / 4) {
             Batch batch = urgent.remove();
@@ -253,7 +263,12 @@ final class Intake {
         }
         senders.forEach((sender, queue) -> {
             if (plan.spared().contains((int) sender)) {
-                serve(queue, MOST_STEP_ROWS / 2, hasRoom ? Math.max(LONGEST_MS, longestMs) : -1, slices, nowMs);
+                serve(
+                        queue,
+                        MOST_STEP_ROWS / 2,
+                        hasRoom ? Math.min(Math.max(LONGEST_MS, longestMs), timelyWaitMs) : -1,
+                        slices,
+                        nowMs);
             }
         });
         // The others fill the step up. They always get some of it, since their refusals and distress wait in line.
@@ -332,7 +347,10 @@ final class Intake {
         if (!isFlood && plannedAtMs - questionedAtMs < FLOOD_OVER_AFTER_MS) {
             demand.forgetFloods(nowMs);
         }
-        long harmlessMs = isFlood || backloggedMs > STANDING_AFTER_MS ? STANDING_MS : BURST_MS;
+        // One slow commit was a stall.
+        boolean isDeliverySlow = Math.min(deliveryMs, plannedDeliveryMs) > CALM_MS;
+        plannedDeliveryMs = deliveryMs;
+        long harmlessMs = isFlood || isDeliverySlow || backloggedMs > STANDING_AFTER_MS ? STANDING_MS : BURST_MS;
         // Until the queue has stood for a while, the births so far may be all that there are.
         double queuedMs = liveRows
                 * (workedMs + 1)

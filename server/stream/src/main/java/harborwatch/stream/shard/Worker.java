@@ -443,6 +443,7 @@ final class Worker {
         long lagMs = publishingLagMs();
         boolean isHopeless = lagMs > HOPELESS_PUBLISHING_LAG_MS;
         queue.allow(room.rows(), log.areLinksFull());
+        queue.expectDeliveryIn(msToAScreen());
         List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
         if (queue.isStrained() || !queue.isEmpty()) {
             room.onRowsLeftOut(context.monotonicMs());
@@ -451,12 +452,21 @@ final class Worker {
         return slices;
     }
 
+    /** In a large cluster many reports are forwarded, which takes three commits. The last can just miss a round of the views. */
+    private long msToAScreen() {
+        long readersMs = Math.max(
+                context.deliveryLagMs().getAsLong(), context.directory().readersLagMs());
+        int commits = log.areLinksFull() ? 0 : context.directory().canFailAlone(config.shard()) ? 3 : 1;
+        return commits * commitMs + 2 * readersMs;
+    }
+
     /** What readers can load counts only in a strain or against an {@link Excess}, so they cannot close a cluster that has room. */
     private long publishingLagMs() {
+        long deliveryMs = queue.isStrained() ? context.deliveryLagMs().getAsLong() : 0;
         return Math.max(
                 Math.max(
                         context.publishingLagMs().getAsLong(),
                         excess.lagMs(context.directory().readersLagMs(), context.monotonicMs())),
-                queue.isStrained() ? context.deliveryLagMs().getAsLong() - HARMLESS_DELIVERY_LAG_MS : 0);
+                Math.max(deliveryMs - HARMLESS_DELIVERY_LAG_MS, Math.min(deliveryMs, HARMLESS_DELIVERY_LAG_MS)));
     }
 }

@@ -367,6 +367,19 @@ class OverloadTest {
     }
 
     @Test
+    void theOnsetOfAFloodWaitsLessWhileViewsAreLate() {
+        var rig = new LoadRig(1);
+        Feed coast = rig.feed(300, 0, 3).at(0.5 * CAPACITY);
+        rig.shard.deliveryLagMs = 900;
+        rig.run(12_000);
+
+        coast.at(2 * CAPACITY);
+        rig.run(8_000);
+
+        assertThat(rig.longestWaitMs()).isLessThan(1_500);
+    }
+
+    @Test
     void theSuccessorOfAStrainedWorkerStartsStrainedAndCalmsDownByItself() {
         var intake = new Intake(0, TrackRows::new, true);
         intake.takeStep(true, 0, 300);
