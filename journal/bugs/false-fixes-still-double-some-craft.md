@@ -20,7 +20,5 @@ The rest have no one cause, and are not known to be unavoidable:
 | cause | worlds |
 | --- | --- |
 | The false track lives on one end of a long hull, and scans see both tracks. In the first world that lasts 12 s, until a scan sees the echo alone. | 770152, 7730038, 7730170 |
-| A companion's track has taken the echo over, so no new track shows where it went. | 7710174, 7710047 |
 | The echo's new track begins out of reach, or with a wrong velocity. | 7730249, 7730052 |
-| The false fixes fall on the track of a second ship with that identity, which has just gone. | 7730128 |
 | The fixes come true again, and the false track is live until the next of them. | 7730151 |

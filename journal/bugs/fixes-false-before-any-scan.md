@@ -9,3 +9,6 @@ The fixes and the echo were then never in one place. A boat with a transponder a
 A position that stands still with a speed beside it does not tell the two apart, since a boat that has stopped can send an old speed.
 
 Flights differ: one with no echo does not fly in formation with one that has no transponder, so its track is unconfirmed.
+
+So it is if a companion alongside vanishes as the fixes turn false, and its track goes on with the ship's echo (worlds 7710174 and 7710047). A ship with true fixes, whose echo fades as the two part,
+gives the same reports, and is two craft. `TransponderTest.aBoatWhoseEchoFadesAsItPartsFromACompanionIsStillShown` holds that side.

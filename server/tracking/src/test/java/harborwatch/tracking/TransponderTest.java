@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Iterables;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
@@ -465,6 +466,28 @@ class TransponderTest {
         });
 
         assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    /** The boat's fixes may instead be false, and it may be the companion that has gone. No report tells which echo is left. */
+    @ParameterizedTest
+    @CsvSource({"0,4,0", "8,8,-2"})
+    void aBoatWhoseEchoFadesAsItPartsFromACompanionIsStillShown(float speedMps, double otherMps, float northMps) {
+        play(0, 200, 2, second -> {
+            int apartS = Math.max(0, second - 80);
+            scan(second, speedMps * (second - apartS) + otherMps * apartS, 55);
+            if (apartS == 0) {
+                scan(second, speedMps * second, 0);
+            }
+            if (second % 10 == 0) {
+                float sidewaysMps = apartS == 0 ? 0 : northMps;
+                float courseDeg = (float) Math.toDegrees(Math.atan2(speedMps, sidewaysMps));
+                ship(NAME, speedMps * second, northMps * apartS, (float) Math.hypot(speedMps, sidewaysMps), courseDeg);
+            }
+        });
+
+        assertThat(Iterables.concat(desk.liveRows(), desk.unconfirmedRows()))
+                .hasSize(2)
+                .anyMatch(row -> isNamed(row) && desk.missM(row, speedMps * 190, northMps * 110) < 30);
     }
 
     /** Holds the picture to the promise of ten seconds. */

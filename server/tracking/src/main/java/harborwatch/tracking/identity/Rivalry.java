@@ -79,11 +79,16 @@ public final class Rivalry {
                     own.isShared = true;
                     // Among very many holders, that one may not see this.
                     theirs.isShared |= theirs.firstMs < own.heardMs && theirs.intervalS < IN_RHYTHM * own.intervalS;
-                } else if (!own.isShared || own.credit != Credit.SOUND) {
+                } else if (!own.isShared || own.credit != Credit.SOUND || mayHaveGone(track, fix)) {
                     own.opening = Course.of(fix, track);
                 }
             }
         }
+    }
+
+    /** True if a track's own ship may have gone, so that a fix on it is a namesake's false one. */
+    private static boolean mayHaveGone(Track track, Report fix) {
+        return !Identities.isFresh(track, fix.timeMs) && !Identities.followsItsLastFix(track, fix);
     }
 
     /** The gate of a wild fix's track grows, until it takes whatever fix fits no other. */

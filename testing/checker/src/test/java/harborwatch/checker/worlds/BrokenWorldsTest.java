@@ -218,6 +218,7 @@ class BrokenWorldsTest {
         "7720140,bias craft-3 craft-3-station radar-0 receiver-0 second-identity speed-changes spoofed-fixes",
         "7720149,craft-5 radar-0 receiver-0 shadow spoofed-fixes",
         "7720159,craft-1 frozen-fixes misses radar-0 receiver-0 whole-seconds",
+        "7730128,antenna-offset comes-and-goes craft-0 craft-2 drifting-fixes misses radar-0 receiver-1 shared-identity speed-changes turns",
         "7710028,comes-and-goes craft-0 craft-3 no-velocity radar-1 receiver-0 shared-identity spoofed-fixes",
         "7710051,craft-3 radar-0 receiver-0 spoofed-fixes wild-fixes",
         "7710071,former-craft-0 former-radar former-receiver-0 moved-from-afar radar-0 spoofed-fixes",
