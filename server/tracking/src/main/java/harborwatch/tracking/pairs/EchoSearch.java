@@ -236,9 +236,14 @@ public final class EchoSearch {
     private static double reachM(Track echo, Track ship, long thenMs) {
         double unseenS = Math.max(0, echo.birthMs - thenMs) * 1e-3;
         return MARGIN_M
-                + ERRORS * Math.hypot(ship.sight.errorM, echo.lastErrorM)
+                + ERRORS * Math.hypot(widestErrorM(ship, ship.sight.errorM), widestErrorM(echo, echo.lastErrorM))
                 + hullM(ship)
                 + (2 * echo.errMps + Tuning.OFF_COURSE_SHARE * echo.speedMps()) * unseenS;
+    }
+
+    /** A far radar's plots stray many times further across its beam than their mean error says. */
+    private static double widestErrorM(Track track, double meanM) {
+        return track.looks == null ? meanM : Math.max(meanM, track.looks.widestErrorM());
     }
 
     /** True if a track began on a ship's very last plot, in clear water, and has kept a course that the fixes have left. */

@@ -89,6 +89,13 @@ public final class Looks {
         return real(plot * STRIDE + CLUTTER);
     }
 
+    /** The long half axis of the newest plot's error ellipse. */
+    public double widestErrorM() {
+        int at = (next == 0 ? size - 1 : next - 1) * STRIDE;
+        double mean = (real(at + EE) + real(at + NN)) / 2;
+        return Math.sqrt(mean + Math.hypot(real(at + EE) - mean, real(at + EN)));
+    }
+
     /** Sets the way from a position to a plot, with the plot's error. */
     public Measurement place(int plot, int latE7, int lonE7, Offset scratch, Measurement into) {
         int at = plot * STRIDE;

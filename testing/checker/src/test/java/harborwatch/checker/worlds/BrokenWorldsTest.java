@@ -22,6 +22,15 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "7730249,craft-2 frozen-fixes misses radar-0 receiver-1",
+        "7730052,comes-and-goes craft-2 drifting-fixes frames radar-0 receiver-0 wrong-clock"
+    })
+    void theEchoOfACraftWithFalseFixesIsFoundAcrossAFarRadarsBeam(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @Test
     void aLongShipWhoseScansAreMostlySplitIsLiveOnce() {
         assertFreeOf(Symptom.TWICE, 204, "antenna-offset craft-1 no-dimensions radar-1 receiver-0 split-plots");
