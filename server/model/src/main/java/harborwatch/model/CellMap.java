@@ -2,7 +2,11 @@ package harborwatch.model;
 
 import harborwatch.model.CellSet.Range;
 import it.unimi.dsi.fastutil.HashCommon;
+import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -29,6 +33,7 @@ public final class CellMap {
     // The curve in pieces, each of which ends where the next starts, and has another owner.
     private final long[] starts;
     private final int[] owners;
+    private final Supplier<IntSet> ownerSet = Suppliers.memoize(() -> IntOpenHashSet.toSet(owners()));
 
     /** A map with nothing assigned. Shards are numbered from 0. */
     public CellMap(int baseLevel, int foundingShards) {
@@ -56,6 +61,11 @@ public final class CellMap {
                 .distinct()
                 .flatMap(owner -> owner == HASHED ? IntStream.range(0, foundingShards) : IntStream.of(owner))
                 .distinct();
+    }
+
+    /** False for a <i>spare</i> shard. */
+    public boolean givesCellsTo(int shard) {
+        return ownerSet.get().contains(shard);
     }
 
     /** All that is not hashed, in order. */

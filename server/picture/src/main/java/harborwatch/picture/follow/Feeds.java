@@ -23,6 +23,9 @@ public final class Feeds {
     /** An idle shard commits four times a second. An empty one slows down, until a barrier rouses it. */
     private static final long ROUSE_AFTER_MS = 300;
 
+    /** A shard with no cells is let be silent for this much longer. */
+    private static final long SPARES_REST_MS = 600;
+
     private static final long ROUSE_AGAIN_MS = 1_000;
     private static final long LOCAL_SILENCE_MS = 400;
     private static final long LOCAL_LAG_MS = 1_000;
@@ -55,6 +58,7 @@ public final class Feeds {
         final Informants informants;
         long localAtMs = LONG_AGO;
         long localLogTime;
+        long restMs;
         /** How old the replica's commits have lately been as they came. It fades. */
         long localAgeMs;
         /** Until then the replica here counts as behind, since a stream had to wait for it. */
@@ -345,7 +349,9 @@ public final class Feeds {
         if (tail(commit.shard()).add(commit)) {
             feed(commit.shard()).newsAtMs = loop.nowMs();
             feed(commit.shard()).newsAgeMs = ageMs(commit.logTime());
-            feed(commit.shard()).rouseAtMs = loop.nowMs() + ROUSE_AFTER_MS;
+            long restMs = loop.context().directory().cells().givesCellsTo(commit.shard()) ? 0 : SPARES_REST_MS;
+            feed(commit.shard()).restMs = restMs;
+            feed(commit.shard()).rouseAtMs = loop.nowMs() + ROUSE_AFTER_MS + restMs;
             commitAtAwakeMs = loop.awakeMs();
             boolean disproved = newestLogTime - loop.context().wallTimeMs().getAsLong() > ClusterTime.LONGEST_WAIT_MS;
             newestLogTime = disproved ? commit.logTime() : Math.max(newestLogTime, commit.logTime());
@@ -354,7 +360,7 @@ public final class Feeds {
 
     private boolean isLocalCurrent(Feed feed) {
         long now = loop.nowMs();
-        return now - feed.localAtMs < LOCAL_SILENCE_MS && now >= feed.outrunUntilMs && !isOld(feed.localLogTime);
+        return now - feed.localAtMs < LOCAL_SILENCE_MS + feed.restMs && now >= feed.outrunUntilMs && !isOld(feed.localLogTime);
     }
 
     private boolean isOld(long logTime) {
