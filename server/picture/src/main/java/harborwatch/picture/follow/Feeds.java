@@ -360,7 +360,9 @@ public final class Feeds {
 
     private boolean isLocalCurrent(Feed feed) {
         long now = loop.nowMs();
-        return now - feed.localAtMs < LOCAL_SILENCE_MS + feed.restMs && now >= feed.outrunUntilMs && !isOld(feed.localLogTime);
+        return now - feed.localAtMs < LOCAL_SILENCE_MS + feed.restMs
+                && now >= feed.outrunUntilMs
+                && !isOld(feed.localLogTime);
     }
 
     private boolean isOld(long logTime) {

@@ -440,6 +440,9 @@ public final class Rivalry {
         if (theirs.intervalS > 0 && !other.isWithheld() && track.transponder.isOverdueAt(theirs.heardMs)) {
             boolean isGone = other.isOnScreen() && theirs.heardMs - lastSignMs > Identities.patienceMs(track);
             lower(track, other, isGone ? Credit.VOID : Credit.CONTESTED);
+        } else if (track.transponder.credit != Credit.SOUND && other.isSeenAt(theirs.heardMs)) {
+            // Fixes that return to a craft under radar do nothing to clear the track that they had gone to.
+            lower(track, other, Credit.CONTESTED);
         }
     }
 

@@ -249,6 +249,11 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
+    @Test
+    void aFalseTrackStaysInDoubtWhenItsFixesComeTrueAgain() {
+        assertFreeOf(Symptom.TWICE, 7_730_151, "craft-2 drifting-fixes radar-0 receiver-0");
+    }
+
     @KnownBug("g7-small-worlds-bounds")
     @Test
     void aWorldLooksTheSameInACluster() {
