@@ -71,16 +71,31 @@ record Phase(int look, long since, long version) {
         for (Phase next :
                 phases.stream().sorted(Comparator.comparingLong(Phase::version)).toList()) {
             if (!joined.isEmpty() && joined.getLast().look == next.look) {
-                Phase same = joined.removeLast();
-                next = same.since(Math.min(same.since, next.since));
-            }
-            if (joined.isEmpty()) {
+                backdate(joined, next);
+            } else if (joined.isEmpty()) {
                 joined.add(next);
             } else if (!joined.getLast().status().isFinal()) {
                 joined.add(next.since(Math.max(next.since, joined.getLast().since)));
             }
         }
         return joined;
+    }
+
+    /**
+     * Takes a phase that looks like the last. A shard that had the track before and after another within a minute notes one
+     * phase for both times, with the time of the first and a version of the second. So its time may be an earlier phase's.
+     */
+    private static void backdate(List<Phase> joined, Phase alike) {
+        int at = joined.size() - 1;
+        for (int earlier = at - 1; earlier >= 0 && joined.get(earlier).since > alike.since; earlier--) {
+            at = earlier;
+        }
+        Phase same = joined.get(at);
+        if (same.look == alike.look) {
+            joined.set(at, same.since(Math.min(same.since, alike.since)));
+        } else if (alike.isOnScreen() && (at == 0 || !joined.get(at - 1).isOnScreen())) {
+            joined.add(at, alike);
+        }
     }
 
     static void write(ByteWriter out, List<Phase> phases) {

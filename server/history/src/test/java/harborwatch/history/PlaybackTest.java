@@ -159,6 +159,28 @@ final class PlaybackTest {
         }
     }
 
+    /** A return has no mark if a report comes in the same record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTrackThatIsHiddenOnAnotherShardAndComesBackWithinAMinuteWasShownBeforeAndAfter(boolean isMarked) {
+        var ship = new Ship(1);
+        for (; second < 50; tick()) {
+            boolean isHandedOver = second == 20 || second == 40;
+            ship.shard = isHandedOver ? 1 - ship.shard : ship.shard;
+            ship.flags = isHandedOver && (isMarked || second == 20) ? TrackRows.FLAG_HANDED_OVER : 0;
+            if (isHandedOver) {
+                ship.publish();
+            } else if (second == 25) {
+                ship.become(Status.TENTATIVE);
+            } else if (second % 3 == 0 && (second < 25 || second > 35)) {
+                ship.report();
+            }
+        }
+
+        assertThat(play(Bbox.WORLD, 0, 45, 1_000).shown().get(ship.id))
+                .containsExactly(new Period(at(0), at(25) - 1), new Period(at(36), at(45)));
+    }
+
     @Test
     void anEmergencyWithinOneBatchOfUpdatesHasItsTrueTimes() {
         var ship = new Ship(1);
