@@ -44,7 +44,6 @@ final class Duplicates {
     private static final long BACKLOG_MS = 3_000;
 
     private static final long NEWCOMER_MS = 20_000;
-    private static final long PART_SEARCH_MS = 3_000;
     private static final double LOST_SEARCH_M = 400;
     private static final long FIRST_PLOTS_MS = 60_000;
     private static final double CARRIER_SEARCH_M = 200;
@@ -80,12 +79,7 @@ final class Duplicates {
 
     /** Call it when a hidden track has had a report. True while it is a part of a shown object. */
     boolean staysAPart(Track track) {
-        Part part = track.part;
-        if (part != null && parts.holds(track, part) && clock.awakeMs() - track.searchedAwakeMs > PART_SEARCH_MS) {
-            track.searchedAwakeMs = clock.awakeMs();
-            parts.compare(track, part);
-        }
-        return track.part != null;
+        return track.part != null && parts.holds(track, track.part);
     }
 
     /** Call it when a hidden track has had a report. True if it has been merged with a shown one on its hull. */

@@ -43,7 +43,6 @@ final class Parts {
     /** A part that has strayed may come back, as a ship finishes its turn. */
     private static final long DOUBTED_MS = 6_000;
 
-    private static final int MISSES_TO_GIVE_WAY = 3;
 
     /** A part moves its whole once the last fix is this old, and then this often. */
     private static final long FIX_SERVES_MS = 12_000;
@@ -58,7 +57,7 @@ final class Parts {
     private final Room room;
     private final Echoes echoes;
     private final Aliases aliases;
-    private final IntArrayList nobody = new IntArrayList();
+    
     private final Position place = new Position();
 
     Parts(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
@@ -85,7 +84,7 @@ final class Parts {
         }
         Match match = track.hasIdentity()
                 ? matchAlias(track, peer, whole, SLACK)
-                : echoes.match(track, peer, whole, SLACK, nobody);
+                : echoes.match(track, peer, whole, SLACK);
         if (match == Match.POSSIBLE || match == Match.SURE) {
             part.strayedAwakeMs = 0;
             support(track, part, whole);
@@ -100,21 +99,13 @@ final class Parts {
         return track.part != null;
     }
 
-    /** Call it now and then for a part that holds. Lets it go if a likelier one has turned up. */
-    void compare(Track track, Part part) {
-        Track peer = tracks.withId(part.peerId);
-        Track whole = wholeOf(track);
-        if (peer != null && whole != null && !track.hasIdentity() && echoes.isBesideAnEcho(track, peer, whole)) {
-            track.part = null;
-        }
-    }
 
     /** Hides a track that is a part of a neighbour's object, and returns true. It needs less evidence than a live one. */
     boolean bars(Track track, IntArrayList around) {
         room.note(track, around);
         for (int i = 0; i < around.size(); i++) {
             Track peer = tracks.at(around.getInt(i));
-            Match match = peer == null ? Match.NONE : test(track, peer, around);
+            Match match = peer == null ? Match.NONE : test(track, peer);
             if (peer != null && (match == Match.SURE || (match == Match.POSSIBLE && !track.wasEverShown))) {
                 hide(track, peer);
             }
@@ -139,7 +130,7 @@ final class Parts {
             boolean otherYields = other.isLive() && !yields(track, other);
             Track junior = otherYields ? other : track;
             Track peer = otherYields ? track : other;
-            Match match = junior.isGhost() ? Match.NONE : test(junior, peer, around);
+            Match match = junior.isGhost() ? Match.NONE : test(junior, peer);
             if (match == Match.SURE) {
                 hide(junior, peer);
             } else if (match != Match.NONE) {
@@ -231,12 +222,12 @@ final class Parts {
         track.doubtedAwakeMs = clock.awakeMs() + (peer.hasIdentity() ? DOUBTED_MS : 0);
     }
 
-    private Match test(Track track, Track peer, IntArrayList around) {
+    private Match test(Track track, Track peer) {
         Track whole = peer == track || track.isInDistress() || track.label != null ? null : wholeOf(peer);
         if (whole == null || whole == track || !yields(track, whole)) {
             return Match.NONE;
         }
-        return track.hasIdentity() ? matchAlias(track, peer, whole, 1) : echoes.test(track, peer, whole, around);
+        return track.hasIdentity() ? matchAlias(track, peer, whole, 1) : echoes.test(track, peer, whole);
     }
 
     private Match matchAlias(Track track, Track peer, Track whole, double slack) {
@@ -276,13 +267,6 @@ final class Parts {
     /** A part's reports are its object's. They keep the whole on the screen, and move it while its own are wanting. */
     private void support(Track track, Part part, Track whole) {
         if (whole.isGhost() || track.isBehind || whole.isInDistress()) {
-            return;
-        }
-        if (!whole.hasIdentity()) {
-            // The middle of a hull is seen more often than its ends.
-            if (track.hits >= Tuning.SETTLED_HITS && whole.missesInARow >= MISSES_TO_GIVE_WAY) {
-                changes.mergeInto(track, whole, true);
-            }
             return;
         }
         whole.missesInARow = 0;

@@ -187,7 +187,7 @@ final class Twins {
                 && (ship.hasIdentity()
                         || Math.max(ship.birthMs, other.birthMs) - Math.min(ship.timeMs, other.timeMs)
                                 < Detections.WINDOW_MS)
-                && (other.looks.mayBeOn(ship) || Hull.isStatedLong(ship) || isJustHeard(ship) || !seemTwo(ship, other))
+                && (other.looks.mayBeOn(ship) || Hull.isStatedLong(ship) || isJustHeard(ship) || !seemTwo(ship, other) || (shown < CLEAR_WATER && takeTurns(ship, other, MOST_TOGETHER)))
                 && !Pair.areKnownApart(ship, other)
                 && !pasts.areTwo(ship, other);
     }
@@ -282,10 +282,15 @@ final class Twins {
         }
         double ifOftenSplit = logOdds + Ends.favourOftenSplit(hull.splits, hull.hits - hull.splits);
         double bar = (isAlone ? TO_DOUBT_ALONE : TO_DOUBT) - (wasDoubted ? DOUBT_MARGIN : 0);
-        if (hull.splits > 1 && one.explained() > NEARLY_ALL && ifOftenSplit > bar) {
+        if (hull.splits > 1 && one.explained() > NEARLY_ALL && (ifOftenSplit > bar || (shown < CLEAR_WATER && isOftenWhole(hull)))) {
             return Verdict.DOUBTFUL;
         }
         return ifOftenSplit > -2 * DOUBT_MARGIN ? Verdict.OPEN : Verdict.LIKELY_TWO;
+    }
+
+    /** So it goes for two boats that are blurred, too, which the odds may favour if the hull turns or its plots are rough. */
+    private static boolean isOftenWhole(Account hull) {
+        return hull.turns >= LEAST_SCANS && hull.splits < MOST_TOGETHER * hull.hits && hull.ends.lieAlong(hull.keel());
     }
 
     /** With two tracks at a hull's ends, a third has the plots of its middle. */
@@ -324,6 +329,7 @@ final class Twins {
         }
         return ship.wasEverShown && other.wasEverShown ? TO_MERGE : TO_MERGE_UNSHOWN;
     }
+
 
     /** Two boats side by side can give one plot for longer than plots are kept. */
     private boolean wereResolved(Track ship, Track other) {

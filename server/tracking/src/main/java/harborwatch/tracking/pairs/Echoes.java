@@ -15,7 +15,7 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
-/** Tells whether a nameless track follows an echo of a shown ship, by where it lies and by which scans see it. */
+/** Tells whether a nameless track follows an echo of a named ship, by where it lies and by which scans see it. */
 public final class Echoes {
     private static final double PARTING_MISFIT = 7;
     private static final int WINDOW_MS = 12_000;
@@ -35,12 +35,10 @@ public final class Echoes {
     /** Scans see two ships together more often than this, unless they miss a third of them. */
     private static final double TURNS_SHARE = 0.45;
 
+ private static final double LONG_TURNS_SHARE = 0.6;
+
     private static final double TOGETHER_SHARE = 0.15;
-    // The log odds for one hull, and against two, of a scan that saw one of two tracks, and of one that saw both.
-    private static final double SPLIT_IF_ALONE = 1.2;
-    private static final double SPLIT_IF_TOGETHER = 0.7;
-    private static final double SPLIT_TO_DOUBT = 4;
-    private static final double BAR_PER_SCAN = 0.25;
+    
     private static final int SCANS_OF_DOUBT = 8;
     /** For a ship that is not known to be long, if it lies at anchor or its echo lies off the line of its course. */
     private static final int SCANS_IF_UNSIZED = 12;
@@ -64,16 +62,15 @@ public final class Echoes {
     }
 
     /** For a track that is not a part yet. The peer is the whole, or one of its parts. */
-    public Match test(Track track, Track peer, Track whole, IntArrayList around) {
+    public Match test(Track track, Track peer, Track whole) {
         boolean isSized = Hull.isKnownLong(whole);
-        if (!isSized && !Room.mayBeLong(whole)) {
+        if (!whole.hasIdentity() || (!isSized && !Room.mayBeLong(whole))) {
             return Match.NONE;
         }
         // In a crowd, only a named ship that the scans plainly miss can have its echo elsewhere.
         // After an outage they miss any, since plots go to new tracks until its next fix.
         boolean isUnseen = peer == whole
                 && clock.downtimeSince(clock.awakeMs() - AFTER_OUTAGE_MS) <= Tuning.OUTAGE_MS
-                && whole.hasIdentity()
                 && Pace.recentPlots(whole, clock.awakeMs()) < UNSEEN_SHARE * track.plots;
         if (!isSized && !isUnseen && (room.wasCrowded(whole) || room.wasCrowded(track))) {
             return Match.NONE;
@@ -81,7 +78,7 @@ public final class Echoes {
         if (!Hull.mayReach(whole, peer, track, offset)) {
             return Match.NONE;
         }
-        Match match = match(track, peer, whole, 1, around);
+        Match match = match(track, peer, whole, 1);
         if (match != Match.NONE && !isSized && !room.allowsLong(whole)) {
             match = isUnseen && !clock.wereScansMissingWithin(REMEMBERED_MS) ? Match.DOUBTFUL : Match.NONE;
         }
@@ -147,9 +144,9 @@ public final class Echoes {
                 && tracks.radarCover.seesNearlyAll(ship);
     }
 
-    public Match match(Track track, Track peer, Track whole, double slack, IntArrayList around) {
+    public Match match(Track track, Track peer, Track whole, double slack) {
         boolean isOutOfDate = whole.downtimeBy(clock) > Tuning.OUTAGE_MS;
-        if (isOutOfDate || !Hull.mayBeShip(track) || !Hull.mayBeShip(whole)) {
+        if (isOutOfDate || !whole.hasIdentity() || !Hull.mayBeShip(track) || !Hull.mayBeShip(whole)) {
             return Match.NONE;
         }
         Passages.Finding finding = Passages.judge(track, whole, tracks, pair);
@@ -173,11 +170,10 @@ public final class Echoes {
                 return Match.SURE;
             }
             boolean isWithin = Hull.isStatedLong(whole) && Hull.hasAxis(whole) && pair.moveAsOne();
-            boolean takeTurns = whole.hasIdentity()
-                    && peer == whole
+            boolean takeTurns = peer == whole
                     && overlap.either() >= SCANS_OF_DOUBT
-                    && overlap.both() < TURNS_SHARE * overlap.either();
-            return takeTurns || (isAlong && (isWithin || seemsSplit(track, peer, overlap, around)))
+                    && overlap.both() < (Hull.isStatedLong(whole) ? LONG_TURNS_SHARE : TURNS_SHARE) * overlap.either();
+            return takeTurns || (isAlong && isWithin)
                     ? Match.DOUBTFUL
                     : Match.NONE;
         }
@@ -208,36 +204,7 @@ public final class Echoes {
                 && (!track.wasEverLive || track.spanMs() < NEWCOMER_MS);
     }
 
-    /**
-     * Some scans of a split hull give one plot, which goes to either track or to a third between them. A pair that has
-     * had few scans gets no benefit of the doubt.
-     */
-    private boolean seemsSplit(Track track, Track peer, Detections.Overlap overlap, IntArrayList around) {
-        // A third track would have taken the plots of scans that missed both.
-        boolean mayHaveThird = !(track.isAtEase && peer.isAtEase && overlap.either() >= WINDOW_SCANS);
-        int alone = overlap.alone() + (mayHaveThird ? plotsBetween(track, peer, around) : 0);
-        double logOdds = SPLIT_IF_ALONE * alone - SPLIT_IF_TOGETHER * overlap.both();
-        double bar =
-                track.isUnconfirmed ? 0 : Math.min(SPLIT_TO_DOUBT, BAR_PER_SCAN * (overlap.either() - SCANS_OF_DOUBT));
-        // A ghost's scans come a little late.
-        return alone > 0 && logOdds > bar + (peer.isGhost() ? SPLIT_TO_DOUBT : 0);
-    }
 
-    private int plotsBetween(Track track, Track peer, IntArrayList around) {
-        Measurement gap = pair.at(track, peer, track.timeMs).gap;
-        double east = gap.east / 2;
-        double north = gap.north / 2;
-        int plots = 0;
-        for (int i = 0; i < around.size(); i++) {
-            Track third = tracks.at(around.getInt(i));
-            if (third != null && third != track && third != peer && !third.isLive()) {
-                pair.at(track, third, track.timeMs);
-                boolean isBetween = Math.hypot(gap.east - east, gap.north - north) < Math.hypot(east, north) / 2;
-                plots += isBetween ? Math.min(third.hits, SCANS_OF_DOUBT) : 0;
-            }
-        }
-        return plots;
-    }
 
     /**
      * True if scans see a track together with another that is more likely the whole's echo. Then it is a boat alongside,

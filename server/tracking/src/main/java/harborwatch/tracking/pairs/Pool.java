@@ -69,7 +69,7 @@ public final class Pool {
     }
 
     public void addThird(Track third) {
-        add(third, isUnproven(third) ? UNPROVEN_THIRD : SHOWN_THIRD);
+        add(third, isUnproven(third) || third.isUnconfirmed ? UNPROVEN_THIRD : SHOWN_THIRD);
     }
 
     private void add(Track track, double real) {
