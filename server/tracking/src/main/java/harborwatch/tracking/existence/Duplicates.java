@@ -23,7 +23,6 @@ import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
-import harborwatch.tracking.track.Part;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 

@@ -43,7 +43,6 @@ final class Parts {
     /** A part that has strayed may come back, as a ship finishes its turn. */
     private static final long DOUBTED_MS = 6_000;
 
-
     /** A part moves its whole once the last fix is this old, and then this often. */
     private static final long FIX_SERVES_MS = 12_000;
 
@@ -57,7 +56,7 @@ final class Parts {
     private final Room room;
     private final Echoes echoes;
     private final Aliases aliases;
-    
+
     private final Position place = new Position();
 
     Parts(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
@@ -82,9 +81,8 @@ final class Parts {
         if (peer == whole && join(track, whole)) {
             return false;
         }
-        Match match = track.hasIdentity()
-                ? matchAlias(track, peer, whole, SLACK)
-                : echoes.match(track, peer, whole, SLACK);
+        Match match =
+                track.hasIdentity() ? matchAlias(track, peer, whole, SLACK) : echoes.match(track, peer, whole, SLACK);
         if (match == Match.POSSIBLE || match == Match.SURE) {
             part.strayedAwakeMs = 0;
             support(track, part, whole);
@@ -98,7 +96,6 @@ final class Parts {
         }
         return track.part != null;
     }
-
 
     /** Hides a track that is a part of a neighbour's object, and returns true. It needs less evidence than a live one. */
     boolean bars(Track track, IntArrayList around) {

@@ -16,6 +16,7 @@ import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Account;
 import harborwatch.tracking.pairs.Antennas;
 import harborwatch.tracking.pairs.Claim;
+import harborwatch.tracking.pairs.EchoSearch;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Passages;
 import harborwatch.tracking.pairs.Pasts;
@@ -84,6 +85,10 @@ final class Twins {
     // Shares of the last scans that saw both: of a pair worth judging, and of a third track that may be on its hull.
     private static final double MOST_TOGETHER = 0.72;
     private static final double THIRD_TOGETHER = 0.3;
+
+    /** Scans see two boats together more often than this. */
+    private static final double OFTEN_SPLIT = 0.6;
+
     private static final int WINDOW_MS = 12_000;
     private static final int WINDOW_SCANS = 12;
 
@@ -158,7 +163,8 @@ final class Twins {
     }
 
     private void survey(Track track) {
-        IntArrayList around = room.around(track, REACH_M + ECHO_SHARE * track.echoM());
+        IntArrayList around =
+                room.around(track, track.wasEverLive ? REACH_M + ECHO_SHARE * track.echoM() : 2 * Hull.HALF_LONGEST_M);
         near.clear();
         shown = 0;
         isInQuestion = false;
@@ -166,11 +172,21 @@ final class Twins {
             Track other = tracks.at(around.getInt(i));
             if (other != null
                     && other != track
-                    && Course.of(other).distanceTo(track) < REACH_M + ECHO_SHARE * (track.echoM() + other.echoM())) {
+                    && (Course.of(other).distanceTo(track) < REACH_M + ECHO_SHARE * (track.echoM() + other.echoM())
+                            || wereSeenAsEnds(track, other))) {
                 near.add(other);
                 shown += other.isOnScreen() ? 1 : 0;
             }
         }
+    }
+
+    /** False fixes can hold a track well off the plots that it takes. */
+    private boolean wereSeenAsEnds(Track one, Track other) {
+        return one.hasIdentity() != other.hasIdentity()
+                && Math.abs(one.sight.timeMs - other.sight.timeMs) < Pool.ONE_HULL_MS
+                && offset.between(one.sight.latE7, one.sight.lonE7, other.sight.latE7, other.sight.lonE7)
+                                .length()
+                        < REACH_M;
     }
 
     private static boolean mayBeOnHull(Track track) {
@@ -183,11 +199,15 @@ final class Twins {
                 && other.looks != null
                 && (shown <= MOST_NEAR || Hull.isStatedLong(ship))
                 && !(ship.mooring != null && other.mooring != null && ship.looks != null)
-                && Hull.mayReach(ship, ship, other, offset)
+                && (Hull.mayReach(ship, ship, other, offset) || wereSeenAsEnds(ship, other))
                 && (ship.hasIdentity()
                         || Math.max(ship.birthMs, other.birthMs) - Math.min(ship.timeMs, other.timeMs)
                                 < Detections.WINDOW_MS)
-                && (other.looks.mayBeOn(ship) || Hull.isStatedLong(ship) || isJustHeard(ship) || !seemTwo(ship, other) || (shown < CLEAR_WATER && takeTurns(ship, other, MOST_TOGETHER)))
+                && (other.looks.mayBeOn(ship)
+                        || Hull.isStatedLong(ship)
+                        || isJustHeard(ship)
+                        || !seemTwo(ship, other)
+                        || (shown < CLEAR_WATER && takeTurns(ship, other, OFTEN_SPLIT)))
                 && !Pair.areKnownApart(ship, other)
                 && !pasts.areTwo(ship, other);
     }
@@ -249,6 +269,15 @@ final class Twins {
         if (claim != null) {
             double ofName = logOddsOfName(claim, other, hull, scans.size());
             if (ofName < (keepsItsEcho ? TO_KEEP_NAME : TO_NAME) || !mayBeItsEcho(claim, other, hull, keepsItsEcho)) {
+                boolean mayLiveOnAnEnd = byEnds != Verdict.LIKELY_TWO
+                        && hull.splits > 1
+                        && logOdds > -FAR_SHORT
+                        && claim.oddsOn(two.account()) < 1;
+                if (keepsItsEcho && (logOdds > TO_MERGE || mayLiveOnAnEnd)) {
+                    // One object has fed both, and the fixes have left it.
+                    EchoSearch.link(ship, other, tracks).missedMs = other.timeMs;
+                    tracks.timers.wake(ship);
+                }
                 boolean sailsInItsPlace = two.account().hits == 0
                         && ofName > TO_NAME + 1
                         && claim.fix().speedMps() > Tuning.AT_REST_MPS;
@@ -282,7 +311,9 @@ final class Twins {
         }
         double ifOftenSplit = logOdds + Ends.favourOftenSplit(hull.splits, hull.hits - hull.splits);
         double bar = (isAlone ? TO_DOUBT_ALONE : TO_DOUBT) - (wasDoubted ? DOUBT_MARGIN : 0);
-        if (hull.splits > 1 && one.explained() > NEARLY_ALL && (ifOftenSplit > bar || (shown < CLEAR_WATER && isOftenWhole(hull)))) {
+        if (hull.splits > 1
+                && one.explained() > NEARLY_ALL
+                && (ifOftenSplit > bar || (shown < CLEAR_WATER && isOftenWhole(hull)))) {
             return Verdict.DOUBTFUL;
         }
         return ifOftenSplit > -2 * DOUBT_MARGIN ? Verdict.OPEN : Verdict.LIKELY_TWO;
@@ -290,7 +321,7 @@ final class Twins {
 
     /** So it goes for two boats that are blurred, too, which the odds may favour if the hull turns or its plots are rough. */
     private static boolean isOftenWhole(Account hull) {
-        return hull.turns >= LEAST_SCANS && hull.splits < MOST_TOGETHER * hull.hits && hull.ends.lieAlong(hull.keel());
+        return hull.turns >= LEAST_SCANS && hull.splits <= OFTEN_SPLIT * hull.hits && hull.ends.lieAlong(hull.keel());
     }
 
     /** With two tracks at a hull's ends, a third has the plots of its middle. */
@@ -329,7 +360,6 @@ final class Twins {
         }
         return ship.wasEverShown && other.wasEverShown ? TO_MERGE : TO_MERGE_UNSHOWN;
     }
-
 
     /** Two boats side by side can give one plot for longer than plots are kept. */
     private boolean wereResolved(Track ship, Track other) {

@@ -6,7 +6,6 @@ import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Pace;
-import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.AwakeClock;
@@ -35,10 +34,10 @@ public final class Echoes {
     /** Scans see two ships together more often than this, unless they miss a third of them. */
     private static final double TURNS_SHARE = 0.45;
 
- private static final double LONG_TURNS_SHARE = 0.6;
+    private static final double LONG_TURNS_SHARE = 0.6;
 
     private static final double TOGETHER_SHARE = 0.15;
-    
+
     private static final int SCANS_OF_DOUBT = 8;
     /** For a ship that is not known to be long, if it lies at anchor or its echo lies off the line of its course. */
     private static final int SCANS_IF_UNSIZED = 12;
@@ -173,9 +172,7 @@ public final class Echoes {
             boolean takeTurns = peer == whole
                     && overlap.either() >= SCANS_OF_DOUBT
                     && overlap.both() < (Hull.isStatedLong(whole) ? LONG_TURNS_SHARE : TURNS_SHARE) * overlap.either();
-            return takeTurns || (isAlong && isWithin)
-                    ? Match.DOUBTFUL
-                    : Match.NONE;
+            return takeTurns || (isAlong && isWithin) ? Match.DOUBTFUL : Match.NONE;
         }
         // Close tracks are better merged. Two sensors that each see one track may not cover the other.
         if ((pair.of(peer, track).isClose() && !Pair.areKnownApart(track, peer))
@@ -203,8 +200,6 @@ public final class Echoes {
                 && pair.moveAsOne()
                 && (!track.wasEverLive || track.spanMs() < NEWCOMER_MS);
     }
-
-
 
     /**
      * True if scans see a track together with another that is more likely the whole's echo. Then it is a boat alongside,

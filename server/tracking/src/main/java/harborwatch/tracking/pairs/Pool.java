@@ -16,7 +16,7 @@ public final class Pool {
     private static final int LONGEST_MS = 90_000;
 
     /** A scan's other plots of one hull come within this time. */
-    private static final int ONE_HULL_MS = 50;
+    public static final int ONE_HULL_MS = 50;
 
     // How far a third track explains its plots itself: a shown one, and one that has only had a few.
     private static final double SHOWN_THIRD = 0.5;

@@ -117,6 +117,16 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
+        "7730038,antenna-offset craft-1 craft-2 drifting-fixes no-errors radar-0 receiver-0 split-plots turns",
+        "7730170,antenna-offset craft-1 drifting-fixes moved-nearby new-period radar-0 radar-1 receiver-1 split-plots turns"
+    })
+    void falseFixesDoNotLiveOnTheEndOfTheirHull(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @Test
     void aLateRelayDoesNotMoveAShipBack() {
         assertFreeOf(Symptom.MISPLACED, 7_300_230, "craft-0 late-relay lost-fixes receiver-0 relay");
@@ -242,7 +252,6 @@ class BrokenWorldsTest {
     @KnownBug("false-fixes-still-double-some-craft")
     @ParameterizedTest
     @CsvSource({
-        "770152,craft-2 drifting-fixes radar-0 receiver-0 split-plots",
         "7710174,comes-and-goes company craft-16 craft-16b frozen-fixes radar-0 receiver-1 round-errors speed-changes"
     })
     void soIsOneThatIsMixedUpWithAnotherEchoOrCraft(long seed, String names) {
