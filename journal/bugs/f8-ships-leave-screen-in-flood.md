@@ -3,7 +3,7 @@
 - State: open
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: none but `harbor-watch flood`, since its model passes
+- Test: `FullCoreFloodTest.evenThenEachRadarKeepsItsShipsOnTheScreen`
 
 As few as 81.5% stayed, and 99% was missed in 4 runs of 13. A gateway that is behind sheds whole bodies, whatever ships they hold. A worker paces births by areas of 9 km,
 so it cannot tell new objects in known water from the known ones. In the seeded rig, known radars lost under 1% of their rows to that.
@@ -25,3 +25,4 @@ In real floods of objects 97.6 and 97.9% stayed on the screen, against 96.8 and 
 What remains is a core that is full without the flood, where fewer reports are saved than on an ordinary day.
 
 [With 9,000 objects on one core](../refusing-on-a-full-core.md#when-the-usual-load-must-give-way-too), 93.3 and 98.7% stayed, against 80 to 98% on 0.9.0.
+The seeded rig shows a cause. When all sensors flood and a sixth of the usual load is saved, one radar can go unheard throughout. It then lost 2 to 8% of its ships, in three seeds of eight.

@@ -7,10 +7,8 @@ package harborwatch.api.http;
  * @param sensors the names heard in the last hour
  * @param inFlightBytes memory for observations that have been received and not yet answered
  * @param clientBytes memory for all that clients make the node hold, from bodies on their way in to unread replies
- * @param firstWindowBytes how much is read before the workers have shown that they can take more
  */
-public record Limits(
-        int connections, int subscriptions, int sensors, long inFlightBytes, long clientBytes, long firstWindowBytes) {
+public record Limits(int connections, int subscriptions, int sensors, long inFlightBytes, long clientBytes) {
     public static final int MAX_OBSERVATION_BODY_BYTES = 16 << 20;
     public static final int MAX_OTHER_BODY_BYTES = 64 << 10;
 
@@ -19,20 +17,13 @@ public record Limits(
 
     private static final int IN_FLIGHT_OVER_FIRST_WINDOW = 12;
 
-    public Limits(int connections, int subscriptions, int sensors, long inFlightBytes, long clientBytes) {
-        this(
-                connections,
-                subscriptions,
-                sensors,
-                inFlightBytes,
-                clientBytes,
-                inFlightBytes / IN_FLIGHT_OVER_FIRST_WINDOW);
+    /** How much is read before the workers have shown that they can take more. */
+    public long firstWindowBytes() {
+        return inFlightBytes / IN_FLIGHT_OVER_FIRST_WINDOW;
     }
 
     public static Limits forNode(long heapBytes, double cores) {
         long inFlightBytes = Math.min(Math.round(IN_FLIGHT_BYTES_A_CORE * cores), heapBytes / 12);
-        // A node with a part of a core needs much of that whatever its load.
-        long firstWindowBytes = Math.round(Math.min(1, cores) * inFlightBytes / IN_FLIGHT_OVER_FIRST_WINDOW);
-        return new Limits(10_000, 4_000, 100_000, inFlightBytes, heapBytes / 5, firstWindowBytes);
+        return new Limits(10_000, 4_000, 100_000, inFlightBytes, heapBytes / 5);
     }
 }

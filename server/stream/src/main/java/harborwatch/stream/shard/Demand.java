@@ -147,16 +147,19 @@ final class Demand {
         }
     }
 
-    /** Once one has ended, or a worker with little to spare would thin the usual load until its memory had faded. */
-    void forgetFloods(long nowMs) {
+    /** True if the load has plainly fallen. A worker with little to spare would else thin the usual load until its memory had faded. */
+    boolean forgetFloods(long nowMs) {
+        boolean hasFallen = false;
         for (Sender sender : senders.values()) {
             double change = sender.change((double) Math.max(1, nowMs - fadedAtMs));
-            if (change < 1) {
+            if (change > 0 && change < 1 / QUICK_NOISE) {
+                hasFallen = true;
                 sender.sources
                         .values()
                         .forEach(source -> source.byArea.values().forEach(count -> count.rows *= change));
             }
         }
+        return hasFallen;
     }
 
     void fade(long nowMs) {

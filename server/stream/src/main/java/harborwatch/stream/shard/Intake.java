@@ -233,10 +233,11 @@ final class Intake {
         }
         // Those who go first make the others' steps longer.
         long sparedMs = plan.spared().isEmpty() ? 0 : LONGEST_GAP_MS;
+        long ownStepMs = isFloodAt(nowMs) ? Math.round(lastStepMs) : slowStepMs / 2;
         // What piled up while the worker was away is no overload, unless it stays.
         long longestMs = isStrained
                 ? Math.max(
-                        LONGEST_STRAINED_MS - Math.min(slowStepMs / 2, LONGEST_GAP_MS),
+                        LONGEST_STRAINED_MS - Math.min(ownStepMs, LONGEST_GAP_MS),
                         firstLongestMs - (nowMs - strainedAtMs) / 4)
                 : backloggedMs > SLOW_MS ? LONGEST_MS - sparedMs : Long.MAX_VALUE;
         var slices = new ArrayList<Slice>();
@@ -343,9 +344,10 @@ final class Intake {
         long waitMs =
                 waiting().mapToLong(batch -> nowMs - batch.arrivedAtMs).max().orElse(0);
         // Once gateways refuse, a queue is no burst that will end by itself.
-        boolean isFlood = nowMs - questionedAtMs < FLOOD_OVER_AFTER_MS;
-        if (!isFlood && plannedAtMs - questionedAtMs < FLOOD_OVER_AFTER_MS) {
-            demand.forgetFloods(nowMs);
+        boolean isFlood = isFloodAt(nowMs);
+        if (!isFlood && isFloodAt(nowMs - CALM_MS) && demand.forgetFloods(nowMs)) {
+            // What it learnt of its own pace is the flood's too.
+            isStrained = false;
         }
         // One slow commit was a stall.
         boolean isDeliverySlow = Math.min(deliveryMs, plannedDeliveryMs) > CALM_MS;
@@ -428,6 +430,10 @@ final class Intake {
                 .anyMatch(batch -> plan.spared().contains(batch.submit.sender())
                         && nowMs - batch.arrivedAtMs > LONGEST_STRAINED_MS);
         return areSparedBehind ? StrictMath.exp(-elapsedMs / CAPACITY_MEMORY_MS) : 1;
+    }
+
+    private boolean isFloodAt(long timeMs) {
+        return timeMs - questionedAtMs < FLOOD_OVER_AFTER_MS;
     }
 
     /** How much longer the wait will soon be. */
