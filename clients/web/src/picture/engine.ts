@@ -8,7 +8,7 @@ import { NO_RECORDING } from '../playback/recording';
 import { fetchSighting, type Sighting } from '../playback/sighting';
 import { explain, isAnswer, isBadToken, request, requestAny, requestView } from '../server/request';
 import type { History } from '../server/shapes';
-import { areaFor, bboxParameter } from './coverage';
+import { areaFor, bboxParameter, isCoarse } from './coverage';
 import type { Frame, Overloaded } from './frames';
 import { Freshness, WARN_AFTER_MS } from './freshness';
 import { Link } from './link';
@@ -104,7 +104,8 @@ export class Engine {
   setLook(look: Look): void {
     this.look = look;
     this.area = areaFor(look.camera, this.area);
-    const query = `${bboxParameter(this.area)}&unconfirmed=true&overload=true&plots=${String(look.filter.plots)}`;
+    const detail = `plots=${String(look.filter.plots)}&coarse=${String(isCoarse(look.camera))}`;
+    const query = `${bboxParameter(this.area)}&unconfirmed=true&overload=true&${detail}`;
     if (query !== this.query && this.token !== '') {
       this.link.watch((this.query = query));
       this.recovery = new Recovery();

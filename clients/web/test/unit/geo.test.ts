@@ -3,7 +3,7 @@ import { bboxOf, covers, latOf, lonOf, xOf, yOf } from '../../src/geo/mercator';
 import { rangeAndBearing } from '../../src/geo/range';
 import { altitudeText, bearingText, positionText, rangeText, speedText } from '../../src/geo/units';
 import { landShapes } from '../../src/map/shapes';
-import { areaFor } from '../../src/picture/coverage';
+import { areaFor, isCoarse } from '../../src/picture/coverage';
 import { CAMERA } from './tracks';
 
 test('the projection and its inverse agree', () => {
@@ -32,6 +32,12 @@ test('a small pan keeps the stream, and a large pan or a close zoom replaces it'
   expect(areaFor({ ...CAMERA, lon: CAMERA.lon + 0.001 }, asked)).toBe(asked);
   expect(areaFor({ ...CAMERA, lon: CAMERA.lon + 0.1 }, asked)).not.toEqual(asked);
   expect(areaFor({ ...CAMERA, zoom: CAMERA.zoom + 1 }, asked)).not.toEqual(asked);
+});
+
+test('a view is coarse once a pixel is 50 m wide', () => {
+  expect(isCoarse({ ...CAMERA, lat: 0, zoom: 10.5 })).toBe(true);
+  expect(isCoarse({ ...CAMERA, lat: 0, zoom: 10.7 })).toBe(false);
+  expect(isCoarse({ ...CAMERA, lat: 60, zoom: 10 })).toBe(false);
 });
 
 test('a minute of latitude is a nautical mile, and east across the antimeridian is the short way', () => {

@@ -3,7 +3,7 @@ package harborwatch.model;
 /** Positions are held as whole numbers of 1e-7 degrees (about 1 cm), so every encoding routes them alike. */
 public final class Degrees {
     private static final double UNITS_PER_DEGREE = 1e7;
-    private static final double METRES_PER_DEGREE = 111_200;
+    public static final double METRES_PER_DEGREE = 111_200;
 
     private Degrees() {}
 

@@ -19,6 +19,8 @@ final class FakeSubscriber implements Subscriber {
 
     PictureException.@Nullable Reason endedFor;
     int writes;
+    /** It claims a long queue, whatever it has been sent. */
+    boolean isFull;
 
     FakeSubscriber(Consumer<byte[]> reader) {
         this.reader = reader;
@@ -52,7 +54,9 @@ final class FakeSubscriber implements Subscriber {
 
     @Override
     public long unsentBytes() {
-        return unread.stream().mapToLong(bytes -> bytes.length).sum();
+        return isFull
+                ? Integer.MAX_VALUE
+                : unread.stream().mapToLong(bytes -> bytes.length).sum();
     }
 
     @Override

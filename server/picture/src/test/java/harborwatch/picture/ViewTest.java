@@ -300,7 +300,7 @@ class ViewTest {
     @Test
     void viewsSayWhereTheirBoxIsThinnedOrClosedAndWhenThatEnds() {
         Bbox box = Bbox.ofDegrees(20, 38, 25, 41);
-        var asking = new Screen(cluster.node(1), new ViewQuery(box, Set.of(Layer.LIVE), true, true));
+        var asking = new Screen(cluster.node(1), new ViewQuery(box, Set.of(Layer.LIVE), true, true, false));
         var older = new Screen(cluster.node(1), new ViewQuery(box, false, true));
         var json = new StringBuilder();
         cluster.node(1)

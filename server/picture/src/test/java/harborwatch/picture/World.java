@@ -3,6 +3,7 @@ package harborwatch.picture;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Condition;
+import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
@@ -80,6 +81,8 @@ final class World {
     boolean isStill;
     /** Tracks keep their status, and move slowly. */
     boolean isCalm;
+    /** Tracks climb along their velocity, which drifts, and seldom jump, turn or change their flags. */
+    boolean keepsCourses;
 
     private final Random random;
     private long nextId = 1;
@@ -177,6 +180,10 @@ final class World {
     }
 
     private void move(TrackRows rows, int row, long logTime) {
+        if (keepsCourses) {
+            fly(rows, row, logTime);
+            return;
+        }
         long step = isCalm ? 100 : 90_000;
         long east = Math.floorMod((long) rows.lonE7(row) - centreLon + 1_800_000_000L, 3_600_000_000L) - 1_800_000_000;
         place(
@@ -187,6 +194,27 @@ final class World {
                 Math.clamp(east + random.nextLong(-step, step), -REACH, REACH));
     }
 
+    private void fly(TrackRows rows, int row, long logTime) {
+        long ms = logTime - rows.time(row);
+        int latE7 = rows.latE7(row) + northE7(rows.northMps(row), ms) + (random.nextInt(300) == 0 ? 9_000 : 0);
+        int lonE7 = rows.lonE7(row) + eastE7(rows.eastMps(row), ms);
+        float altM = Float.isNaN(rows.altM(row)) ? 0 : rows.altM(row) + ms / 100f;
+        rows.setPosition(row, logTime, latE7, lonE7, 5, altM);
+        if (random.nextInt(200) == 0) {
+            rows.setVelocity(row, random.nextFloat(-100, 100), random.nextFloat(-100, 100));
+        } else {
+            rows.setVelocity(row, rows.eastMps(row) + random.nextFloat(-0.2f, 0.2f), rows.northMps(row));
+        }
+    }
+
+    static int northE7(double mps, long ms) {
+        return (int) Math.round(mps * ms * 1e4 / Degrees.METRES_PER_DEGREE);
+    }
+
+    static int eastE7(double mps, long ms) {
+        return northE7(mps / Math.cos(Math.toRadians(LAT / 1e7)), ms);
+    }
+
     private void place(TrackRows rows, int row, long logTime, int north, int east) {
         long lon = Math.floorMod((long) centreLon + east + 1_800_000_000L, 3_600_000_000L) - 1_800_000_000;
         float altitude = random.nextBoolean() ? Float.NaN : random.nextInt(9_000);
@@ -195,7 +223,7 @@ final class World {
     }
 
     private void publish(int number, TrackRows changes, int row, Status status) {
-        int flags = random.nextInt(4);
+        int flags = keepsCourses && random.nextInt(300) != 0 ? changes.flags(row) : random.nextInt(4);
         flags |= status == Status.TENTATIVE && changes.id(row) % 2 == 0 ? TrackRows.FLAG_UNCONFIRMED : 0;
         changes.setHead(row, changes.version(row) + 1, status, changes.kind(row), flags);
         newest.put(changes, row);

@@ -88,7 +88,11 @@ public final class PictureEndpoints implements Endpoints {
                 Params.bbox(request),
                 layers,
                 isBinary(request),
-                !isBinary(request) || Params.flag(request, "overload"));
+                !isBinary(request) || Params.flag(request, "overload"),
+                Params.flag(request, "coarse"));
+        if (query.coarse() && !query.binary()) {
+            throw new ApiException(400, "coarse needs format=binary");
+        }
         picture.subscribe(query, subscriber(request, outlet, query.binary()));
     }
 

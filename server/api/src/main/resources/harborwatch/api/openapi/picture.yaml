@@ -44,6 +44,10 @@ paths:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
         - {name: unconfirmed, in: query, description: Adds unconfirmed tracks., schema: {type: boolean, default: false}}
         - {name: plots, in: query, description: Adds tentative tracks., schema: {type: boolean, default: false}}
+        - name: coarse
+          in: query
+          description: Leaves out the updates that dead reckoning foretells. Only for the binary form.
+          schema: {type: boolean, default: false}
         - name: overload
           in: query
           description: Adds thinned and closed areas to the binary form. JSON always has them.

@@ -192,6 +192,7 @@ class PictureEndpointsTest {
         String lostCursor =
                 new Cursor(true, new TreeMap<>(Map.of(0, new LogPosition(1L << 40, 1L << 40)))).text(Levels.FIRST);
 
+        assertRefused("/v1/view?coarse=true", 400, "coarse needs format=binary");
         assertRefused("/v1/updates?after=yesterday", 400, "not a cursor");
         assertRefused("/v1/updates?after=" + lostCursor, 410, "another cluster's");
         assertRefused("/v1/updates?shards=0,,1", 400, "shards must be");

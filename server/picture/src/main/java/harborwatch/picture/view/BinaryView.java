@@ -32,7 +32,7 @@ final class BinaryView implements ViewFormat {
     private static final int MERGED = 2;
     private static final int HAS_ALTITUDE = 4;
     private static final int IN_DISTRESS = 8;
-    private static final int SHOWN_FLAGS = TrackRows.FLAG_IDENTITY_CONFLICT | TrackRows.FLAG_COASTING;
+    static final int SHOWN_FLAGS = TrackRows.FLAG_IDENTITY_CONFLICT | TrackRows.FLAG_COASTING;
     private static final float VELOCITY_STEPS_PER_MPS = 20;
     private static final int ERROR_STEPS_PER_DOUBLING = 16;
     private static final int MANTISSA_BITS = Float.PRECISION - 1;

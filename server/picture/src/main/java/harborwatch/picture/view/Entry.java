@@ -4,7 +4,7 @@ import harborwatch.model.Bbox;
 import org.jspecify.annotations.Nullable;
 
 /** What the {@link TileTable} knows of a track besides its row, which is {@code tile.rows} at {@code slot}. */
-final class Entry {
+final class Entry extends Reckoning {
     final long id;
     Tile tile;
     int slot;
@@ -14,7 +14,7 @@ final class Entry {
     @Nullable
     Transit transit;
 
-    int sweepsInTransit;
+    short sweepsInTransit;
 
     /** The name has changed since the last version, so open views lack it. */
     boolean isNameUntold;

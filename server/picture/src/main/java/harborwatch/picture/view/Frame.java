@@ -15,7 +15,7 @@ import java.util.function.Function;
 /** One moment of the table, which must not change while this is in use. It encodes a tile once for all viewers. */
 final class Frame {
     /** What viewers must have in common to share sections. */
-    record Form(long since, boolean binary) {}
+    record Form(long since, boolean binary, boolean coarse) {}
 
     final long stamp;
     /** By the wall clock. */
@@ -59,7 +59,7 @@ final class Frame {
     }
 
     private Section section(Tile tile, Form form) {
-        int count = tile.changes.after(form.since, slots).listAmong(tile.occupied, scratch(tile));
+        int count = tile.changesFor(form.coarse).after(form.since, slots).listAmong(tile.occupied, scratch(tile));
         var section = new Section(tile, form.since, count);
         section.encode(scratch, tile.introductions.after(form.since, slots), form.binary ? binary : json, now);
         return section;

@@ -1,6 +1,7 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,12 +18,15 @@ final class Tile {
     /** A tile is 2 to this power units of 1e-7 degrees wide. */
     static final int SIZE_BITS = 19;
 
+    static final float METRES_PER_LAT_E7 = (float) (Degrees.METRES_PER_DEGREE / 1e7);
+
     private static final int LAYER_BITS = 2;
 
     private record Departure(long id, long stamp) {}
 
     final long key;
     final Bbox bounds;
+    final float metresPerLonE7;
     /** A stamp. */
     final long bornAt;
     /** By slot. */
@@ -38,6 +42,8 @@ final class Tile {
 
     final SlotSet occupied = new SlotSet();
     final SlotLog changes = new SlotLog();
+    /** The changes that a coarse view gets. */
+    final SlotLog news = new SlotLog();
     /** The changes that a short record cannot carry. */
     final SlotLog introductions = new SlotLog();
 
@@ -50,6 +56,7 @@ final class Tile {
         this.key = key;
         int size = 1 << SIZE_BITS;
         bounds = new Bbox(x() * size, y() * size, x() * size + size - 1, y() * size + size - 1);
+        metresPerLonE7 = METRES_PER_LAT_E7 * (float) StrictMath.cos(Math.toRadians((y() + 0.5) * size / 1e7));
     }
 
     static long key(int y, int x, Layer layer) {
@@ -109,6 +116,10 @@ final class Tile {
     void markChanged(int slot, long stamp) {
         changes.add(slot, stamp);
         changedAt = stamp;
+    }
+
+    SlotLog changesFor(boolean isCoarse) {
+        return isCoarse ? news : changes;
     }
 
     /** The ids of the tracks that have left since. */

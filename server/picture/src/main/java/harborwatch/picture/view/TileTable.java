@@ -311,10 +311,17 @@ final class TileTable {
             return;
         }
         long key = Tile.keyOf(rows, row);
+        boolean isNews = true;
         if (entry == null || entry.tile.key != key) {
             entry = place(entry, id, tiles.computeIfAbsent(key, this::newTile));
         } else if (entry.shard != shard || needsIntroducing(entry, rows, row)) {
             introduce(entry);
+        } else {
+            isNews = entry.isNews(rows, row, entry.tile, entry.slot);
+        }
+        if (isNews) {
+            entry.reckonFrom(rows, row);
+            entry.tile.news.add(entry.slot, stamp);
         }
         entry.tile.rows.update(entry.slot, rows, row);
         entry.shard = shard;

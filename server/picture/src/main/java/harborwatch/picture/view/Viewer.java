@@ -114,7 +114,8 @@ final class Viewer {
         if (subscriber.unsentBytes() > MAX_UNSENT_BYTES) {
             return;
         }
-        boolean isDue = shown.size() <= LARGE_VIEW_TRACKS || (query.binary() ? isForLargeBinary : isForLargeJson);
+        boolean isLarge = query.coarse() || shown.size() > LARGE_VIEW_TRACKS;
+        boolean isDue = !isLarge || (query.binary() ? isForLargeBinary : isForLargeJson);
         List<byte[]> pieces = hasStarted() && isDue ? changes(frame) : new ArrayList<>();
         boolean isSilent = mirror.feeds().loop().nowMs() - sentAtMs >= SIGN_OF_LIFE_MS;
         if (!pieces.isEmpty() || format.size() > 0 || (isSilent && (hasStarted() || query.binary()))) {
@@ -166,7 +167,9 @@ final class Viewer {
                 query.layers(),
                 since,
                 tile -> panes.add(new Pane(tile, tile.liesWithin(query.box()) ? null : new SlotSet())));
-        Function<Tile, Section> sections = frame.sections(new Frame.Form(since, query.binary()));
+        // Above, tracks may have been dropped for changes that are no news. Their slots must hear of it too.
+        boolean isCoarse = query.coarse() && table.remembersDeparturesAfter(since);
+        Function<Tile, Section> sections = frame.sections(new Frame.Form(since, query.binary(), isCoarse));
         for (Pane pane : panes) {
             if (looksAtAll && hasStarted()) {
                 addOneByOne(pane, frame);

@@ -48,7 +48,9 @@ final class Audience implements AutoCloseable {
             if (officer % TIMED_ONE_IN == 0) {
                 closers.push(client.view(box, accounts.newScreen(Officers.watchesWholeCoast(officer), startMs))::close);
             } else {
-                Thread.startVirtualThread(() -> drain(client, box));
+                // As the console asks at that scale. Releases before 0.11.0 ignore it.
+                String query = "bbox=" + box.text() + "&coarse=" + Officers.watchesWholeCoast(officer);
+                Thread.startVirtualThread(() -> drain(client, query));
             }
         }
     }
@@ -88,10 +90,9 @@ final class Audience implements AutoCloseable {
         }
     }
 
-    private void drain(HarborClient client, Bbox box) {
+    private void drain(HarborClient client, String query) {
         while (!closed) {
-            try (InputStream view =
-                    client.open("/v1/view?format=binary&unconfirmed=true&bbox=" + box.text(), PATIENCE)) {
+            try (InputStream view = client.open("/v1/view?format=binary&unconfirmed=true&" + query, PATIENCE)) {
                 view.transferTo(OutputStream.nullOutputStream());
             } catch (IOException nodeIsAway) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
