@@ -350,7 +350,8 @@ final class Intake {
             isStrained = false;
         }
         // One slow commit was a stall.
-        boolean isDeliverySlow = Math.min(deliveryMs, plannedDeliveryMs) > CALM_MS;
+        boolean isDeliverySlow = Math.min(deliveryMs, plannedDeliveryMs) > FORESIGHT_MS;
+        boolean isTooLate = isDeliverySlow && backloggedMs > PLAN_EVERY_MS && waitMs + deliveryMs > LONGEST_MS;
         plannedDeliveryMs = deliveryMs;
         long harmlessMs = isFlood || isDeliverySlow || backloggedMs > STANDING_AFTER_MS ? STANDING_MS : BURST_MS;
         // Until the queue has stood for a while, the births so far may be all that there are.
@@ -369,7 +370,7 @@ final class Intake {
         boolean isStanding = backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
         boolean isExcused = nowMs < warmAtMs && waitMs + foreseenMs() <= (isStanding ? BURST_MS : COLD_WAIT_MS);
         boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;
-        if (!isStrained && ((isGrowing && !isExcused) || isStarved || slowMs > STANDING_AFTER_MS)) {
+        if (!isStrained && (((isGrowing || isTooLate) && !isExcused) || isStarved || slowMs > STANDING_AFTER_MS)) {
             beginStrain(waitMs + aheadMs, nowMs);
         }
         firstLongestMs = isFlood ? 0 : firstLongestMs;

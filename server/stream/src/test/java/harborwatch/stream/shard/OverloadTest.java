@@ -366,14 +366,15 @@ class OverloadTest {
         assertThat(coast.refused()).isZero();
     }
 
-    @Test
-    void theOnsetOfAFloodWaitsLessWhileViewsAreLate() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_000})
+    void aFloodOrAFlushWaitsLessWhileViewsAreLate(int ageMs) {
         var rig = new LoadRig(1);
         Feed coast = rig.feed(300, 0, 3).at(0.5 * CAPACITY);
         rig.shard.deliveryLagMs = 900;
         rig.run(12_000);
 
-        coast.at(2 * CAPACITY);
+        coast.at(2 * CAPACITY).ageMs = ageMs;
         rig.run(8_000);
 
         assertThat(rig.longestWaitMs()).isLessThan(1_500);
