@@ -62,7 +62,3 @@ At full size (`real-coast`, 60,000 objects, 6 trackers, seeds 990101 and 990102)
 | 0.9.0 | 0.033 | 0.291 | 100.5 | 0 |
 | 0.10.0 | 0.030 | 0.294 | 101.0 | 1 |
 | now, with the tracker's other changes | 0.030 | 0.285 | **104.5** | 1 |
-
-## Not done
-
-No older rule was switched off, so `Namesakes`, the wake tests of `Relays`, `Copies` and `Casualties.excludes` are still to be measured. 

@@ -1,13 +1,13 @@
-# A craft with false fixes can still be live twice if a second fault hides that its echo is its own
+# A craft with false fixes is still live twice more often than one with true fixes
 
 - State: open
 - Kind: picture
 - Found by: `harbor-watch worlds --with drifting-fixes`, and the scenario `faulty-transponders`
-- Test: `BrokenWorldsTest.soIsOneThatIsMixedUpWithAnotherEchoOrCraft`
+- Test: `BrokenWorldsTest.soIsOneWhoseOwnTrackFollowsItsFalseFixes`
 
 [One echo bears out one live track](../one-echo-one-track.md), and [rivals are judged by pair](../rivals-by-pair.md), across shards too. Each effect befalls 70% of a world's named craft.
 
-| worlds with a craft live twice | of 200 from seed 880001, under 0.10.0 | of 300 new ones from seed 7730001, now |
+| worlds with a craft live twice | of 200 from seed 880001, under 0.10.0 | of 300 new ones from seed 7730001, before the four cures below |
 | --- | --- | --- |
 | `drifting-fixes` | 56 | 9 |
 | `frozen-fixes` | 29 | 6 |
@@ -15,10 +15,13 @@
 | no false fixes | 5 | 1 |
 
 At least nine of those 25 are [unavoidable](fixes-false-before-any-scan.md): no scan saw the craft while its fixes were true, or none for minutes as they turned false. Two are the world that breaks anyway.
-The rest have no one cause, and are not known to be unavoidable:
+These causes were then mended, and their worlds are in `BrokenWorldsTest`:
 
-| cause | worlds |
-| --- | --- |
-| The false track lives on one end of a long hull, and scans see both tracks. In the first world that lasts 12 s, until a scan sees the echo alone. | 770152, 7730038, 7730170 |
-| The echo's new track begins out of reach, or with a wrong velocity. | 7730249, 7730052 |
-| The fixes come true again, and the false track is live until the next of them. | 7730151 |
+| cause | cure | worlds |
+| --- | --- | --- |
+| The false track lived on its own hull's plots, so scans saw both tracks. | `Twins` contests a named track when one hull has fed it and a nameless one, and the fixes no longer lead there. | 770152, 7730038, 7730170 |
+| A lost echo was sought only as far off as its radar's mean error. | The search goes by the error's long axis. | 7730249, 7730052 |
+| The false fixes fell on the track of a second ship with that identity, which had just gone. | That track begins anew, as a successor. | 7730128 |
+| A true fix on the craft cleared the false track's doubt. | It stays in doubt until it is heard itself. | 7730151 |
+
+The rest are not known to be unavoidable. In the test's two worlds, the craft's own track takes a jump of its fixes for a manoeuvre, and the echo has no track for a minute.

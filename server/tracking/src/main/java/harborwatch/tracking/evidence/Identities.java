@@ -44,8 +44,6 @@ public final class Identities {
 
     private static final long SLOW_CLAIM_MS = 15_000;
     private static final double LEAVING_M = 150;
-    /** The cosine of the widest angle between a course and the way from the berth. */
-    private static final double HEADS_AWAY = 0.8;
 
     /** Two transponders nearer than this, and than they move in {@link #MISTIMING_S}, look like one. */
     private static final double RESOLUTION_M = 60;
@@ -454,7 +452,6 @@ public final class Identities {
                 || track.hits == 0
                 || (holder.hits <= 1 && track.isLive())
                 || followsItsLastFix(holder, fix)
-                || hasSailedFrom(holder, track, fix)
                 || awaitsFix(holder, fix.timeMs)) {
             return true;
         }
@@ -476,26 +473,8 @@ public final class Identities {
                 && !isStillParted
                 && track.hits > 0
                 && (followsItsLastFix(holder, fix)
-                        || hasSailedFrom(holder, track, fix)
                         || awaitsFix(holder, fix.timeMs)
                         || (silentSinceClaim && areNear(track, holder) && !restsAtItsFix(holder)));
-    }
-
-    /** True if scans lost a ship at its berth and then began another track, and a fix on that one heads away from the berth. */
-    private static boolean hasSailedFrom(Track holder, Track track, Report fix) {
-        if (holder.isGhost()
-                || holder.isInDistress()
-                || holder.timeMs <= holder.transponder.heardMs
-                || holder.timeMs >= track.birthMs
-                || track.hits < 2
-                || holder.speedMps() > Tuning.AT_REST_MPS
-                || !fix.hasVelocity()) {
-            return false;
-        }
-        Offset way = new Offset().between(holder.latE7, holder.lonE7, fix.position.latE7, fix.position.lonE7);
-        double speedMps = fix.velocity.length();
-        return way.length() < Math.min(SWAP_M, FIX_TOLERANCE_M + speedMps * (fix.timeMs - holder.timeMs) * 1e-3)
-                && way.east * fix.velocity.east + way.north * fix.velocity.north > HEADS_AWAY * way.length() * speedMps;
     }
 
     /** A ship at rest is silent for minutes, so fixes elsewhere meanwhile are a second transponder's. */

@@ -376,7 +376,7 @@ public final class Rivalry {
 
     /** Each has been heard since the other began. But one that has yet to be heard again may have handed the word back. */
     private void weighInTurn(Track track, Track other) {
-        lower(track, other, hasReturnedByOneFix(track) && other.isPublishedLive() ? Credit.CONTESTED : Credit.SOUND);
+
         boolean spokeLast = track.transponder.heardMs > other.transponder.heardMs;
         Track silent = spokeLast ? other : track;
         long nowMs = Math.max(track.transponder.heardMs, other.transponder.heardMs);
@@ -412,16 +412,6 @@ public final class Rivalry {
         Course last = Objects.requireNonNullElse(forerunner.transponder.fix, Course.of(forerunner));
         Course next = Objects.requireNonNull(successor.transponder.opening);
         return Math.hypot(next.eastMps() - last.eastMps(), next.northMps() - last.northMps());
-    }
-
-    /** That fix may be a wild one, so it does not show that this transponder has gone on beside another. */
-    private boolean hasReturnedByOneFix(Track track) {
-        Transponder own = track.transponder;
-        return own.credit != Credit.SOUND
-                && own.intervalS > 0
-                && own.opening != null
-                && (own.heardMs <= own.opening.timeMs() || track.lastFixWasFarOff)
-                && !track.isSeenAt(tracks.clock.nowMs());
     }
 
     /** Plots that come by a slow link are as late as this. */
