@@ -55,7 +55,15 @@ public final class Prefetch {
         int sum = 0;
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
-            sum += track == null ? 0 : track.fetchVitals();
+            sum += track == null ? 0 : track.fetchForPlot();
+        }
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            sum += track == null ? 0 : track.fetchParts();
+        }
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            sum += track == null || track.looks == null ? 0 : track.looks.fetchNext();
         }
         for (int i = 0; i < slots.size(); i++) {
             int slot = slots.getInt(i);
@@ -82,7 +90,7 @@ public final class Prefetch {
         int sum = 0;
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
-            sum += track == null ? 0 : track.fetchEstimate();
+            sum += track == null ? 0 : track.fetchForGate();
         }
         return sum;
     }

@@ -1,7 +1,5 @@
 package harborwatch.tracking.track;
 
-import org.jspecify.annotations.Nullable;
-
 /** The part of a {@link Track} by which reviews show, doubt and merge it. */
 public abstract sealed class Doubts extends Fitting permits Custody {
     public static final float ALONE_M = 1_000;
@@ -46,9 +44,6 @@ public abstract sealed class Doubts extends Fitting permits Custody {
 
     /** Its row says that it is dormant; see {@code Dormancy}. */
     public boolean wasGivenUp;
-
-    /** Set while it is hidden as a part of an object that another track shows. */
-    public @Nullable Part part;
 
     /** Until when it is taken to lie among too many others to be long; see {@code Room}. */
     public long crowdedUntilAwakeMs;

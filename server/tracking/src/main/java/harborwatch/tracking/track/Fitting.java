@@ -1,7 +1,5 @@
 package harborwatch.tracking.track;
 
-import org.jspecify.annotations.Nullable;
-
 /** The part of a {@link Track} that only a run of its filter, or a late report, changes. */
 public abstract sealed class Fitting extends Publication permits Doubts {
     public static final float USUAL_MISFIT = 2;
@@ -20,9 +18,6 @@ public abstract sealed class Fitting extends Publication permits Doubts {
 
     /** How many reports in a row that sensor has given it, up to a few. */
     public int sensorRun;
-
-    /** Set once a report has stated its velocity. */
-    public @Nullable StatedVelocity statedVelocity;
 
     /** When a late report last came, and how much they have added to its trail since that was refiltered. */
     public long lateAwakeMs = Long.MIN_VALUE;

@@ -89,6 +89,12 @@ public final class Looks {
         return real(plot * STRIDE + CLUTTER);
     }
 
+    /** Reads where the next plot will go; see {@code Prefetch}. */
+    public int fetchNext() {
+        int last = words.length - 1;
+        return words[Math.min(next * STRIDE, last)] + words[Math.min(next * STRIDE + CLUTTER, last)];
+    }
+
     /** The long half axis of the newest plot's error ellipse. */
     public double widestErrorM() {
         int at = (next == 0 ? size - 1 : next - 1) * STRIDE;

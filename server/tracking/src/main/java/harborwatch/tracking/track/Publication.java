@@ -1,6 +1,5 @@
 package harborwatch.tracking.track;
 
-import harborwatch.model.Condition;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Track} that its rows are written from, and that says what they have told. */
@@ -38,9 +37,6 @@ public abstract sealed class Publication extends Vitals permits Fitting {
 
     public int flags;
 
-    /** Its {@link Condition}, and when that was stated. */
-    public char condition;
-
     public @Nullable String identityText;
 
     /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. Set by {@code Labels}. */
@@ -48,9 +44,6 @@ public abstract sealed class Publication extends Vitals permits Fitting {
 
     /** What it probably continues. */
     public @Nullable Former formerly;
-
-    /** Set while a supervisor has its object removed from the picture. */
-    public @Nullable Removal removal;
 
     /** Its id is not to go on with whatever is found at its place. */
     public boolean isIdInDoubt;
@@ -60,6 +53,24 @@ public abstract sealed class Publication extends Vitals permits Fitting {
 
     public final TrailPace trailPace = new TrailPace();
 
+    /** Set while it is hidden as a part of an object that another track shows. */
+    public @Nullable Part part;
+
+    /** Blank while the track has no identity. */
+    public Transponder transponder = new Transponder();
+
+    /** When distress was last signalled for it; see {@link Distress}. */
+    public long distressMs;
+
+    /** It has its identity from calls alone, whose positions may be wrong, and no transponder is known to be there. */
+    public boolean isOnlyCalled;
+
+    /** Whether scans have seen a second object close to this casualty, its track, and when; see {@code Company}. */
+    public boolean hasCompany;
+
+    /** Set once a report has stated its velocity. */
+    public @Nullable StatedVelocity statedVelocity;
+
     Publication(int slot) {
         super(slot);
     }
@@ -67,5 +78,22 @@ public abstract sealed class Publication extends Vitals permits Fitting {
     /** Its next row gets a memo, and its notes if they have changed. Else that can take sixteen seconds, and four. */
     public final void memoIsDue() {
         memoStamp = 0;
+    }
+
+    /** Reads a field of each cache line up to here. The JVM lays a class's out by size, and in order within a size. */
+    public final int fetchForPlot() {
+        return fetchForGate()
+                + (int) (plotAwakeMs + id + distressMs)
+                + foresight
+                + waypointMs
+                + (statedVelocity == null ? 0 : 1);
+    }
+
+    /** The objects of its own that every plot, or its row, reads. */
+    public final int fetchParts() {
+        return (int) (sight.timeMs + trailPace.fetch() + transponder.heardMs)
+                + sight.count
+                + (transponder.isParted ? 1 : 0)
+                + (looks == null ? 0 : looks.size());
     }
 }

@@ -25,23 +25,11 @@ public final class Track extends Custody {
 
     private static final int PROVING_HITS = 4;
 
-    public Sight sight = new Sight();
-    /** Blank while the track has no identity. */
-    public Transponder transponder = new Transponder();
-
     public @Nullable Track nextWithIdentity;
     /** False if no other track has its identity. */
     public boolean mayHaveNamesake;
 
     public long conditionTimeMs;
-    /** When distress was last signalled for it; see {@link Distress}. */
-    public long distressMs;
-
-    /** It has its identity from calls alone, whose positions may be wrong, and no transponder is known to be there. */
-    public boolean isOnlyCalled;
-
-    /** Whether scans have seen a second object close to this casualty, its track, and when; see {@code Company}. */
-    public boolean hasCompany;
 
     public long companionId;
     public long companyMs;
@@ -67,9 +55,12 @@ public final class Track extends Custody {
         super(slot);
     }
 
-    /** Reads fields from all over the object. The JVM lays them out by size, and in this order within a size. */
+    /** Reads fields from all over the object. */
     public int fetch() {
-        return fetchVitals() + (int) (renewalAwakeMs + transponder.heardMs) + Float.floatToRawIntBits(trailGain);
+        return fetchForPlot()
+                + (int) (hiddenAwakeMs + renewalAwakeMs + conditionTimeMs + transponder.heardMs)
+                + outline
+                + Float.floatToRawIntBits(trailGain);
     }
 
     /** Starts its clocks. */

@@ -33,6 +33,11 @@ public final class TrailPace {
         }
     }
 
+    /** See {@code Prefetch}. */
+    long fetch() {
+        return pointMs;
+    }
+
     /** Takes the track as it is published, any number of times. Returns {@link TrackRows#FLAG_RESUMES_TRAIL} or 0. */
     public int follow(Track track, boolean isMeasured) {
         int gapMs = Math.clamp(track.timeMs - pointMs, 0, TrailSpacing.LONGEST_GAP_MS);

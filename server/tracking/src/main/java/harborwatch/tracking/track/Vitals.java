@@ -5,7 +5,7 @@ import harborwatch.tracking.sensor.Patch;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Track} that the common plot changes. See {@link Estimate}. */
-public abstract sealed class Vitals extends Estimate permits Publication {
+public abstract sealed class Vitals extends Eligibility permits Publication {
     public static final float USUAL_EVIDENCE = 5;
 
     /** How far a hull may point off its course while nothing is known of its turns, in radians. */
@@ -50,12 +50,6 @@ public abstract sealed class Vitals extends Estimate permits Publication {
 
     public boolean lastFixWasFarOff;
 
-    /** It had long gone unseen, and the fixes since were old when they came; see {@code Blindness}. */
-    public boolean hadOnlyStaleFixes;
-
-    /** It was not surely at anchor when an outage began, and no timely fix has come since; see {@code Tracing}. */
-    public boolean mayHaveDrifted;
-
     /** How well it has foretold its plots in flight. */
     public int foresight = UNTRIED;
 
@@ -95,15 +89,9 @@ public abstract sealed class Vitals extends Estimate permits Publication {
     /** The time of its trail's newest waypoint. */
     public int waypointMs;
 
+    public Sight sight = new Sight();
+
     Vitals(int slot) {
         super(slot);
-    }
-
-    /** See {@code Prefetch}. */
-    public final int fetchVitals() {
-        return fetchEstimate()
-                + (int) (heardAwakeMs + plotAwakeMs)
-                + Float.floatToRawIntBits(crowding)
-                + (mooring == null ? 0 : 1);
     }
 }
