@@ -128,7 +128,7 @@ public final class Associator {
 
     /** Leaves the first receptions among some plots, and returns the rest. */
     private List<Report> takeOutCopies(List<Report> all) {
-        copies.age();
+        copies.open(all);
         var repeated = new ArrayList<Report>(0);
         all.removeIf(plot -> isCopy(plot) && repeated.add(plot));
         return repeated;
