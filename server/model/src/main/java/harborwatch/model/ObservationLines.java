@@ -88,7 +88,14 @@ public final class ObservationLines {
     }
 
     private static int lineEnd(byte[] bytes, int from, int to) {
-        return find(bytes, from, to, '\n', '\n');
+        int at = from;
+        while (at <= to - 2 * Long.BYTES
+                && (zerosIn(ByteWriter.longAt(bytes, at) ^ ('\n' * ONES))
+                                | zerosIn(ByteWriter.longAt(bytes, at + Long.BYTES) ^ ('\n' * ONES)))
+                        == 0) {
+            at += 2 * Long.BYTES;
+        }
+        return find(bytes, at, to, '\n', '\n');
     }
 
     private static long zerosIn(long word) {

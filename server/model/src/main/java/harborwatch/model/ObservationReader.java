@@ -26,6 +26,8 @@ public final class ObservationReader {
     private final PlainJsonLine plain = new PlainJsonLine();
     private final ObservationRules rules = new ObservationRules();
     private int untilNextTry;
+ private Kind lastKind = Kind.UNKNOWN;
+ private String lastKindLabel = lastKind.name();
 
     /**
      * Adds the observation in {@code bytes[from, to)} to a batch, under {@link ObservationRules}.
@@ -93,13 +95,13 @@ public final class ObservationReader {
                 case SPEED_MPS -> into.speedMps[row] = (float) in.number();
                 case COURSE_DEG -> into.courseDeg[row] = (float) in.number();
                 case SCAN -> into.scan[row] = scan(in);
-                case KIND -> into.kind[row] = choice(in, KINDS).code();
+                case KIND -> into.kind[row] = kind(in).code();
                 case IDENTITY -> into.identityText[row] = Strings.emptyToNull(in.text());
                 case HEADING_DEG ->
                     into.condition[row] =
                             Condition.withHeading(into.condition[row], within(ObservationRules.HEADING, in.number()));
-                case NAV_STATUS -> into.condition[row] = Condition.with(into.condition[row], choice(in, NAV_STATUSES));
-                case EMERGENCY -> into.condition[row] = Condition.with(into.condition[row], choice(in, EMERGENCIES));
+                case NAV_STATUS -> into.condition[row] = Condition.with(into.condition[row], choice(in, in.text(), NAV_STATUSES));
+                case EMERGENCY -> into.condition[row] = Condition.with(into.condition[row], choice(in, in.text(), EMERGENCIES));
                 case TO_BOW_M, TO_STERN_M, TO_PORT_M, TO_STARBOARD_M ->
                     into.outline[row] = withDistance(into.outline[row], field, in.number());
                 case SIGNAL_AGE_MS -> into.signalAgeMs[row] = signalAgeMs(in);
@@ -162,8 +164,16 @@ public final class ObservationReader {
         }
     }
 
-    private static <E extends Enum<E>> E choice(JsonLine in, E[] choices) {
+    private Kind kind(JsonLine in) {
         String label = in.text();
+        if (!label.equals(lastKindLabel)) {
+            lastKind = choice(in, label, KINDS);
+            lastKindLabel = label;
+        }
+        return lastKind;
+    }
+
+    private static <E extends Enum<E>> E choice(JsonLine in, String label, E[] choices) {
         for (E choice : choices) {
             if (choice.name().equalsIgnoreCase(label)) {
                 return choice;

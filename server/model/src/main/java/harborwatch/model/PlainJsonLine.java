@@ -28,6 +28,7 @@ final class PlainJsonLine implements JsonLine {
     private static final long[] KEYS = new long[4 * ObservationField.ALL.length];
 
     private static final int FIELDS = ObservationField.ALL.length;
+ private static final int[] KEY_BYTES = new int[FIELDS];
 
     @SuppressWarnings(
             "StaticAssignmentOfThrowable") // It is only a signal, and a stack trace would cost more than the line.
@@ -37,18 +38,19 @@ final class PlainJsonLine implements JsonLine {
         Arrays.setAll(POWERS, exponent -> Math.powExact(10L, exponent));
         for (int field = 0; field < FIELDS; field++) {
             byte[] key = ('"' + ObservationField.ALL[field].label + '"').getBytes(ISO_8859_1);
-            for (int i = 0; i < key.length; i++) {
-                KEYS[4 * field + i / 8] |= (long) key[i] << (8 * i);
-                KEYS[4 * field + 2 + i / 8] |= 0xffL << (8 * i);
-            }
-        }
-    }
+            KEY_BYTES[field] = key.length;
+ setWords(KEYS, field, Arrays.copyOf(key, 2 * Long.BYTES), 0, key.length);
+ }
+ }
 
-    /** By field, and last for a line's start: the field that came next the last time. */
+/** By field, and last for a line's start: the field that came next the last time. */
     private final byte[] follower = new byte[FIELDS + 1];
 
     /** By field. A run of one sensor shares one string, which later stages hash and compare once. */
     private final String[] lastText = new String[FIELDS];
+
+    /** The same in quotes, as in {@link #KEYS}. A longer text matches nothing. */
+    private final long[] lastWords = new long[4 * FIELDS];
 
     private byte[] padded = {};
     private byte[] bytes = padded;
@@ -59,6 +61,7 @@ final class PlainJsonLine implements JsonLine {
 
     PlainJsonLine() {
         Arrays.fill(lastText, "");
+ Arrays.setAll(lastWords, word -> word % 4 == 0 ? 1 : 0);
         for (int each = 0; each < FIELDS - 1; each++) {
             follower[each] = (byte) (each + 1);
         }
@@ -87,6 +90,27 @@ final class PlainJsonLine implements JsonLine {
 
     @Override
     public @Nullable ObservationField next() {
+        return at == closingBrace ? null : isAsLastTime() ? ObservationField.ALL[field] : findNext();
+    }
+
+    /** Passes over the key that came next the last time, if it is there with no space or null. */
+    private boolean isAsLastTime() {
+        byte[] line = bytes;
+        int expected = follower[field];
+        int colon = at + 1 + KEY_BYTES[expected];
+        if (line[at] != (field == FIELDS ? '{' : ',')
+                || !matches(KEYS, expected, at + 1)
+                || line[colon] != ':'
+                || line[colon + 1] == ' '
+                || line[colon + 1] == 'n') {
+            return false;
+        }
+        at = colon + 1;
+        field = expected;
+        return true;
+    }
+
+    private @Nullable ObservationField findNext() {
         while (at != closingBrace) {
             passOver(field == FIELDS ? '{' : ',');
             readKey();
@@ -102,6 +126,14 @@ final class PlainJsonLine implements JsonLine {
 
     @Override
     public String text() {
+        if (matches(lastWords, field, at)) {
+            at += lastText[field].length() + 2;
+            return lastText[field];
+        }
+        return newText();
+    }
+
+    private String newText() {
         require(bytes[at] == '"');
         int from = at + 1;
         int to = from;
@@ -114,12 +146,29 @@ final class PlainJsonLine implements JsonLine {
         at = to + 1;
         if (!holds(lastText[field], from, to)) {
             lastText[field] = new String(bytes, from, to - from, ISO_8859_1);
+ setWords(lastWords, field, bytes, from - 1, at);
         }
         return lastText[field];
     }
 
     @Override
     public double number() {
+        // Most are positive, with under eight digits on each side of the point.
+        long whole = ByteWriter.longAt(bytes, at) ^ ('0' * ONES);
+        int count = digitsIn(whole);
+        if (count == 0 || count == Long.BYTES || bytes[at + count] != '.' || (count > 1 && (byte) whole == 0)) {
+            return anyNumber();
+        }
+        long fraction = ByteWriter.longAt(bytes, at + count + 1) ^ ('0' * ONES);
+        int decimals = digitsIn(fraction);
+        if (decimals == 0 || decimals == Long.BYTES) {
+            return anyNumber();
+        }
+        at += count + 1 + decimals;
+        return (double) (valueOf(whole, count) * POWERS[decimals] + valueOf(fraction, decimals)) / POWERS[decimals];
+    }
+
+    private double anyNumber() {
         int from = at;
         int sign = bytes[from] == '-' ? 1 : 0;
         at += sign;
@@ -164,29 +213,30 @@ final class PlainJsonLine implements JsonLine {
     }
 
     private void readKey() {
-        long first = ByteWriter.longAt(bytes, at);
-        long second = ByteWriter.longAt(bytes, at + Long.BYTES);
         int found = follower[field];
-        if (!isKeyOf(found, first, second)) {
-            found = findKey(first, second);
-            follower[field] = (byte) found;
+        for (int tried = 0; !matches(KEYS, found, at); tried++) {
+            require(tried < FIELDS);
+            found = tried;
         }
+        follower[field] = (byte) found;
         field = found;
-        at += (Long.bitCount(KEYS[4 * found + 2]) + Long.bitCount(KEYS[4 * found + 3])) >>> 3;
+        at += KEY_BYTES[found];
     }
 
-    private static int findKey(long first, long second) {
-        for (int each = 0; each < FIELDS; each++) {
-            if (isKeyOf(each, first, second)) {
-                return each;
-            }
+    private boolean matches(long[] words, int ofField, int from) {
+        int first = 4 * ofField;
+        return (((ByteWriter.longAt(bytes, from) & words[first + 2]) ^ words[first])
+                        | ((ByteWriter.longAt(bytes, from + Long.BYTES) & words[first + 3]) ^ words[first + 1]))
+                == 0;
+    }
+
+    private static void setWords(long[] words, int field, byte[] text, int from, int to) {
+        for (int word = 0; word < 2; word++) {
+            int count = Math.clamp(to - from - (long) word * Long.BYTES, 0, Long.BYTES);
+            long mask = ~(-1L << (4 * count) << (4 * count));
+            words[4 * field + word] = ByteWriter.longAt(text, from + word * Long.BYTES) & mask;
+            words[4 * field + word + 2] = to - from > 2 * Long.BYTES ? 0 : mask;
         }
-        throw NOT_PLAIN;
-    }
-
-    private static boolean isKeyOf(int field, long first, long second) {
-        int key = 4 * field;
-        return (((first & KEYS[key + 2]) ^ KEYS[key]) | ((second & KEYS[key + 3]) ^ KEYS[key + 1])) == 0;
     }
 
     /** Its lowest bit is in the first byte that is a quote, a backslash, a control or not ASCII. */
@@ -221,15 +271,21 @@ final class PlainJsonLine implements JsonLine {
         int count;
         do {
             long word = ByteWriter.longAt(bytes, at) ^ ('0' * ONES);
-            count = Long.numberOfTrailingZeros((word | (word + 0x76 * ONES)) & HIGH_BITS) >>> 3;
-            digits = digits * POWERS[count] + valueOf(word << (32 - 4 * count) << (32 - 4 * count));
+            count = digitsIn(word);
+            digits = digits * POWERS[count] + valueOf(word, count);
             at += count;
         } while (count == Long.BYTES);
         return at - from;
     }
 
-    /** Of eight digits, the first in the lowest byte: pairs are joined, then fours, then all. */
-    private static long valueOf(long word) {
+    /** How many of its low bytes are below ten. */
+    private static int digitsIn(long word) {
+        return Long.numberOfTrailingZeros((word | (word + 0x76 * ONES)) & HIGH_BITS) >>> 3;
+    }
+
+    /** Of up to eight digits, the first in the lowest byte: pairs are joined, then fours, then all. */
+    private static long valueOf(long digits, int count) {
+        long word = digits << (32 - 4 * count) << (32 - 4 * count);
         word = (word * 10 + (word >>> 8)) & 0x00ff00ff00ff00ffL;
         word = (word * 100 + (word >>> 16)) & 0x0000ffff0000ffffL;
         return (word * 10_000 + (word >>> 32)) & 0xffffffffL;
