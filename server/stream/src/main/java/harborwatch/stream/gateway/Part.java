@@ -64,12 +64,12 @@ record Part(
         if (rows.size() == observations.size()) {
             return new Part(request, shardRows.getIntKey(), observations, leaves, requestRows, doubtedUntil);
         }
-        var chosen = new Observations(rows.size());
-        long[] chosenLeaves = new long[rows.size()];
+        Observations chosen = observations.pick(rows.toIntArray());
+long[] chosenLeaves = new long[rows.size()];
         int[] chosenRequestRows = new int[rows.size()];
         for (int i = 0; i < rows.size(); i++) {
             int row = rows.getInt(i);
-            chosen.add(observations, row);
+            
             chosenLeaves[i] = leaves[row];
             chosenRequestRows[i] = requestRows[row];
         }
