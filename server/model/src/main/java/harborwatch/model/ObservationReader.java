@@ -26,8 +26,8 @@ public final class ObservationReader {
     private final PlainJsonLine plain = new PlainJsonLine();
     private final ObservationRules rules = new ObservationRules();
     private int untilNextTry;
- private Kind lastKind = Kind.UNKNOWN;
- private String lastKindLabel = lastKind.name();
+    private Kind lastKind = Kind.UNKNOWN;
+    private String lastKindLabel = lastKind.name();
 
     /**
      * Adds the observation in {@code bytes[from, to)} to a batch, under {@link ObservationRules}.
@@ -100,8 +100,10 @@ public final class ObservationReader {
                 case HEADING_DEG ->
                     into.condition[row] =
                             Condition.withHeading(into.condition[row], within(ObservationRules.HEADING, in.number()));
-                case NAV_STATUS -> into.condition[row] = Condition.with(into.condition[row], choice(in, in.text(), NAV_STATUSES));
-                case EMERGENCY -> into.condition[row] = Condition.with(into.condition[row], choice(in, in.text(), EMERGENCIES));
+                case NAV_STATUS ->
+                    into.condition[row] = Condition.with(into.condition[row], choice(in, in.text(), NAV_STATUSES));
+                case EMERGENCY ->
+                    into.condition[row] = Condition.with(into.condition[row], choice(in, in.text(), EMERGENCIES));
                 case TO_BOW_M, TO_STERN_M, TO_PORT_M, TO_STARBOARD_M ->
                     into.outline[row] = withDistance(into.outline[row], field, in.number());
                 case SIGNAL_AGE_MS -> into.signalAgeMs[row] = signalAgeMs(in);

@@ -167,22 +167,22 @@ public final class Observations {
     public Observations pick(int[] rows) {
         var picked = new Observations(rows.length);
         picked.size = rows.length;
-pick(seq, rows, picked.seq);
-pick(time, rows, picked.time);
-pick(scan, rows, picked.scan);
-pick(identity, rows, picked.identity);
-pick(latE7, rows, picked.latE7);
-pick(lonE7, rows, picked.lonE7);
-pick(outline, rows, picked.outline);
-pick(signalAgeMs, rows, picked.signalAgeMs);
-pick(errM, rows, picked.errM);
-pick(errMinorM, rows, picked.errMinorM);
-pick(errAxisDeg, rows, picked.errAxisDeg);
-pick(altM, rows, picked.altM);
-pick(errAltM, rows, picked.errAltM);
-pick(speedMps, rows, picked.speedMps);
-pick(courseDeg, rows, picked.courseDeg);
-for (int i = 0; i < rows.length; i++) {
+        pick(seq, rows, picked.seq);
+        pick(time, rows, picked.time);
+        pick(scan, rows, picked.scan);
+        pick(identity, rows, picked.identity);
+        pick(latE7, rows, picked.latE7);
+        pick(lonE7, rows, picked.lonE7);
+        pick(outline, rows, picked.outline);
+        pick(signalAgeMs, rows, picked.signalAgeMs);
+        pick(errM, rows, picked.errM);
+        pick(errMinorM, rows, picked.errMinorM);
+        pick(errAxisDeg, rows, picked.errAxisDeg);
+        pick(altM, rows, picked.altM);
+        pick(errAltM, rows, picked.errAltM);
+        pick(speedMps, rows, picked.speedMps);
+        pick(courseDeg, rows, picked.courseDeg);
+        for (int i = 0; i < rows.length; i++) {
             picked.sensor[i] = sensor[rows[i]];
             picked.kind[i] = kind[rows[i]];
             picked.condition[i] = condition[rows[i]];
@@ -193,25 +193,25 @@ for (int i = 0; i < rows.length; i++) {
         return picked;
     }
 
-private static void pick(long[] column, int[] rows, long[] into) {
+    private static void pick(long[] column, int[] rows, long[] into) {
         for (int i = 0; i < rows.length; i++) {
             into[i] = column[rows[i]];
         }
     }
 
-private static void pick(int[] column, int[] rows, int[] into) {
+    private static void pick(int[] column, int[] rows, int[] into) {
         for (int i = 0; i < rows.length; i++) {
             into[i] = column[rows[i]];
         }
     }
 
-private static void pick(float[] column, int[] rows, float[] into) {
+    private static void pick(float[] column, int[] rows, float[] into) {
         for (int i = 0; i < rows.length; i++) {
             into[i] = column[rows[i]];
         }
     }
 
-public void setIdentity(int row, String text) {
+    public void setIdentity(int row, String text) {
         identity[row] = Identity.keyOf(text);
         identityText[row] = Identity.needsText(identity[row]) ? text : null;
     }

@@ -28,7 +28,7 @@ final class PlainJsonLine implements JsonLine {
     private static final long[] KEYS = new long[4 * ObservationField.ALL.length];
 
     private static final int FIELDS = ObservationField.ALL.length;
- private static final int[] KEY_BYTES = new int[FIELDS];
+    private static final int[] KEY_BYTES = new int[FIELDS];
 
     @SuppressWarnings(
             "StaticAssignmentOfThrowable") // It is only a signal, and a stack trace would cost more than the line.
@@ -39,11 +39,11 @@ final class PlainJsonLine implements JsonLine {
         for (int field = 0; field < FIELDS; field++) {
             byte[] key = ('"' + ObservationField.ALL[field].label + '"').getBytes(ISO_8859_1);
             KEY_BYTES[field] = key.length;
- setWords(KEYS, field, Arrays.copyOf(key, 2 * Long.BYTES), 0, key.length);
- }
- }
+            setWords(KEYS, field, Arrays.copyOf(key, 2 * Long.BYTES), 0, key.length);
+        }
+    }
 
-/** By field, and last for a line's start: the field that came next the last time. */
+    /** By field, and last for a line's start: the field that came next the last time. */
     private final byte[] follower = new byte[FIELDS + 1];
 
     /** By field. A run of one sensor shares one string, which later stages hash and compare once. */
@@ -61,7 +61,7 @@ final class PlainJsonLine implements JsonLine {
 
     PlainJsonLine() {
         Arrays.fill(lastText, "");
- Arrays.setAll(lastWords, word -> word % 4 == 0 ? 1 : 0);
+        Arrays.setAll(lastWords, word -> word % 4 == 0 ? 1 : 0);
         for (int each = 0; each < FIELDS - 1; each++) {
             follower[each] = (byte) (each + 1);
         }
@@ -146,7 +146,7 @@ final class PlainJsonLine implements JsonLine {
         at = to + 1;
         if (!holds(lastText[field], from, to)) {
             lastText[field] = new String(bytes, from, to - from, ISO_8859_1);
- setWords(lastWords, field, bytes, from - 1, at);
+            setWords(lastWords, field, bytes, from - 1, at);
         }
         return lastText[field];
     }

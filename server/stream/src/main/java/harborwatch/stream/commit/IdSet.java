@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,9 @@ public final class IdSet {
     /** The groups again, by their keys without the slice. Only a worker needs it. */
     private @Nullable Map<Group, List<Sibling>> siblings;
 
+    /** Likewise. */
+    private @Nullable Map<String, Long> highestBySensor;
+
     /**
      * Differs between any two reports of a group that differ in time, and between others but for one pair in 2^50.
      * It is stored, so it must never change. Its low half is the whole fingerprint of releases before 0.8.0.
@@ -136,6 +140,17 @@ public final class IdSet {
         return found;
     }
 
+    /** Gives each sensor's highest number here, or -1. It does not follow single ids that are added later. */
+    public ToLongFunction<String> highestSeqs() {
+        if (highestBySensor == null) {
+            highestBySensor = new HashMap<>();
+
+            groups.forEach(this::noteHighest);
+        }
+        Map<String, Long> highest = Objects.requireNonNull(highestBySensor);
+        return sensor -> highest.getOrDefault(sensor, -1L);
+    }
+
     /** Whether the group's sensor has used the number in the same cell at another time. */
     public boolean hasInAnotherSlice(Group group, long seq) {
         if (!group.equals(recentSibling)) {
@@ -167,6 +182,9 @@ public final class IdSet {
     public void addAll(IdSet other) {
         other.groups.forEach((group, runs) -> groups.computeIfAbsent(group, _ -> noteSibling(group, withRoomFor(group)))
                 .addAll(runs));
+        if (highestBySensor != null) {
+            other.groups.forEach(this::noteHighest);
+        }
         recentGroup = null;
         addExpired(other);
         keepAllUntil = Math.max(keepAllUntil, other.keepAllUntil);
@@ -254,6 +272,7 @@ public final class IdSet {
             groups.keySet().removeIf(group -> group.slice() < oldestKept);
             recentGroup = null;
             siblings = null;
+            highestBySensor = null;
             recentSibling = null;
         }
     }
@@ -309,6 +328,7 @@ public final class IdSet {
     }
 
     private IdRuns findOrCreate(Group group) {
+        highestBySensor = null;
         IdRuns runs = find(group);
         if (runs == null) {
             runs = noteSibling(group, new IdRuns());
@@ -332,6 +352,10 @@ public final class IdSet {
             recentSibling = null;
         }
         return runs;
+    }
+
+    private void noteHighest(Group group, IdRuns runs) {
+        Objects.requireNonNull(highestBySensor).merge(group.sensor(), runs.highest(), Math::max);
     }
 
     private static long stir(long hash, long value) {

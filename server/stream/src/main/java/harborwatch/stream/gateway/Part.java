@@ -65,11 +65,11 @@ record Part(
             return new Part(request, shardRows.getIntKey(), observations, leaves, requestRows, doubtedUntil);
         }
         Observations chosen = observations.pick(rows.toIntArray());
-long[] chosenLeaves = new long[rows.size()];
+        long[] chosenLeaves = new long[rows.size()];
         int[] chosenRequestRows = new int[rows.size()];
         for (int i = 0; i < rows.size(); i++) {
             int row = rows.getInt(i);
-            
+
             chosenLeaves[i] = leaves[row];
             chosenRequestRows[i] = requestRows[row];
         }

@@ -12,13 +12,22 @@ import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.tracking.Tracking;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * Judges the observations of one record. A repeat is answered with this record too, so it is never acknowledged
  * before its original is committed.
  */
 final class Admission {
+    private static final class Sensor {
+        /** No higher number of its is known here, so most reports are new without a search. */
+        long highestSeq = Long.MAX_VALUE;
+    }
+
     private final int shard;
     private final CellMap ownership;
     private final long logTime;
@@ -28,6 +37,9 @@ final class Admission {
     private final Observations admitted;
     private final LoadMeter meter;
     private final Tracking tracker;
+    private final List<ToLongFunction<String>> highestSeqs = new ArrayList<>();
+    private final Map<String, Sensor> sensors = new HashMap<>();
+    private Sensor sensor = new Sensor();
     private Group group = new Group(0, 0, "");
     private boolean isCellShared;
     // The newest admitted rows of the slice, which are copied together.
@@ -57,6 +69,9 @@ final class Admission {
         this.admitted = admitted;
         this.meter = meter;
         this.tracker = tracker;
+        earlierIds.forEach(ids -> highestSeqs.add(ids.highestSeqs()));
+        highestSeqs.add(recordIds.highestSeqs());
+        highestSeqs.add(sharedCells.highestSeqs());
     }
 
     Pending.Reply judge(Slice slice) {
@@ -92,14 +107,15 @@ final class Admission {
         }
         enterGroup(Cells.parent(leaf, ownership.baseLevel()), Group.sliceOf(time), batch.sensor[row]);
         long fingerprint = IdSet.fingerprint(batch, row);
-        Match match = recordIds.find(group, batch.seq[row], fingerprint, earlierIds);
+        boolean mayBeKnown = batch.seq[row] <= sensor.highestSeq;
+        Match match = mayBeKnown ? recordIds.find(group, batch.seq[row], fingerprint, earlierIds) : Match.NEW;
         if (match != Match.NEW) {
             return match == Match.REPEAT ? Verdict.SAVED : Verdict.REUSED;
         }
         if (time < logTime - Verdict.LATE_AFTER_MS || mayHaveExpired(batch.seq[row])) {
             return Verdict.LATE;
         }
-        if (isUsedElsewhere(batch.seq[row], fingerprint)) {
+        if (mayBeKnown && isUsedElsewhere(batch.seq[row], fingerprint)) {
             return Verdict.REUSED;
         }
         if (logTime > submit.deadline() && !DistressLane.isDistress(batch, row)) {
@@ -113,6 +129,7 @@ final class Admission {
             return Verdict.FULL;
         }
         recordIds.add(group, batch.seq[row], fingerprint);
+        sensor.highestSeq = Math.max(sensor.highestSeq, batch.seq[row]);
         if (isCellShared) {
             sharedCells.noteSaved(group, batch.seq[row], fingerprint);
         }
@@ -129,11 +146,24 @@ final class Admission {
         runTo = row;
     }
 
-    private void enterGroup(long baseCell, long slice, String sensor) {
-        if (baseCell != group.baseCell() || slice != group.slice() || !sensor.equals(group.sensor())) {
-            isCellShared = baseCell == group.baseCell() ? isCellShared : ownership.ownerOfWhole(baseCell) != shard;
-            group = new Group(baseCell, slice, sensor);
+    private void enterGroup(long baseCell, long slice, String name) {
+        boolean isSameSensor = name.equals(group.sensor());
+        if (!isSameSensor) {
+            sensor = sensors.computeIfAbsent(name, this::lookUp);
         }
+        if (baseCell != group.baseCell() || slice != group.slice() || !isSameSensor) {
+            isCellShared = baseCell == group.baseCell() ? isCellShared : ownership.ownerOfWhole(baseCell) != shard;
+            group = new Group(baseCell, slice, name);
+        }
+    }
+
+    private Sensor lookUp(String name) {
+        var found = new Sensor();
+        found.highestSeq = -1;
+        for (ToLongFunction<String> highest : highestSeqs) {
+            found.highestSeq = Math.max(found.highestSeq, highest.applyAsLong(name));
+        }
+        return found;
     }
 
     /** At another time, or in another shard's part of the cell. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,6 +45,10 @@ final class SharedCells {
             ofOthers.expire(expiredAtMs, nowMs);
             expiredAtMs = nowMs;
         }
+    }
+
+    ToLongFunction<String> highestSeqs() {
+        return ofOthers.highestSeqs();
     }
 
     boolean isReused(Group group, long seq, long fingerprint) {
