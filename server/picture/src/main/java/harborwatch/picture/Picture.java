@@ -64,8 +64,8 @@ public final class Picture implements CommitListener {
     /** Takes the commits of every replica on this node. */
     @Override
     public void onCommit(Commit commit) {
-        updateFeeds.loop().postNews(() -> updateFeeds.onLocalCommit(commit));
-        viewFeeds.loop().postNews(() -> viewFeeds.onLocalCommit(commit));
+        updateFeeds.loop().postNews(commit.rows().size(), () -> updateFeeds.onLocalCommit(commit));
+        viewFeeds.loop().postNews(commit.rows().size(), () -> viewFeeds.onLocalCommit(commit));
     }
 
     /** For how long the oldest commit has been waiting to be encoded for update streams. No reader's pace counts. */

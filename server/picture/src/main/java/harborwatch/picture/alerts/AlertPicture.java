@@ -46,7 +46,7 @@ public final class AlertPicture implements AlertSource, CommitListener {
         int shard = commit.shard();
         long previous = commit.previous();
         Change change = Change.of(commit);
-        loop.postNews(() -> relay.onCommit(shard, previous, change));
+        loop.postNews(0, () -> relay.onCommit(shard, previous, change));
         if (!change.isEmpty()) {
             poll();
         }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -17,6 +18,8 @@ public final class Loop {
     public static final long LONGEST_COUNTED_GAP_MS = 100;
 
     private static final long NO_NEWS = Long.MAX_VALUE;
+    /** About half a millisecond of work. More would hold up what is waiting for the last commit. */
+    private static final int MOST_QUEUED_ROWS = 2_000;
 
     /** What the work waits for. */
     public enum Need {
@@ -25,12 +28,16 @@ public final class Loop {
         EACH_COMMIT
     }
 
+    private record News(int rows, Runnable task) {}
+
     private final PictureContext context;
     private final Executor thread;
-    private final Queue<Runnable> news = new ConcurrentLinkedQueue<>();
+    private final Queue<News> news = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger queuedRows = new AtomicInteger();
     private final AtomicLong newsSinceMs = new AtomicLong(NO_NEWS);
     private Supplier<Need> work = () -> Need.NOTHING;
     private volatile Need need = Need.EACH_COMMIT;
+    private volatile int awaitedCommits = 1;
     private volatile long workingSinceMs = NO_NEWS;
     private boolean workIsQueued;
     private long lastRunAtMs;
@@ -60,12 +67,21 @@ public final class Loop {
         return need == Need.NOTHING;
     }
 
-    /** Like {@link #post}, but unless the work needs each commit, it runs only before whatever is posted next. */
-    public void postNews(Runnable task) {
-        news.add(task);
+    /**
+     * For the work to call: it has no use for fewer commits than these, until it says otherwise. Waking a thread costs as much as a
+     * few hundred rows do.
+     */
+    public void awaitCommits(int count) {
+        awaitedCommits = Math.max(1, count);
+    }
+
+    /** Like {@link #post}, for a commit with so many rows. Unless the work is waiting for it, it runs only before whatever is posted next. */
+    public void postNews(int rows, Runnable task) {
+        queuedRows.addAndGet(rows);
+        news.add(new News(rows, task));
         if (need == Need.EACH_COMMIT) {
             newsSinceMs.compareAndSet(NO_NEWS, context.awakeMs().getAsLong());
-            post(() -> {});
+            wakeIfNewsSuffices();
         }
     }
 
@@ -78,8 +94,9 @@ public final class Loop {
     /** From any thread: runs a task on this one, and the work after it. */
     public void post(Runnable task) {
         thread.execute(() -> {
-            for (Runnable item = news.poll(); item != null; item = news.poll()) {
-                item.run();
+            for (News item = news.poll(); item != null; item = news.poll()) {
+                queuedRows.addAndGet(-item.rows);
+                item.task.run();
             }
             task.run();
             wake();
@@ -121,16 +138,21 @@ public final class Loop {
             long now = nowMs();
             awakeMs += Math.clamp(now - lastRunAtMs, 0, LONGEST_COUNTED_GAP_MS);
             lastRunAtMs = now;
-            Need before = need;
             workingSinceMs = newsSinceMs.getAndSet(NO_NEWS);
             try {
                 need = work.get();
             } finally {
                 workingSinceMs = NO_NEWS;
             }
-            if (before != need && need == Need.EACH_COMMIT && !news.isEmpty()) {
-                post(() -> {});
+            if (need == Need.EACH_COMMIT) {
+                wakeIfNewsSuffices();
             }
         });
+    }
+
+    private void wakeIfNewsSuffices() {
+        if (news.size() >= awaitedCommits || queuedRows.get() >= MOST_QUEUED_ROWS) {
+            post(() -> {});
+        }
     }
 }

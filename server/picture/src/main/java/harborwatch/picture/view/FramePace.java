@@ -37,8 +37,12 @@ final class FramePace {
         boolean clockWentBack = lateMs < -2 * LONGEST_MS;
         return clockWentBack
                 || lateMs >= PATIENCE_MS
-                || (lateMs >= 0
-                        && logTimes.noneMatch(time -> time >= beatMs - BUSY_WITHIN_MS && time < beatMs - EARLY_MS));
+                || (lateMs >= 0 && awaitedCommits(logTimes) == 0);
+    }
+
+    /** How many shards the next frame waits for. */
+    int awaitedCommits(LongStream logTimes) {
+        return (int) logTimes.filter(time -> time >= beatMs - BUSY_WITHIN_MS && time < beatMs - EARLY_MS).count();
     }
 
     boolean takeForLargeBinary(long nowMs) {

@@ -75,8 +75,8 @@ final class Viewer {
         cameAtAwakeMs = mirror.feeds().loop().awakeMs();
     }
 
-    Bbox box() {
-        return query.box();
+    ViewQuery query() {
+        return query;
     }
 
     boolean hasStarted() {
@@ -110,12 +110,15 @@ final class Viewer {
     }
 
     /** Large views take only some frames, and all of one form take the same ones, so that they share sections. */
-    void onFrame(Frame frame, boolean isForLargeBinary, boolean isForLargeJson) {
+    boolean isLarge() {
+        return query.coarse() || shown.size() > LARGE_VIEW_TRACKS;
+    }
+
+    /** Unless its changes are due, it sends a sign of life at most. */
+    void onFrame(Frame frame, boolean isDue) {
         if (subscriber.unsentBytes() > MAX_UNSENT_BYTES) {
             return;
         }
-        boolean isLarge = query.coarse() || shown.size() > LARGE_VIEW_TRACKS;
-        boolean isDue = !isLarge || (query.binary() ? isForLargeBinary : isForLargeJson);
         List<byte[]> pieces = hasStarted() && isDue ? changes(frame) : new ArrayList<>();
         boolean isSilent = mirror.feeds().loop().nowMs() - sentAtMs >= SIGN_OF_LIFE_MS;
         if (!pieces.isEmpty() || format.size() > 0 || (isSilent && (hasStarted() || query.binary()))) {

@@ -42,7 +42,7 @@ public final class Views {
         json = new JsonView(table);
         binary = new BinaryView(table);
         staleAreas = new StaleAreas(table, feeds.loop());
-        feeds.loop().context().names().watch(identities -> feeds.loop().postNews(() -> table.onRenamed(identities)));
+        feeds.loop().context().names().watch(identities -> feeds.loop().post(() -> table.onRenamed(identities)));
     }
 
     /** Its public methods may be called from any thread. */
@@ -68,13 +68,19 @@ public final class Views {
         boolean isFrameDue = pace.isDue(clusterTime, mirror.newestLogTimes());
         if (isFrameDue || need() == Loop.Need.EACH_COMMIT) {
             mirror.poll(now);
-            reads.poll(now);
+            if (reads.isWaiting()) {
+                reads.poll(now);
+            }
             starting.removeIf(viewer -> !viewer.poll(now));
             if (isFrameDue) {
                 sendFrame(now, clusterTime);
             }
-            startViewers(now);
+            if (!starting.isEmpty()) {
+                startViewers(now);
+            }
         }
+        boolean isAnyWaiting = !starting.isEmpty() || reads.isWaiting();
+        feeds.loop().awaitCommits(isAnyWaiting ? 1 : pace.awaitedCommits(mirror.newestLogTimes()));
     }
 
     private void sendFrame(long nowMs, long clusterTimeMs) {
@@ -85,8 +91,23 @@ public final class Views {
         boolean isForLargeJson = pace.takeForLargeJson(nowMs);
         started.removeIf(viewer -> !viewer.poll(nowMs));
         Frame frame = cut();
-        started.forEach(viewer -> viewer.onFrame(frame, isForLargeBinary, isForLargeJson));
-        starting.forEach(viewer -> viewer.onFrame(frame, isForLargeBinary, isForLargeJson));
+        // The small views' frames are on their way before the large ones' are begun.
+        var large = new ArrayList<Viewer>();
+        for (Viewer viewer : started) {
+            if (viewer.isLarge()) {
+                large.add(viewer);
+            } else {
+                viewer.onFrame(frame, true);
+            }
+        }
+        if (isForLargeBinary || isForLargeJson) {
+            long flushFromNanos = context.waitedNanos().getAsLong();
+            started.forEach(Viewer::flush);
+            // The threads that write them may take this one's core, which is no sign of a shortage.
+            waitedBefore += context.waitedNanos().getAsLong() - flushFromNanos;
+        }
+        large.forEach(viewer -> viewer.onFrame(frame, viewer.query().binary() ? isForLargeBinary : isForLargeJson));
+        starting.forEach(viewer -> viewer.onFrame(frame, false));
         pace.onFrame(
                 clusterTimeMs,
                 (context.nanoTime().getAsLong() - fromNanos) / 1e6,
@@ -98,7 +119,7 @@ public final class Views {
     private void startViewers(long nowMs) {
         List<Viewer> ready = starting.stream()
                 .filter(viewer -> viewer.canStart(nowMs))
-                .sorted(Comparator.comparingDouble(viewer -> Reads.areaOf(viewer.box())))
+                .sorted(Comparator.comparingDouble(viewer -> Reads.areaOf(viewer.query().box())))
                 .toList();
         if (!ready.isEmpty()) {
             long fromMs = workedMs();
