@@ -35,14 +35,13 @@ final class FramePace {
     boolean isDue(long clusterTimeMs, LongStream logTimes) {
         long lateMs = clusterTimeMs - beatMs;
         boolean clockWentBack = lateMs < -2 * LONGEST_MS;
-        return clockWentBack
-                || lateMs >= PATIENCE_MS
-                || (lateMs >= 0 && awaitedCommits(logTimes) == 0);
+        return clockWentBack || lateMs >= PATIENCE_MS || (lateMs >= 0 && awaitedCommits(logTimes) == 0);
     }
 
     /** How many shards the next frame waits for. */
     int awaitedCommits(LongStream logTimes) {
-        return (int) logTimes.filter(time -> time >= beatMs - BUSY_WITHIN_MS && time < beatMs - EARLY_MS).count();
+        return (int) logTimes.filter(time -> time >= beatMs - BUSY_WITHIN_MS && time < beatMs - EARLY_MS)
+                .count();
     }
 
     boolean takeForLargeBinary(long nowMs) {

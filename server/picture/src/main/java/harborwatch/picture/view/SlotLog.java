@@ -15,19 +15,21 @@ final class SlotLog {
     private long[] events = new long[4];
 
     private int size;
+    private long newest;
 
     /** Stamps must not fall. */
     void add(int slot, long stamp) {
         if (size == events.length) {
             keepOnlyNewest();
         }
+        newest = stamp;
         events[size++] = stamp << SLOT_BITS | slot;
     }
 
     /** Replaces what the set holds by the slots with a later stamp, and returns it. */
     SlotSet after(long stamp, SlotSet slots) {
         slots.clear();
-        for (int at = size - 1; at >= 0 && events[at] >>> SLOT_BITS > stamp; at--) {
+        for (int at = newest > stamp ? size - 1 : -1; at >= 0 && events[at] >>> SLOT_BITS > stamp; at--) {
             slots.add((int) events[at] & SLOT_MASK);
         }
         return slots;

@@ -1,7 +1,6 @@
 package harborwatch.picture.view;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /** Some of a tile's slots. Unlike a {@code BitSet}, it can be read without a branch on what it holds. */
 final class SlotSet {
@@ -35,8 +34,9 @@ final class SlotSet {
     }
 
     void clear() {
-        Arrays.fill(words, 0, used, 0);
-        used = 0;
+        while (used > 0) {
+            words[--used] = 0;
+        }
     }
 
     /** Lists those that the other has too, in an array with room for them, and returns how many they are. */

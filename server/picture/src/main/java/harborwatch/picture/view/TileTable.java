@@ -83,6 +83,11 @@ final class TileTable {
         return earlierStamp >= forgottenStamp;
     }
 
+    /** Only a sweep retires tiles. */
+    boolean hasSweptAfter(long earlierStamp) {
+        return !sweepStamps.isEmpty() && sweepStamps.lastLong() > earlierStamp;
+    }
+
     @Nullable
     Entry find(long id) {
         return entries.get(id);

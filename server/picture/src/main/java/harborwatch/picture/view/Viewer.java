@@ -1,7 +1,6 @@
 package harborwatch.picture.view;
 
 import com.google.common.collect.Lists;
-import harborwatch.model.Bbox;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.Header;
@@ -164,12 +163,20 @@ final class Viewer {
         }
         // What was withheld must be sent once it is confirmed, whether or not it has changed.
         boolean looksAtAll = (hasWithheld || !scope.isConfirmed()) && scopeEdition != scope.edition();
-        panes.removeIf(pane -> pane.tile.isRetired);
+        if (table.hasSweptAfter(since)) {
+            panes.removeIf(pane -> pane.tile.isRetired);
+        }
         table.forEachNewTile(
                 query.box(),
                 query.layers(),
                 since,
                 tile -> panes.add(new Pane(tile, tile.liesWithin(query.box()) ? null : new SlotSet())));
+        if (!hasStarted()) {
+            shown.ensureCapacity(panes.stream()
+                    .filter(pane -> pane.shownSlots == null)
+                    .mapToInt(pane -> pane.tile.rows.size())
+                    .sum());
+        }
         // Above, tracks may have been dropped for changes that are no news. Their slots must hear of it too.
         boolean isCoarse = query.coarse() && table.remembersDeparturesAfter(since);
         Function<Tile, Section> sections = frame.sections(new Frame.Form(since, query.binary(), isCoarse));

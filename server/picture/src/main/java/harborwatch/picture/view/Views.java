@@ -20,6 +20,10 @@ public final class Views {
     private static final long STRAINED_EVERY_MS = 1_000;
     /** A crowd of new views starts in turns of this much work, the smallest first, with frames for the others between them. */
     private static final long STARTING_MS = 100;
+    /** Boxes of a like size go by their place, so that those of one turn share their sections. */
+    private static final Comparator<Bbox> STARTING_ORDER = Comparator.<Bbox>comparingInt(
+                    box -> Math.getExponent(Reads.areaOf(box)) / 4)
+            .thenComparingInt(Bbox::westE7);
 
     private final Feeds feeds;
     private final TileTable table;
@@ -119,7 +123,7 @@ public final class Views {
     private void startViewers(long nowMs) {
         List<Viewer> ready = starting.stream()
                 .filter(viewer -> viewer.canStart(nowMs))
-                .sorted(Comparator.comparingDouble(viewer -> Reads.areaOf(viewer.query().box())))
+                .sorted(Comparator.comparing(viewer -> viewer.query().box(), STARTING_ORDER))
                 .toList();
         if (!ready.isEmpty()) {
             long fromMs = workedMs();
