@@ -31,6 +31,20 @@ class EdgesTest {
         desk.assertAllApplied();
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {2, 8, 20})
+    void soDoesAShipThatLongLayClearOfItAndThenSetsOff(double speedMps) {
+        desk.play(0, 320, second -> {
+            double goneS = Math.max(0, second - 90);
+            double gatheringS = Math.min(goneS, speedMps / 2);
+            desk.report("radar", -240 + gatheringS * gatheringS + speedMps * (goneS - gatheringS) + noise(), noise());
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.handoffs).isEqualTo(1);
+        desk.assertAllApplied();
+    }
+
     @Test
     void onlyTheRowWithWhichATrackArrivesIsMarkedAsHandedOver() {
         var marked = new HashSet<Long>();

@@ -23,6 +23,11 @@ public final class Borders {
     private static final double PLOT_SCATTER_M = 200;
     /** How far past an edge a track must be, so that one which loiters there is not passed to and fro. */
     private static final double WELL_PAST_M = 30;
+    /** A neighbour's track that is this far off is not taken for a double, though the ghost lacks the last few scans. */
+    private static final double CLEAR_M = 140;
+
+    private static final double CLEAR_ERRORS = 4;
+
     /** A settled track's neighbours are found this far ahead, and kept that long. */
     private static final long FORESIGHT_MS = 4_000;
 
@@ -81,6 +86,7 @@ public final class Borders {
             }
             track.neighbours = found.isEmpty() ? Track.NOBODY : found.toIntArray();
             track.surveyedMs = nowMs;
+            track.isClearOfEdge = !found.isEmpty() && track.isAtEase && !track.isFlying() && staysClear(track, nowMs);
         }
         return track.neighbours;
     }
@@ -107,10 +113,20 @@ public final class Borders {
     }
 
     boolean isWellOutside(Track track, long timeMs) {
+        return areAllCorners(false, track, timeMs, WELL_PAST_M);
+    }
+
+    /** Until its next survey, and for a rest after that. */
+    private boolean staysClear(Track track, long nowMs) {
+        double halfM =
+                CLEAR_M + CLEAR_ERRORS * track.lastErrorM + track.echoM() + track.speedMps() * FORESIGHT_MS * 1e-3;
+        return areAllCorners(true, track, nowMs + FORESIGHT_MS, halfM);
+    }
+
+    private boolean areAllCorners(boolean ours, Track track, long timeMs, double halfM) {
         for (int corner = 0; corner < 4; corner++) {
-            track.positionAt(timeMs, position)
-                    .move(corner < 2 ? WELL_PAST_M : -WELL_PAST_M, corner % 2 == 0 ? WELL_PAST_M : -WELL_PAST_M);
-            if (territory.ownerAt(position.latE7, position.lonE7) == territory.self()) {
+            track.positionAt(timeMs, position).move(corner < 2 ? halfM : -halfM, corner % 2 == 0 ? halfM : -halfM);
+            if ((territory.ownerAt(position.latE7, position.lonE7) == territory.self()) != ours) {
                 return false;
             }
         }

@@ -177,7 +177,7 @@ public final class Vigilance {
                 && track.flags == 0
                 && !LateReports.awaitsRefilter(track)
                 && !Partings.watches(track)
-                && track.neighbours.length == 0
+                && (track.neighbours.length == 0 || track.isClearOfEdge)
                 && isAtEase(track)
                 && tracks.holders.namesake(track) == null;
     }
