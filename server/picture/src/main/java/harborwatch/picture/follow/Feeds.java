@@ -76,6 +76,7 @@ public final class Feeds {
         int fruitlessAsks;
         long probeAtMs = LONG_AGO;
         int worker;
+        CompletableFuture<?> rousing = CompletableFuture.allOf();
 
         Feed(Informants informants) {
             this.informants = informants;
@@ -141,6 +142,11 @@ public final class Feeds {
         }
     }
 
+    /** Whether this node has a replica of it. */
+    public boolean isHere(int shard) {
+        return loop.context().directory().replicas(shard).contains(loop.context().peers().self());
+    }
+
     /** For how long the tail has not grown. */
     public long silenceMs(int shard) {
         return loop.nowMs() - feed(shard).newsAtMs;
@@ -169,7 +175,7 @@ public final class Feeds {
             }
             if (now >= feed.rouseAtMs && shard < loop.context().directory().shardCount()) {
                 feed.rouseAtMs = now + ROUSE_AGAIN_MS;
-                var _ = loop.context().barrier().apply(shard);
+                feed.rousing = feed.rousing.isDone() ? loop.context().barrier().apply(shard) : feed.rousing;
             }
             followTakeover(shard, feed);
             if (now >= feed.askAtMs && !isLocalCurrent(feed)) {

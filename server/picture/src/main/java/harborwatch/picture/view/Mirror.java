@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Mirror {
     /** Long enough that a client who polls finds the table warm. */
     private static final long WANTED_FOR_MS = 30_000;
+    /** A shard that is fetched costs its whole log, and a few seconds of that are more than a snapshot. See journal/sites.md. */
+    private static final long FETCHED_FOR_MS = 1_500;
     /** Anything older might bring back a track whose tombstone has expired. */
     private static final long MAX_LAG_MS = Tombstones.KEPT_MS / 2;
 
@@ -125,7 +127,10 @@ final class Mirror {
     }
 
     private boolean follow(int shard, Shard state, long nowMs) {
-        if (feeds.loop().awakeMs() - state.wantedAtAwakeMs > WANTED_FOR_MS && state.loadAtMs != Long.MAX_VALUE) {
+        long unwantedMs = feeds.loop().awakeMs() - state.wantedAtAwakeMs;
+        boolean isKept = unwantedMs <= FETCHED_FOR_MS
+                || (unwantedMs <= WANTED_FOR_MS && (feeds.loop().context().directory().shardCount() <= Coverage.FEW_SHARDS || feeds.isHere(shard)));
+        if (!isKept && state.loadAtMs != Long.MAX_VALUE) {
             table.unload(shard);
             return false;
         }

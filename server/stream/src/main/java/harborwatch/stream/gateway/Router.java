@@ -53,6 +53,7 @@ public final class Router {
     private static final long TIMELY_MS = 2_000;
 
     private static final long RETRY_DECLINED_AFTER_MS = 20;
+    private static final long TAKEOVER_MS = 800;
     private static final long INQUIRE_AFTER_MS = 400;
     private static final long INQUIRE_EVERY_MS = 200;
 
@@ -184,7 +185,7 @@ public final class Router {
         attempts.forEach((id, attempt) -> {
             Part part = attempt.part();
             boolean due = now >= part.request().givenUpAtMs
-                    || (!attempt.sent() && now - attempt.sinceMs() >= RETRY_DECLINED_AFTER_MS)
+                    || (!attempt.sent() && now - attempt.sinceMs() >= retryAfterMs(part, now))
                     || directory.leader(part.shard()).epoch() > attempt.epoch();
             if (due && attempts.remove(id) != null) {
                 send(attempt.sent() ? part.doubtedUntil(attempt.epoch()) : part);
@@ -200,6 +201,11 @@ public final class Router {
         if (enquiries.wantsPoll()) {
             wantPoll.run();
         }
+    }
+
+    /** A shard that declines for longer than a takeover is waiting for something. A new worker is tried at once all the same. */
+    private static long retryAfterMs(Part part, long nowMs) {
+        return Math.max(RETRY_DECLINED_AFTER_MS, (nowMs - part.request().arrivedAtMs - TAKEOVER_MS) / 8);
     }
 
     /** Only the worker can tell a lost batch from a slow one, and sending a slow one again would add to its overload. */
