@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import java.util.Arrays;
 import harborwatch.control.state.StateCopy;
 import harborwatch.history.History;
 import harborwatch.model.CellMap;
@@ -58,7 +59,7 @@ final class NodeProcess implements Directory, LocalShards {
 
     private final ClusterLevel level;
     private final ShardContext context;
-    private final Map<Integer, Leader> leaders = new HashMap<>();
+    private final Leader[] leaders;
     private final List<Runnable> heldByPause = new ArrayList<>();
     private CellMap cellHint;
     private long waitedMs;
@@ -70,6 +71,8 @@ final class NodeProcess implements Directory, LocalShards {
         this.cluster = cluster;
         node = host.node;
         cellHint = cluster.foundingCells;
+        leaders = new Leader[cluster.shards];
+        Arrays.fill(leaders, Leader.UNKNOWN);
         router = new Router(node, this, this::send, cluster.scheduler::nanoTime, cluster.random.nextLong());
         long skewMs = cluster.random.nextInt(-300, 300);
         copy = new StateCopy(host.savedState, peers, Runnable::run);
@@ -198,10 +201,11 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     void announce(int shard, long epoch) {
+        var elected = new Leader(node, epoch);
         for (Host host : cluster.hosts) {
             send(host.node, receiver -> {
-                if (epoch > receiver.leader(shard).epoch()) {
-                    receiver.leaders.put(shard, new Leader(node, epoch));
+                if (shard >= 0 && epoch > receiver.leader(shard).epoch()) {
+                    receiver.leaders[shard] = elected;
                 }
             });
         }
@@ -209,7 +213,7 @@ final class NodeProcess implements Directory, LocalShards {
 
     /** As gossip does once nobody claims the epoch. */
     void forgetLeader(int shard) {
-        leaders.remove(shard);
+        leaders[shard] = Leader.UNKNOWN;
     }
 
     void pause() {
@@ -255,7 +259,7 @@ final class NodeProcess implements Directory, LocalShards {
 
     @Override
     public Leader leader(int shard) {
-        return leaders.getOrDefault(shard, Leader.UNKNOWN);
+        return shard >= 0 && shard < leaders.length ? leaders[shard] : Leader.UNKNOWN;
     }
 
     @Override

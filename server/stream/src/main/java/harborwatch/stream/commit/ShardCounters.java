@@ -63,12 +63,14 @@ public final class ShardCounters {
         int count = in.getVarintAsInt();
         long[] byShard = new long[count < SPARSE ? count : 0];
         Arrays.setAll(byShard, _ -> in.getVarint());
+        int limit = byShard.length;
         for (int left = count - SPARSE; left > 0; left--) {
             int shard = Objects.checkIndex(in.getVarintAsInt(), SPARSE);
-            byShard = shard < byShard.length ? byShard : Arrays.copyOf(byShard, shard + 1);
+            byShard = shard < byShard.length ? byShard : Arrays.copyOf(byShard, 2 * shard + 1);
+            limit = Math.max(limit, shard + 1);
             byShard[shard] = in.getVarint();
         }
-        return new ShardCounters(byShard);
+        return new ShardCounters(limit == byShard.length ? byShard : Arrays.copyOf(byShard, limit));
     }
 
     @Override
