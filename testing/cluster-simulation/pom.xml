@@ -14,6 +14,7 @@
   <properties>
     <!-- The run on 200 nodes alone fills 3 GB. -->
     <test.heap>6g</test.heap>
+    <test.options>-XX:+UseCompactObjectHeaders</test.options>
   </properties>
 
   <dependencies>

@@ -1,6 +1,5 @@
 package harborwatch.clustersim;
 
-import java.util.Arrays;
 import harborwatch.control.state.StateCopy;
 import harborwatch.history.History;
 import harborwatch.model.CellMap;
@@ -29,6 +28,7 @@ import harborwatch.tracking.pipeline.Tracker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -45,6 +45,10 @@ public final class Feeds {
     private static final long NEAREST_AGAIN_MS = 10_000;
 
     private static final long WANTED_FOR_MS = 1_000;
+    // Each round looks at every shard, so a round for each commit would cost the square of their number.
+    private static final int MANY_SHARDS = 100;
+    private static final long ROUND_OF_MANY_MS = 15;
+
     private static final long RETRY_MS = 50;
     private static final long PROBE_EVERY_MS = 1_000;
     private static final long ALONE_LIMIT_MS = 1_200;
@@ -144,7 +148,10 @@ public final class Feeds {
 
     /** Whether this node has a replica of it. */
     public boolean isHere(int shard) {
-        return loop.context().directory().replicas(shard).contains(loop.context().peers().self());
+        return loop.context()
+                .directory()
+                .replicas(shard)
+                .contains(loop.context().peers().self());
     }
 
     /** For how long the tail has not grown. */
@@ -167,6 +174,7 @@ public final class Feeds {
     public void poll() {
         long now = loop.nowMs();
         long worstMs = 0;
+        int wanted = 0;
         for (int shard = 0; shard < feeds.size(); shard++) {
             Feed feed = feeds.get(shard);
             worstMs = Math.max(worstMs, latenessMs(feed, now));
@@ -177,12 +185,14 @@ public final class Feeds {
                 feed.rouseAtMs = now + ROUSE_AGAIN_MS;
                 feed.rousing = feed.rousing.isDone() ? loop.context().barrier().apply(shard) : feed.rousing;
             }
+            wanted++;
             followTakeover(shard, feed);
             if (now >= feed.askAtMs && !isLocalCurrent(feed)) {
                 askForNews(shard, feed);
             }
         }
         latenessMs = worstMs;
+        loop.restFor(wanted > MANY_SHARDS ? ROUND_OF_MANY_MS : 0);
     }
 
     /** A shard that is silent here is late only if its leader is still sending. */

@@ -42,6 +42,7 @@ public final class Loop {
     private boolean workIsQueued;
     private long lastRunAtMs;
     private long awakeMs;
+    private long restMs;
 
     public Loop(PictureContext context, Executor thread) {
         this.context = context;
@@ -60,6 +61,11 @@ public final class Loop {
     /** Sets what {@link #wake} runs. */
     public void setWork(Supplier<Need> work) {
         this.work = work;
+    }
+
+    /** What is posted so soon after the work has begun leaves it to a later task, which is the next poll at the latest. */
+    void restFor(long ms) {
+        restMs = ms;
     }
 
     /** From any thread. */
@@ -129,7 +135,7 @@ public final class Loop {
 
     /** The work goes behind all waiting tasks and runs once for them, so a busy thread batches and never queues. */
     private void wake() {
-        if (workIsQueued) {
+        if (workIsQueued || (restMs > 0 && nowMs() - lastRunAtMs < restMs)) {
             return;
         }
         workIsQueued = true;

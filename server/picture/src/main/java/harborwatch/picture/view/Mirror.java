@@ -129,7 +129,9 @@ final class Mirror {
     private boolean follow(int shard, Shard state, long nowMs) {
         long unwantedMs = feeds.loop().awakeMs() - state.wantedAtAwakeMs;
         boolean isKept = unwantedMs <= FETCHED_FOR_MS
-                || (unwantedMs <= WANTED_FOR_MS && (feeds.loop().context().directory().shardCount() <= Coverage.FEW_SHARDS || feeds.isHere(shard)));
+                || (unwantedMs <= WANTED_FOR_MS
+                        && (feeds.loop().context().directory().shardCount() <= Coverage.FEW_SHARDS
+                                || feeds.isHere(shard)));
         if (!isKept && state.loadAtMs != Long.MAX_VALUE) {
             table.unload(shard);
             return false;
