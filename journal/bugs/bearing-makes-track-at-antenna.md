@@ -3,9 +3,8 @@
 - State: fixed
 - Kind: picture
 - Found by: a review of 0.9.0
-- Test: `ObservationLinesTest.saysWhatIsWrongAndKeepsTheNextLine`
+- Test: `AsidesTest`
 
 Unknown keys of a report are ignored, and `bearing_deg` was one. So `lat` and `lon`, which are then the sensor's own, were tracked as an object.
 
-Such a line is now `invalid`, with a message that says why. A `null` counts as absent. The server, `decode`, `track` and `feed` share one reader of lines, and the binary form has no such field.
-Bearings are still not understood.
+Such a line is now [a bearing](../asides.md), which no track follows.
