@@ -68,6 +68,22 @@ Each zone gave exactly 6,000 alerts, and no report was refused. From a report to
 The aim was 15% of the cluster's 6 to 13 µs, so it is missed about tenfold. Nothing has been profiled or tuned. The suspects are the search through a track's holds, which is quadratic in the zones that it is inside;
 judging every near zone's rules at each update though nothing has changed; and a new `Target` for each track in each sweep. The simulator's ships do not avoid each other, so that run also had 22,000 tracks with a collision alert.
 
+### Tuned
+
+The same benchmark and seed, one round each on a busy core. It prints a digest of every alert's step, which for the zones is the same after all these.
+
+| each added to the last | zones, µs | collisions, µs |
+| --- | --- | --- |
+| Before | 7.9 | 3.8, 4.5 |
+| `Settling`: a zone that is done with a track is left alone until the track may have reached an edge; and `EdgeTree` in place of JTS's `STRtree` | 3.3, 3.0 | |
+| A straight line, not the sum of both axes, as the bound on how far a track has moved; table keys compared without a chain of comparators | 2.3, 2.2 | |
+| The sweep goes along the coast, in bands, and leaves out pairs that do not move against each other | | 2.9, 2.3, 2.2, 2.6 |
+
+Of the suspects, only the second mattered. A third of the time was JTS's nearest neighbour, which allocates a queue of pairs for each question. The old sweep went northwards, across a coast that runs east.
+Collisions' alerts differ by 0.5%, probably since the order of pairs decides which 20 a crowded track gets. A first form of `Settling` forgot the zones that were not done, and only the digest showed it.
+
+The aim is still missed. What is left for zones is cache misses: a third in measuring distances again, and a quarter in finding or making a track's contact.
+
 ## Against PostGIS
 
 `testing/benchmarks/zones/postgis.sql` joins each track's live updates into a line, and finds the zones that it meets. The two agree on 358,059 entries. 4,302 are ours alone and 94 are PostGIS's alone, by up to 2.4 km.

@@ -3,7 +3,6 @@ package harborwatch.model;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -22,12 +21,11 @@ public record TableRow(Key key, long track, long leaf, int shard, byte[] payload
 
     /** Its {@code part} is 0 where one number is enough. */
     public record Key(int table, long id, long part) implements Comparable<Key> {
-        private static final Comparator<Key> ORDER =
-                Comparator.comparingInt(Key::table).thenComparingLong(Key::id).thenComparingLong(Key::part);
-
         @Override
         public int compareTo(Key other) {
-            return ORDER.compare(this, other);
+            return table != other.table
+                    ? Integer.compare(table, other.table)
+                    : id != other.id ? Long.compare(id, other.id) : Long.compare(part, other.part);
         }
 
         void write(ByteWriter out) {

@@ -26,6 +26,9 @@ final class Contact {
     /** The last track that it has taken the place of, or 0. */
     long former;
 
+    /** False while all its holds are of rules that only another edition can repeal. */
+    boolean mayLapse = true;
+
     Contact(long track) {
         pose = new Pose(track);
         whereabouts = new Whereabouts(pose);

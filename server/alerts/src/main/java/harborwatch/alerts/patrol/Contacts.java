@@ -72,6 +72,8 @@ final class Contacts {
 
     void touch(Contact contact) {
         changed.add(contact);
+        contact.whereabouts.unsettle();
+        contact.mayLapse = true;
     }
 
     /** Its row has left with it. */

@@ -8,7 +8,6 @@ import harborwatch.alerts.rules.Rulebook;
 import harborwatch.model.Kind;
 import harborwatch.model.alert.Cause;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Two tracks as of the later one's update, if both hold their course and speed.
@@ -94,10 +93,11 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
 
     /** Tugs and pilots come alongside. */
     private boolean isUsualInAHarbour(Rulebook book) {
-        long tenders = Stream.of(one, other)
-                .filter(pose -> TENDERS.contains(book.hullOf(pose.identity).shipType()))
-                .count();
-        return closingMps < tenders * ALONGSIDE_MPS;
+        return closingMps < alongsideMps(one, book) + alongsideMps(other, book);
+    }
+
+    private static double alongsideMps(Pose pose, Rulebook book) {
+        return TENDERS.contains(book.hullOf(pose.identity).shipType()) ? ALONGSIDE_MPS : 0;
     }
 
     /** An antenna can be at either end of its hull, and two ships that are both under way need sea room. */

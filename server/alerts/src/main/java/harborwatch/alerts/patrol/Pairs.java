@@ -191,8 +191,10 @@ final class Pairs {
         double withinM = Math.max(
                 Encounter.DEFAULT_WITHIN_M,
                 Math.max(book.greatestOfPairs(Limit.CPA_M), book.greatestOfPairs(Limit.WITHIN_M)));
+        // No two that close more slowly are about to collide. The rest allows for rounding.
+        double leastMps = book.has(Cause.MEET) ? 0 : 0.99 * Conduct.RESTING_MPS;
         var met = new Long2ObjectOpenHashMap<BitSet>();
-        new Sweep(all, nowMs + TOLD_FOR_MS + (long) (1000 * aheadS), withinM).forEachPair((one, other) -> {
+        new Sweep(all, nowMs + TOLD_FOR_MS + (long) (1000 * aheadS), withinM).forEachPair(leastMps, (one, other) -> {
             owed++;
             Target lower = one.track() < other.track() ? one : other;
             Target higher = one.track() < other.track() ? other : one;

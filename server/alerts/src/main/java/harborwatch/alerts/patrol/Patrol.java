@@ -8,6 +8,7 @@ import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
+import harborwatch.alerts.rules.Schedule;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
 import harborwatch.model.Sections;
@@ -132,7 +133,7 @@ public final class Patrol {
         received.clear();
         boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
         if (isRoundDue || !book.equals(before)) {
-            dropWhatIsRepealed();
+            dropWhatIsRepealed(!book.equals(before));
         }
         if (isRoundDue) {
             makeRound();
@@ -192,22 +193,34 @@ public final class Patrol {
         Pose pose = contact.pose;
         Rulebook book = edition.book();
         boolean isRenamed = pose.identity != rows.identity(row);
+        if (isRenamed || pose.kind != rows.kind(row)) {
+            contact.whereabouts.unsettle();
+        }
         pose.set(rows, row);
         if (isRenamed && !contact.holds.isEmpty()) {
             dropWhatIsRepealed(contact);
             alerter.describe(pose);
         }
-        for (Bearing bearing : contact.whereabouts.takeBearings(book, contact.holds)) {
-            if (!bearing.isAway() || !contact.holds.isEmpty()) {
-                for (Rule rule : bearing.zone.rules()) {
-                    apply(rule, contact, bearing, rows, row);
-                }
-            }
+        if (!contact.whereabouts.isSettledUnder(book)) {
+            judgeByZones(contact, rows, row);
         }
         contact.whereabouts.noteJudged();
         for (Rule rule : book.listing(pose.identity)) {
             holds.follow(contact, rule, null, rule.schedule().holdsAt(nowMs) ? Truth.YES : Truth.NO, pose.timeMs, 0);
         }
+    }
+
+    private void judgeByZones(Contact contact, TrackRows rows, int row) {
+        Bearing[] bearings = contact.whereabouts.takeBearings(edition.book(), contact.holds);
+        for (Bearing bearing : bearings) {
+            if (!bearing.isSettled) {
+                for (Rule rule : bearing.isAway() && contact.holds.isEmpty() ? List.<Rule>of() : bearing.zone.rules()) {
+                    apply(rule, contact, bearing, rows, row);
+                }
+                bearing.isSettled = Settling.isSettled(contact, bearing);
+            }
+        }
+        contact.whereabouts.settle();
     }
 
     private void apply(Rule rule, Contact contact, Bearing bearing, TrackRows rows, int row) {
@@ -251,8 +264,12 @@ public final class Patrol {
         }
     }
 
-    private void dropWhatIsRepealed() {
-        contacts.all().forEach(this::dropWhatIsRepealed);
+    private void dropWhatIsRepealed(boolean isNewBook) {
+        for (Contact contact : contacts.all()) {
+            if (isNewBook || contact.mayLapse) {
+                dropWhatIsRepealed(contact);
+            }
+        }
         if (edition.book().isEmpty() && edition.version() >= Pledge.of(shard, tables)) {
             contacts.all().stream()
                     .filter(contact -> contact.holds.isEmpty())
@@ -263,6 +280,7 @@ public final class Patrol {
 
     private void dropWhatIsRepealed(Contact contact) {
         Rulebook book = edition.book();
+        contact.mayLapse = false;
         for (int i = contact.holds.size() - 1; i >= 0; i--) {
             Hold hold = contact.holds.get(i);
             Rule rule = book.rule(hold.rule);
@@ -272,6 +290,9 @@ public final class Patrol {
                             || (rule.on() == Cause.LISTED
                                     && contact.pose.identity != Identity.NONE
                                     && !book.listing(contact.pose.identity).contains(rule));
+            contact.mayLapse |= rule == null
+                    || rule.on() == Cause.LISTED
+                    || !rule.schedule().equals(Schedule.ALWAYS);
             if (isRepealed) {
                 holds.drop(contact, hold, false);
             }

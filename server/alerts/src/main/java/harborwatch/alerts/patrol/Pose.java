@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A track's newest update, as the rules see it. It is changed in place, since there is one for each report. */
 public final class Pose {
+    static final double WIDEST_MARGIN_M = 200;
+
     private static final double FASTEST_VESSEL_MPS = 60;
     private static final double HIGHEST_VESSEL_M = 100;
     private static final double FASTEST_DRONE_MPS = 130;
@@ -92,12 +94,14 @@ public final class Pose {
 
     /** How far beyond an edge is clearly beyond it. */
     double marginM() {
-        return Math.min(200, 30 + 4 * errM);
+        return Math.min(WIDEST_MARGIN_M, 30 + 4 * errM);
     }
 
     /** Never less than the distance, and far cheaper. */
     double mostMetresFrom(int otherLatE7, int otherLonE7) {
-        return 0.0112 * (Math.abs((long) latE7 - otherLatE7) + Math.abs((long) lonE7 - otherLonE7));
+        double north = (double) latE7 - otherLatE7;
+        double east = (double) lonE7 - otherLonE7;
+        return 0.0112 * Math.sqrt(north * north + east * east);
     }
 
     boolean isSubjectTo(Rule rule, long nowMs) {

@@ -1,54 +1,126 @@
 package harborwatch.alerts.patrol;
 
 import com.google.common.geometry.S2Point;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.floats.FloatArrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
-/** Finds the pairs that can come near each other, by sorting the boxes that their ways sweep through space. */
+/**
+ * Finds the pairs that can come near each other, by the boxes that their ways sweep through space. It cuts space into bands along one
+ * axis, and sorts each band's boxes along another.
+ */
 final class Sweep {
-    private final List<Target> targets;
-    // By axis, and then in the order of the first axis' low ends.
+    private static final double LEAST_BAND_M = 1_000;
+
+    private final Target[] targets;
+
+    /** At least the boxes' mean width, so that they lie in three bands each at most, on average. */
+    private final double bandM;
+
+    // By axis, the one along which the targets spread most first; and then in the order of that axis' low ends.
     private final float[][] low = new float[3][];
     private final float[][] high = new float[3][];
-
-    private record Way(Target target, S2Point from, S2Point to, double lowZ) {}
+    private final float[][] velocity = new float[3][];
 
     /** The ways run from each target's own time until {@code untilMs}. */
     Sweep(Collection<Target> all, long untilMs, double withinM) {
-        var ways = new ArrayList<Way>(all.size());
-        for (Target target : all) {
-            S2Point to = target.placeAt(untilMs);
-            ways.add(new Way(target, target.place(), to, Math.min(target.place().getZ(), to.getZ())));
-        }
-        ways.sort((one, other) -> Double.compare(one.lowZ, other.lowZ));
-        targets = ways.stream().map(Way::target).toList();
-        for (int axis = 0; axis < 3; axis++) {
-            low[axis] = new float[ways.size()];
-            high[axis] = new float[ways.size()];
-            for (int i = 0; i < ways.size(); i++) {
-                double from = ways.get(i).from.get(2 - axis);
-                double to = ways.get(i).to.get(2 - axis);
+        Target[] unsorted = all.toArray(Target[]::new);
+        int count = unsorted.length;
+        float[][] lows = new float[3][count];
+        float[][] highs = new float[3][count];
+        float[][] velocities = new float[3][count];
+        for (int i = 0; i < count; i++) {
+            S2Point from = unsorted[i].place();
+            S2Point to = unsorted[i].placeAt(untilMs);
+            for (int axis = 0; axis < 3; axis++) {
                 // A float is good to half a metre here.
-                low[axis][i] = (float) (Math.min(from, to) - withinM / 2 - 1);
-                high[axis][i] = (float) (Math.max(from, to) + withinM / 2 + 1);
+                lows[axis][i] = (float) (Math.min(from.get(axis), to.get(axis)) - withinM / 2 - 1);
+                highs[axis][i] = (float) (Math.max(from.get(axis), to.get(axis)) + withinM / 2 + 1);
+                velocities[axis][i] = (float) unsorted[i].velocity().get(axis);
             }
         }
+        int[] axes = {0, 1, 2};
+        FloatArrays.quickSortIndirect(axes, new float[] {-spreadOf(lows[0]), -spreadOf(lows[1]), -spreadOf(lows[2])});
+        int[] order = IntStream.range(0, count).toArray();
+        FloatArrays.radixSortIndirect(order, lows[axes[0]], true);
+        targets = Arrays.stream(order).mapToObj(i -> unsorted[i]).toArray(Target[]::new);
+        for (int axis = 0; axis < 3; axis++) {
+            low[axis] = pick(lows[axes[axis]], order);
+            high[axis] = pick(highs[axes[axis]], order);
+            velocity[axis] = pick(velocities[axes[axis]], order);
+        }
+        bandM = Math.max(
+                LEAST_BAND_M,
+                IntStream.range(0, count)
+                        .mapToDouble(i -> high[1][i] - low[1][i])
+                        .average()
+                        .orElse(0));
     }
 
-    void forEachPair(BiConsumer<Target, Target> visitor) {
-        for (int i = 0; i < targets.size(); i++) {
-            for (int j = i + 1; j < low[0].length && low[0][j] <= high[0][i]; j++) {
-                if (overlap(1, i, j) && overlap(2, i, j)) {
-                    visitor.accept(targets.get(i), targets.get(j));
+    /** But for those whose velocities differ by less than {@code leastMps}. */
+    void forEachPair(double leastMps, BiConsumer<Target, Target> visitor) {
+        var bands = new Int2ObjectOpenHashMap<IntArrayList>();
+        for (int i = 0; i < targets.length; i++) {
+            for (int band = bandOf(low[1][i]); band <= bandOf(high[1][i]); band++) {
+                bands.computeIfAbsent(band, _ -> new IntArrayList()).add(i);
+            }
+        }
+        bands.int2ObjectEntrySet()
+                .forEach(band -> search(band.getIntKey(), band.getValue().toIntArray(), leastMps, visitor));
+    }
+
+    private void search(int band, int[] members, double leastMps, BiConsumer<Target, Target> visitor) {
+        float[] starts = pick(low[0], members);
+        float[] nearSides = pick(low[1], members);
+        float[] farSides = pick(high[1], members);
+        for (int at = 0; at < members.length; at++) {
+            int i = members[at];
+            for (int next = at + 1; next < members.length && starts[next] <= high[0][i]; next++) {
+                // A pair that shares several bands belongs to the first.
+                if (overlap(nearSides, farSides, at, next)
+                        && squareOfDifference(i, members[next]) >= leastMps * leastMps
+                        && bandOf(Math.max(nearSides[at], nearSides[next])) == band
+                        && overlap(low[2], high[2], i, members[next])) {
+                    visitor.accept(targets[i], targets[members[next]]);
                 }
             }
         }
     }
 
+    private float squareOfDifference(int i, int j) {
+        float square = 0;
+        for (float[] along : velocity) {
+            square += (along[i] - along[j]) * (along[i] - along[j]);
+        }
+        return square;
+    }
+
     /** One product, since two comparisons would each be mispredicted half the time. */
-    private boolean overlap(int axis, int i, int j) {
-        return (high[axis][i] - low[axis][j]) * (high[axis][j] - low[axis][i]) >= 0;
+    private static boolean overlap(float[] low, float[] high, int i, int j) {
+        return (high[i] - low[j]) * (high[j] - low[i]) >= 0;
+    }
+
+    private int bandOf(float metres) {
+        return (int) Math.floor(metres / bandM);
+    }
+
+    /** The mean distance between one and the next, which are in no order. */
+    private static float spreadOf(float[] values) {
+        return (float) IntStream.range(1, values.length)
+                .mapToDouble(i -> Math.abs(values[i] - values[i - 1]))
+                .average()
+                .orElse(0);
+    }
+
+    private static float[] pick(float[] values, int[] indices) {
+        float[] picked = new float[indices.length];
+        for (int i = 0; i < indices.length; i++) {
+            picked[i] = values[indices[i]];
+        }
+        return picked;
     }
 }

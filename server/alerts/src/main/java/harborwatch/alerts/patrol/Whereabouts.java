@@ -38,12 +38,20 @@ final class Whereabouts {
         /** Whether the way from the last update may have met an edge. */
         private boolean mayHaveCrossed;
 
+        /** None of the zone's rules can do anything until the track has used up its room. */
+        boolean isSettled;
+
         private Bearing(Zone zone) {
             this.zone = zone;
         }
 
         boolean isInside() {
             return depthM >= 0 && zone.shape().beyondM(pose.altM) == 0;
+        }
+
+        /** At any altitude. */
+        boolean isBeside() {
+            return depthM < 0;
         }
 
         boolean isClearlyOutside() {
@@ -82,9 +90,10 @@ final class Whereabouts {
         private void update(double stepM) {
             mayHaveCrossed = false;
             double movedM = pose.mostMetresFrom(latE7, lonE7);
-            if (movedM < roomM && movedM < SURE_PART * Math.abs(depthM + pose.marginM())) {
+            if (movedM < roomM && (isSettled || movedM < SURE_PART * Math.abs(depthM + pose.marginM()))) {
                 return;
             }
+            isSettled = false;
             latE7 = pose.latE7;
             lonE7 = pose.lonE7;
             depthM = zone.shape().depthM(pose.position());
@@ -99,6 +108,11 @@ final class Whereabouts {
     private final Pose pose;
     private Bearing[] bearings = NONE;
     private boolean isNearPairs;
+
+    // While all the bearings are settled, how far the track can go from a place and unsettle none.
+    private float slackM;
+    private int settledLatE7;
+    private int settledLonE7;
 
     // What the bearings were chosen by.
     private @Nullable Rulebook book;
@@ -119,6 +133,10 @@ final class Whereabouts {
     /** To each zone that the way from the last update may touch, and each that has a hold on the track. */
     @SuppressWarnings("ReferenceEquality") // A book that has not changed is the same object.
     Bearing[] takeBearings(Rulebook current, List<Hold> holds) {
+        if (isSettledUnder(current)) {
+            return bearings;
+        }
+        slackM = 0;
         double stepM = hasLast ? pose.mostMetresFrom(lastLatE7, lastLonE7) : 0;
         if (hasStrayed && pose.isLive) {
             // Its way since it was last live has not been judged, and may be long.
@@ -133,6 +151,31 @@ final class Whereabouts {
             bearing.update(stepM);
         }
         return bearings;
+    }
+
+    /** Whether no zone need look at the track where it now is. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isSettledUnder(Rulebook current) {
+        return book == current && pose.isLive && pose.mostMetresFrom(settledLatE7, settledLonE7) < slackM;
+    }
+
+    /** Call it once the zones have judged the track. */
+    void settle() {
+        double leastM = NEAR_M - Pose.WIDEST_MARGIN_M - pose.mostMetresFrom(listedLatE7, listedLonE7);
+        for (Bearing bearing : bearings) {
+            leastM = Math.min(
+                    leastM, bearing.isSettled ? bearing.roomM - pose.mostMetresFrom(bearing.latE7, bearing.lonE7) : 0);
+        }
+        slackM = (float) leastM;
+        settledLatE7 = pose.latE7;
+        settledLonE7 = pose.lonE7;
+    }
+
+    void unsettle() {
+        slackM = 0;
+        for (Bearing bearing : bearings) {
+            bearing.isSettled = false;
+        }
     }
 
     /** As of the last bearings. */

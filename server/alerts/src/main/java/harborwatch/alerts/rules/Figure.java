@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.BiConsumer;
 import java.util.function.ToDoubleFunction;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.algorithm.RayCrossingCounter;
@@ -17,15 +16,11 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.GeometryComponentFilter;
 import org.locationtech.jts.geom.GeometryFactory;
-import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.LineSegment;
 import org.locationtech.jts.geom.LinearRing;
-import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.impl.PackedCoordinateSequence;
 import org.locationtech.jts.geom.impl.PackedCoordinateSequenceFactory;
-import org.locationtech.jts.index.strtree.STRtree;
-import org.locationtech.jts.operation.distance.FacetSequence;
 import org.locationtech.jts.operation.valid.IsValidOp;
 import org.locationtech.jts.operation.valid.TopologyValidationError;
 
@@ -39,8 +34,6 @@ public final class Figure {
     /** The map ends at a quarter of the way round. What lies beyond this cosine is drawn at it. */
     private static final double HORIZON = 0.01;
 
-    private static final int EDGES_A_RUN = 6;
-
     private static final GeometryFactory PLANE = new GeometryFactory(PackedCoordinateSequenceFactory.DOUBLE_FACTORY);
 
     private final S2Point centre;
@@ -48,8 +41,7 @@ public final class Figure {
     private final S2Point yAxis;
     private final double radians;
     private final int dimension;
-    private final double rightmost;
-    private final STRtree edges = new STRtree(4);
+    private final EdgeTree edges;
 
     private Figure(List<List<S2Point>> paths, int dimension) {
         this.dimension = dimension;
@@ -73,15 +65,10 @@ public final class Figure {
                     where.lngDegrees(),
                     where.latDegrees()));
         }
-        rightmost = drawn.getEnvelopeInternal().getMaxX();
-        drawn.apply((GeometryComponentFilter) part -> {
-            if (part instanceof LineString path) {
-                index(path.getCoordinateSequence());
-            } else if (part instanceof Point point) {
-                index(point.getCoordinateSequence());
-            }
-        });
-        edges.build();
+        edges = new EdgeTree(paths.stream()
+                .map(path -> onMap(dimension == 0 ? List.of(path.getFirst(), path.getFirst()) : path)
+                        .toCoordinateArray())
+                .toList());
     }
 
     /** The outline, and then the holes. Each ends where it begins. */
@@ -107,23 +94,26 @@ public final class Figure {
 
     boolean contains(S2Point position) {
         Coordinate point = onMap(position);
-        if (dimension < 2 || point.x > rightmost) {
+        if (dimension < 2 || point.x > edges.rightmost()) {
             return false;
         }
         var ray = new RayCrossingCounter(point);
-        forEdgesIn(new Envelope(point.x, rightmost, point.y, point.y), ray::countSegment);
+        edges.forEdgesIn(new Envelope(point.x, edges.rightmost(), point.y, point.y), ray::countSegment);
         return ray.isPointInPolygon();
     }
 
-    /** From its nearest edge to a position, or to the way between two. */
-    double metresTo(List<S2Point> way) {
-        var sought = new FacetSequence(onMap(way), 0, way.size());
-        var nearest = (FacetSequence) edges.nearestNeighbour(
-                sought.getEnvelope(),
-                sought,
-                (one, other) -> ((FacetSequence) one.getItem()).distance((FacetSequence) other.getItem()));
-        var ends = nearest.nearestLocations(sought);
-        return Globe.metres(onEarth(ends[0].getCoordinate()), onEarth(ends[1].getCoordinate()));
+    /** From its nearest edge. */
+    double metresTo(S2Point position) {
+        Coordinate point = onMap(position);
+        return Globe.metres(
+                onEarth(edges.nearestTo(new LineSegment(point, point)).closestPoint(point)), onEarth(point));
+    }
+
+    /** From its nearest edge to the way between two positions. */
+    double metresTo(S2Point from, S2Point to) {
+        var way = new LineSegment(onMap(from), onMap(to));
+        Coordinate[] ends = edges.nearestTo(way).closestPoints(way);
+        return Globe.metres(onEarth(ends[0]), onEarth(ends[1]));
     }
 
     /** How many edges a way crosses. What lies exactly on a line counts as on its right, so a shared corner counts once. */
@@ -131,7 +121,7 @@ public final class Figure {
         Coordinate start = onMap(from);
         Coordinate end = onMap(to);
         int[] count = {0};
-        forEdgesIn(new Envelope(start, end), (first, last) -> {
+        edges.forEdgesIn(new Envelope(start, end), (first, last) -> {
             if (parts(first, last, start, end) && parts(start, end, first, last)) {
                 count[0]++;
             }
@@ -142,23 +132,6 @@ public final class Figure {
     private static boolean parts(Coordinate from, Coordinate to, Coordinate one, Coordinate other) {
         return (Orientation.index(from, to, one) == Orientation.LEFT)
                 != (Orientation.index(from, to, other) == Orientation.LEFT);
-    }
-
-    /** The runs of JTS's own builder can share an edge, which would then be counted twice. */
-    private void index(CoordinateSequence path) {
-        for (int first = 0; first < Math.max(1, path.size() - 1); first += EDGES_A_RUN) {
-            var run = new FacetSequence(path, first, Math.min(path.size(), first + EDGES_A_RUN + 1));
-            edges.insert(run.getEnvelope(), run);
-        }
-    }
-
-    private void forEdgesIn(Envelope box, BiConsumer<Coordinate, Coordinate> visitor) {
-        edges.query(box, item -> {
-            var run = (FacetSequence) item;
-            for (int i = 1; i < run.size(); i++) {
-                visitor.accept(run.getCoordinate(i - 1), run.getCoordinate(i));
-            }
-        });
     }
 
     private Geometry draw(List<List<S2Point>> paths) {

@@ -35,7 +35,7 @@ public record Shape(List<Figure> figures, double radiusM, double minAltM, double
     public double depthM(S2Point position) {
         double deepestM = Double.NEGATIVE_INFINITY;
         for (Figure figure : figures) {
-            double distanceM = figure.metresTo(List.of(position));
+            double distanceM = figure.metresTo(position);
             deepestM = Math.max(deepestM, figure.contains(position) ? distanceM : -distanceM);
         }
         return deepestM + radiusM;
@@ -44,7 +44,7 @@ public record Shape(List<Figure> figures, double radiusM, double minAltM, double
     /** Whether the way between two positions outside leads through it. */
     public boolean liesBetween(S2Point from, S2Point to) {
         return crossings(from, to) > 0
-                || (radiusM > 0 && figures.stream().anyMatch(figure -> figure.metresTo(List.of(from, to)) <= radiusM));
+                || (radiusM > 0 && figures.stream().anyMatch(figure -> figure.metresTo(from, to) <= radiusM));
     }
 
     public int crossings(S2Point from, S2Point to) {

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Replies;
@@ -68,6 +69,10 @@ public final class Sessions {
     private final Tokens tokens;
     private final InstantSource clock;
     private final Map<String, Long> askedMs = new ConcurrentHashMap<>();
+
+    /** Refresh tokens that the registry has yet to take. A provider may honour each only once. */
+    private final Map<String, String> unsaved = new ConcurrentHashMap<>();
+
     private final LoadingCache<String, Provider> providers = CacheBuilder.newBuilder()
             .maximumSize(1)
             .build(new CacheLoader<>() {
@@ -123,7 +128,7 @@ public final class Sessions {
         if (lastReview.isDone()
                 && !registry.table(TABLE).isEmpty()
                 && tokens.freshness().isCurrent()) {
-            lastReview = CompletableFuture.runAsync(this::reviewAll, WAITING);
+            lastReview = registry.sync().thenRunAsync(this::reviewAll, WAITING);
         }
         return lastReview;
     }
@@ -186,6 +191,7 @@ public final class Sessions {
     private void reviewAll() {
         Map<String, String> rows = registry.table(TABLE);
         askedMs.keySet().retainAll(rows.keySet());
+        unsaved.keySet().retainAll(rows.keySet());
         long dueMs = clock.millis()
                 - 1000L * provider().map(one -> one.setting().checkEveryS()).orElse(0);
         List<String> failures = rows.entrySet().stream()
@@ -234,23 +240,28 @@ public final class Sessions {
     }
 
     private void refresh(Provider provider, Grant grant, Session session) throws IOException {
-        Provider.Word word = provider.refresh(session.refreshToken).orElse(null);
+        String lastToken = unsaved.getOrDefault(grant.hash(), session.refreshToken);
+        Provider.Word word = provider.refresh(lastToken).orElse(null);
         Provider.Person person = word == null ? null : word.person();
         if (word == null || (person != null && !person.subject().equals(session.subject))) {
             end(grant, "the provider no longer vouches for its person").join();
             return;
         }
         List<String> groups = person == null ? session.groups : person.groups();
-        String refreshToken = Objects.requireNonNullElse(word.refreshToken(), session.refreshToken);
+        String refreshToken = Objects.requireNonNullElse(word.refreshToken(), lastToken);
+        unsaved.put(grant.hash(), refreshToken);
         save(grant.hash(), new Session(session.registration, session.subject, groups, refreshToken, clock.millis()));
+        unsaved.remove(grant.hash());
         follow(grant, provider.setting().rightsOf(groups));
     }
 
-    /** Returns whether the rights are as before. Another area ends the session, since its open streams have the old one. */
+    /** Returns whether the rights are as before. The session ends if its open streams could give too much. */
     private boolean follow(Grant grant, Optional<Group> rights) {
         Grant due = rights.map(group -> group.grant(grant.hash(), grant.name(), grant.issuedAt(), grant.expiresAt()))
                 .orElse(null);
-        if (due == null || !due.area().equals(grant.area())) {
+        if (due == null
+                || !due.area().equals(grant.area())
+                || (due.role() == Role.PARTNER && grant.role() != Role.PARTNER)) {
             end(grant, "its person's groups have changed").join();
         } else if (!due.equals(grant)) {
             tokens.replace(grant, due).join();

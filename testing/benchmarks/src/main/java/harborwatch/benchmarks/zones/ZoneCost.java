@@ -1,7 +1,11 @@
 package harborwatch.benchmarks.zones;
 
+import harborwatch.alerts.patrol.Alerter;
+import harborwatch.alerts.patrol.Alerter.Occurrence;
 import harborwatch.alerts.patrol.DryRun;
+import harborwatch.alerts.patrol.Pose;
 import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.api.http.Replies;
 import harborwatch.api.zones.OrderJson;
@@ -19,6 +23,7 @@ import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracking;
 import harborwatch.tracking.pipeline.Tracker;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -33,6 +38,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times the rules on one thread over the full coast's updates. The arguments are a seed and, optionally, a folder. That gets the
@@ -99,14 +105,26 @@ public final class ZoneCost {
     /** Returns each track and zone that had an alert. */
     private Set<String> time(String name, List<Zone> zones) {
         var entries = new HashSet<String>();
-        var run = new DryRun(
-                new Rulebook(zones, Names.NONE),
-                (rule, subject, _) -> entries.add(subject.track() + "\t" + rule.owner()));
+        var digest = new AtomicLong();
+        var run = new DryRun(new Rulebook(zones, Names.NONE), new Alerter() {
+            @Override
+            public void raise(Rule rule, Pose subject, @Nullable Pose other) {
+                entries.add(subject.track() + "\t" + rule.owner());
+                digest.addAndGet(
+                        HashCommon.mix(rule.key() + 31 * subject.track() + (other == null ? 0 : other.track())));
+            }
+
+            @Override
+            public void end(Occurrence occurrence, boolean isLost) {
+                digest.addAndGet(HashCommon.mix(occurrence.hashCode()));
+            }
+        });
         var none = new TrackedObservations();
         var cpu = ManagementFactory.getThreadMXBean();
         long nanos = 0;
         long rows = 0;
         for (Update update : updates) {
+            digest.set(31 * digest.get());
             long start = cpu.getCurrentThreadCpuTime();
             run.step(update.changes, none, update.successions, update.timeMs);
             if (update.timeMs >= OfflineRun.START_MS + 1000 * WARM_S) {
@@ -115,8 +133,8 @@ public final class ZoneCost {
             }
         }
         System.out.printf(
-                "%-10s %.3f cores, %4d ns an update, %d entries%n",
-                name, nanos / 1e9 / TIMED_S, nanos / rows, entries.size());
+                "%-10s %.3f cores, %4d ns an update, %d entries, digest of the alerts %016x%n",
+                name, nanos / 1e9 / TIMED_S, nanos / rows, entries.size(), digest.get());
         return entries;
     }
 
