@@ -78,6 +78,7 @@ final class Straddles {
     private final Measurement middle = new Measurement();
     private final Measurement way = new Measurement();
     private List<Report> plots = List.of();
+    private final IntArrayList latitudes = new IntArrayList();
     private @Nullable Reading best;
 
     Straddles(Tracks tracks, Assignment assignment, Columns columns) {
@@ -91,6 +92,7 @@ final class Straddles {
     /** Call it once the scan is assigned. The plots that it returns are marked as fused, and their winners go without. */
     List<Straddle> find(List<Report> scan) {
         plots = scan;
+        latitudes.clear();
         var found = new ArrayList<Straddle>();
         if (plots.size() > BUSY_PLOTS && plots.getFirst().sensor.rhythm.periodMs() == 0) {
             return found;
@@ -137,6 +139,9 @@ final class Straddles {
         if (longShare == 0 || Blindness.isLongUnseen(track, plot)) {
             return;
         }
+        if (!plot.isLate() && !track.isGhost()) {
+            Looks.wantFor(track, plot);
+        }
         gate.compare(track, plot);
         Measurement residual = gate.residual;
         end.at(0, 0).spread(plot.error.ee, plot.error.en, plot.error.nn);
@@ -158,10 +163,14 @@ final class Straddles {
             offer(new Reading(scale * track.ends.ofOne(keel, residual, plot.timeMs) / MISSED, track, null, null));
         }
         int reachE7 = (int) (2 * REACH_M / Earth.metresPerLatE7(plot.position.latE7));
+        int latE7 = plot.position.latE7;
+        int[] latsE7 = latitudes();
         for (int other = 0; other < plots.size(); other++) {
+            if (Math.abs(latsE7[other] - latE7) >= reachE7) {
+                continue;
+            }
             Report mate = plots.get(other);
-            if (Math.abs(mate.position.latE7 - plot.position.latE7) < reachE7
-                    && other != row
+            if (other != row
                     && !mate.isFused
                     && (hasPlot ? winner(other) == track : !isClaimed(other) && !hasSenior(other, track))
                     && offset.between(
@@ -175,6 +184,13 @@ final class Straddles {
                 weighBoth(track, keel, plot, mate, scale / (hasPlot ? asMiddle(longShare) : MISSED * otherwise(other)));
             }
         }
+    }
+
+    private int[] latitudes() {
+        for (int row = latitudes.size(); row < plots.size(); row++) {
+            latitudes.add(plots.get(row).position.latE7);
+        }
+        return latitudes.elements();
     }
 
     private void weighBoth(Track track, Keel keel, Report plot, @Nullable Report mate, double scale) {

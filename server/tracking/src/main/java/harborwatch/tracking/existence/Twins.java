@@ -33,7 +33,6 @@ import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,8 +81,10 @@ final class Twins {
     private static final int MOST_NEAR = 10;
     private static final double MOST_CROWDING = 0.7;
 
-    // Shares of the last scans that saw both: of a pair worth judging, and of a third track that may be on its hull.
+    // Shares of the last scans that saw both: of a pair that may be merged, of one worth a trial, and of a third track
+    // that may be on its hull.
     private static final double MOST_TOGETHER = 0.72;
+    private static final double HALF_TOGETHER = 0.5;
     private static final double THIRD_TOGETHER = 0.3;
 
     /** Scans see two boats together more often than this. */
@@ -196,25 +197,36 @@ final class Twins {
     /** Scans see a hull's two ends together, as they do two ships, but miss them together too. */
     private boolean mayShareAHull(Track ship, Track other) {
         return !other.hasIdentity()
-                && other.looks != null
+                && other.sight.count > 0
                 && (shown <= MOST_NEAR || Hull.isStatedLong(ship))
-                && !(ship.mooring != null && other.mooring != null && ship.looks != null)
+                && !(ship.mooring != null && other.mooring != null && ship.sight.count > 0)
                 && (Hull.mayReach(ship, ship, other, offset) || wereSeenAsEnds(ship, other))
                 && (ship.hasIdentity()
                         || Math.max(ship.birthMs, other.birthMs) - Math.min(ship.timeMs, other.timeMs)
                                 < Detections.WINDOW_MS)
-                && (other.looks.mayBeOn(ship)
-                        || Hull.isStatedLong(ship)
-                        || isJustHeard(ship)
-                        || !seemTwo(ship, other)
-                        || (shown < CLEAR_WATER && takeTurns(ship, other, OFTEN_SPLIT)))
+                && isWorthATrial(ship, other)
                 && !Pair.areKnownApart(ship, other)
                 && !pasts.areTwo(ship, other);
     }
 
-    /** Scans may have shown its middle before it had a track. */
-    private boolean isJustHeard(Track ship) {
-        return ship.hasIdentity() && ship.hits < SPLITS_IN_A_ROW && near.size() <= CLEAR_WATER;
+    /** Nearly all pairs that most scans see together are two ships. Only in clear water are there few enough to try. */
+    private boolean isWorthATrial(Track ship, Track other) {
+        boolean isOpen = other.looks != null && other.looks.mayBeOn(ship);
+        boolean isClear = shown < CLEAR_WATER && near.size() <= CLEAR_WATER;
+        // A third track may have the plots of the middle.
+        boolean areMissedTogether = other.wasEverLive && Math.min(ship.missesInARow, other.missesInARow) > 0;
+        if (areMissedTogether || (isOpen && (isClear || other.isUnconfirmed))) {
+            return true;
+        }
+        if (!isClear && ship.isAtEase && other.isAtEase && !ship.hasIdentity()) {
+            return false;
+        }
+        Detections.Overlap overlap = overlap(ship, other);
+        if (overlap.both() <= (isClear ? OFTEN_SPLIT : HALF_TOGETHER) * overlap.either()) {
+            return true;
+        }
+        // Scans may have shown the middle before the younger track began.
+        return isClear && (overlap.either() < SPLITS_IN_A_ROW || Hull.isStatedLong(ship));
     }
 
     /** Such a pair may still be doubted, but is not merged. */
@@ -235,7 +247,10 @@ final class Twins {
     }
 
     private boolean judge(Track ship, Track other) {
-        Looks looks = Objects.requireNonNull(other.looks);
+        Looks looks = Looks.want(other);
+        if (ship.sight.count > 0) {
+            Looks.want(ship);
+        }
         boolean wasDoubted = looks.mayBeOn(ship) && other.isUnconfirmed;
         Verdict verdict = tryPair(ship, other, wasDoubted);
         looks.noteHull(ship, verdict != Verdict.TWO && verdict != Verdict.LIKELY_TWO);
@@ -256,9 +271,12 @@ final class Twins {
         Trial.Finding one = trial.asOne();
         Account hull = one.account();
         if (one.explained() < EXPLAINED || hull.hits < Math.max(LEAST_SCANS, hull.misses)) {
-            return Verdict.TWO;
+            boolean hasJustBegunToKeepPlots =
+                    other.wasEverLive && scans.size() <= LEAST_SCANS && other.hits > LEAST_SCANS;
+            return hasJustBegunToKeepPlots ? Verdict.LIKELY_TWO : Verdict.TWO;
         }
-        Trial.Finding two = trial.asTwo();
+        Trial.Finding two =
+                trial.asTwo(one.logOdds() + Ends.favourOftenSplit(hull.splits, hull.hits - hull.splits) + FAR_SHORT);
         double logOdds = one.logOdds() - two.logOdds();
         Verdict byEnds = two.account().hits == 0 ? Verdict.LIKELY_TWO : byEnds(ship, one, logOdds, wasDoubted);
         // A ship that has had most of the plots takes no new object with the merge.
@@ -398,7 +416,7 @@ final class Twins {
             if (third != claim.ship()
                     && third != other
                     && third.isOnScreen()
-                    && (third.looks != null || !third.hasIdentity())) {
+                    && (third.sight.count > 0 || !third.hasIdentity())) {
                 otherwise += claim.oddsOn(third, tracks.filters.mixture(third, new Gaussian()));
             }
         }

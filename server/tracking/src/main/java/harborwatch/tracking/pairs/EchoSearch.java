@@ -243,7 +243,7 @@ public final class EchoSearch {
 
     /** A far radar's plots stray many times further across its beam than their mean error says. */
     private static double widestErrorM(Track track, double meanM) {
-        return track.looks == null ? meanM : Math.max(meanM, track.looks.widestErrorM());
+        return Math.max(meanM, Math.sqrt(track.sight.widestM2));
     }
 
     /** True if a track began on a ship's very last plot, in clear water, and has kept a course that the fixes have left. */

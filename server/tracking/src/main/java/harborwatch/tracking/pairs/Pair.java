@@ -73,7 +73,7 @@ public final class Pair {
     }
 
     /** That, over what their errors account for. */
-    double partingMisfit() {
+    public double partingMisfit() {
         return partingSquared() / (square(MARGIN_MPS) + (first.uu + first.vv + second.uu + second.vv) / 2);
     }
 

@@ -38,10 +38,9 @@ public final class Pool {
 
     public record Scan(long timeMs, int sensorKey, List<Plot> plots) {
         Scan only(Track taker) {
-            return new Scan(
-                    timeMs,
-                    sensorKey,
-                    plots.stream().filter(plot -> plot.taker == taker).toList());
+            var own = new ArrayList<>(plots);
+            own.removeIf(plot -> plot.taker != taker);
+            return new Scan(timeMs, sensorKey, own);
         }
     }
 

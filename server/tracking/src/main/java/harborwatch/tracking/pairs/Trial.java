@@ -60,16 +60,20 @@ public final class Trial {
         return agile.explained < HOPELESS ? agile : agile.or(asOne(STEADY_NOISE, beginsSplit));
     }
 
-    public Finding asTwo() {
-        Finding best = asTwo(scans, false).or(asTwo(scans, true));
-        if (!ship.ends.wereSeen() && !other.ends.wereSeen()) {
-            return best;
+    /** The likeliest account of two ships, or the first whose log odds are enough. */
+    public Finding asTwo(double enough) {
+        Finding best = asTwo(scans, STEADY_NOISE, false);
+        if (best.logOdds < enough) {
+            best = best.or(asTwo(scans, STEADY_NOISE, true));
         }
-        return best.or(asTwo(scans.stream().map(this::shared).toList(), true));
-    }
-
-    private Finding asTwo(List<Scan> given, boolean mayMix) {
-        return asTwo(given, AGILE_NOISE, mayMix).or(asTwo(given, STEADY_NOISE, mayMix));
+        if (best.logOdds < enough) {
+            best = best.or(asTwo(scans, AGILE_NOISE, false)).or(asTwo(scans, AGILE_NOISE, true));
+        }
+        if (best.logOdds < enough && (ship.ends.wereSeen() || other.ends.wereSeen())) {
+            List<Scan> shared = scans.stream().map(this::shared).toList();
+            best = best.or(asTwo(shared, AGILE_NOISE, true)).or(asTwo(shared, STEADY_NOISE, true));
+        }
+        return best;
     }
 
     /** The hull is taken to be long throughout, and pays for that once. Else the first scan that split it would lead it off. */

@@ -6,9 +6,15 @@ import harborwatch.tracking.sensor.Report;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
-/** A ship's last plots as they came, in no order. {@code Twins} judges by these, and not by what a filter made of them. */
+/**
+ * A ship's last plots as they came, in no order. {@code Twins} judges by these, and not by what a filter made of them.
+ * They are kept only while the track is young, its hull is long, or it is in question.
+ */
 public final class Looks {
     private static final int MOST = 24;
+    private static final int YOUNG_HITS = 12;
+    private static final int PLOTS_WANTED = 20;
+    private static final int FIRST_FIX_MS = 400_000;
     private static final int PLOTS_OF_REST = 4;
 
     /** Under one slow radar, so many plots take longer than a double may last. */
@@ -27,6 +33,7 @@ public final class Looks {
     private int[] words = new int[STRIDE];
     private int size;
     private int next;
+    private int plotsWanted;
     private int plotsUntilNews;
     private int judgedMs;
 
@@ -38,14 +45,50 @@ public final class Looks {
 
     /** Call it for each plot that a track is given, before its filter has it. */
     public static void note(Track track, Report plot) {
-        if (plot.isLate() || plot.isCoarse()) {
+        boolean isSettled =
+                track.hits >= YOUNG_HITS && !track.hasEcho() && !track.ends.wereSeen() && !mayYetBeHeard(track);
+        if ((track.looks == null && isSettled) || plot.isLate() || plot.isCoarse() || track.isGhost()) {
             return;
         }
-        if (track.looks == null) {
-            track.looks = new Looks();
-            track.looks.partialUntilMs = track.sight.count > 0 || track.isGhost() ? plot.timeMs - 1 : 0;
+        Looks looks = track.looks == null ? begin(track, plot.timeMs) : track.looks;
+        if (isSettled && --looks.plotsWanted < 0) {
+            track.looks = null;
+        } else {
+            looks.add(plot, plot.timeMs, plot.position.latE7, plot.position.lonE7);
         }
-        track.looks.add(plot);
+    }
+
+    /** A ship at anchor reports only every few minutes, and its first fix is tried against the plots before. */
+    private static boolean mayYetBeHeard(Track track) {
+        return !track.hasIdentity()
+                && track.mooring == null
+                && track.speedSquared() < 1
+                && track.spanMs() < FIRST_FIX_MS;
+    }
+
+    /** Has a track keep its next plots. */
+    public static Looks want(Track track) {
+        Looks looks = track.looks == null ? begin(track, track.sight.timeMs + 1) : track.looks;
+        looks.plotsWanted = PLOTS_WANTED;
+        return looks;
+    }
+
+    /** The same, for a plot that may be an end of its hull. Its last plot may be the other end, with about the same error. */
+    public static void wantFor(Track track, Report end) {
+        Sight last = track.sight;
+        if (track.looks == null
+                && track.lastSensorKey == end.sensor.key
+                && Math.abs(last.timeMs - end.timeMs) <= end.sensor.rhythm.sameScanMs()) {
+            begin(track, last.timeMs - end.sensor.rhythm.sameScanMs()).add(end, last.timeMs, last.latE7, last.lonE7);
+        }
+        want(track);
+    }
+
+    private static Looks begin(Track track, long fromMs) {
+        var looks = new Looks();
+        looks.partialUntilMs = track.sight.count > 0 ? fromMs - 1 : 0;
+        track.looks = looks;
+        return looks;
     }
 
     /** True once enough plots have come to be worth another judgement. */
@@ -95,13 +138,6 @@ public final class Looks {
         return words[Math.min(next * STRIDE, last)] + words[Math.min(next * STRIDE + CLUTTER, last)];
     }
 
-    /** The long half axis of the newest plot's error ellipse. */
-    public double widestErrorM() {
-        int at = (next == 0 ? size - 1 : next - 1) * STRIDE;
-        double mean = (real(at + EE) + real(at + NN)) / 2;
-        return Math.sqrt(mean + Math.hypot(real(at + EE) - mean, real(at + EN)));
-    }
-
     /** Sets the way from a position to a plot, with the plot's error. */
     public Measurement place(int plot, int latE7, int lonE7, Offset scratch, Measurement into) {
         int at = plot * STRIDE;
@@ -145,13 +181,13 @@ public final class Looks {
         }
     }
 
-    private void add(Report plot) {
+    private void add(Report plot, long timeMs, int latE7, int lonE7) {
         plotsUntilNews = (int) plot.timeMs - judgedMs > LONGEST_REST_MS ? 0 : Math.max(0, plotsUntilNews - 1);
         int at = open(plot.timeMs);
-        words[at + TIME] = (int) plot.timeMs;
+        words[at + TIME] = (int) timeMs;
         words[at + SENSOR] = plot.sensor.key;
-        words[at + LAT] = plot.position.latE7;
-        words[at + LON] = plot.position.lonE7;
+        words[at + LAT] = latE7;
+        words[at + LON] = lonE7;
         words[at + EE] = Float.floatToRawIntBits((float) plot.error.ee);
         words[at + EN] = Float.floatToRawIntBits((float) plot.error.en);
         words[at + NN] = Float.floatToRawIntBits((float) plot.error.nn);
@@ -165,7 +201,7 @@ public final class Looks {
         if (size == MOST) {
             partialUntilMs = Math.max(partialUntilMs, nowMs - ageMs(next, nowMs));
         } else if (++size * STRIDE > words.length) {
-            words = Arrays.copyOf(words, Math.min(2 * size, MOST) * STRIDE);
+            words = Arrays.copyOf(words, Math.min(3 * size, MOST) * STRIDE);
         }
         next = next + 1 == MOST ? 0 : next + 1;
         return at;

@@ -18,6 +18,9 @@ public final class Sight {
     public int latE7;
     public int lonE7;
     public float errorM;
+
+    /** About the largest variance of that plot, in any direction. It is not in the row. */
+    public float widestM2;
     /** The longest recent time between two plots. */
     public float gapMs;
     /** How many it has had without a long gap, up to a few. */
@@ -33,6 +36,7 @@ public final class Sight {
             latE7 = plot.position.latE7;
             lonE7 = plot.position.lonE7;
             errorM = plot.errorM;
+            widestM2 = (float) (Math.max(plot.error.ee, plot.error.nn) + Math.abs(plot.error.en));
         }
     }
 
