@@ -20,3 +20,6 @@ each for its own reason, and none has had a fix. The spells of over 5 s with bot
 On `real-coast`, a like double came from a ship at anchor that states no size. Its first fix, 20 to 50 m from its echo, was on the screen for three minutes. Where radars see nearly every ship, the two are
 now joined after twelve scans (`SizeTest.aShipAtAnchorThatStatesNoSizeIsShownOnceFromItsFirstFix`, which fails without that). All 13 such joins in five runs were right. The cost is that a boat which lies that close
 to a yacht that no radar sees gets the yacht's name until the next fix.
+
+One run of `audit local --storm 1000 --seed 418300 --upgrade-from OLD --faults backup upgrade kill backup`, from 0.9.0 to 0.11.0 on three overloaded cores, had three harbor ships on two live tracks each for 10 s.
+That was about 22 s after all nodes had restarted, while reports took up to 20 s and many were refused. Two of the second tracks were new, and one pair was of two older tracks. It was not traced, and its record was not kept.
