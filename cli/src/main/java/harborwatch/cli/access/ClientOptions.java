@@ -8,6 +8,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -53,9 +55,19 @@ public final class ClientOptions {
 
     /** Also to some further nodes, which are tried last. */
     public HarborClient connect(List<URI> others) throws IOException {
+        return connectTo(
+                Stream.concat(nodes().stream(), others.stream()).distinct().toList());
+    }
+
+    /** One that tries the nodes from the one at an index round. */
+    public HarborClient connectFrom(int index) throws IOException {
+        var order = new ArrayList<>(nodes());
+        Collections.rotate(order, -index);
+        return connectTo(order);
+    }
+
+    private HarborClient connectTo(List<URI> nodes) throws IOException {
         try {
-            List<URI> nodes =
-                    Stream.concat(nodes().stream(), others.stream()).distinct().toList();
             String first = token();
             return new HarborClient(nodes, tokenFile == null ? () -> first : new TokenFile(tokenFile, first), tls());
         } catch (IllegalArgumentException e) {

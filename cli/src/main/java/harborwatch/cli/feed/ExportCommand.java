@@ -10,13 +10,13 @@ import harborwatch.history.ArchiveReader;
 import harborwatch.history.archive.ObjectStore;
 import harborwatch.history.archive.Series;
 import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.TrackedObservations;
 import harborwatch.node.hosting.AbandonedObservations;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +44,13 @@ import picocli.CommandLine.Option;
             "Example: harbor-watch export --data DIR --identity mmsi:240000123 --from 2027-01-04T22:00:00Z"
         })
 final class ExportCommand implements Callable<Integer> {
+    /** So many nodes share the work of writing the lines. */
+    private static final int GATEWAYS = 4;
+
+    private static final int ROWS_OF_A_SLICE = 600_000;
+    private static final int ROWS_A_WRITE = 2_000;
+
+    private final Set<Period> gaps = ConcurrentHashMap.newKeySet();
     private final Map<String, String> query = new LinkedHashMap<>();
 
     @Mixin
@@ -108,7 +118,7 @@ final class ExportCommand implements Callable<Integer> {
         if (folder.toRealPath().resolveSibling(".").normalize().endsWith("group_" + Topology.CONTROLLER)) {
             throw new UserError(folder + " is the controller's, which holds no observations");
         }
-        List<String> problems = AbandonedObservations.read(folder.toRealPath(), this::print);
+        List<String> problems = AbandonedObservations.read(folder.toRealPath(), found -> print(found, output));
         problems.forEach(problem -> System.err.println("Not read: " + problem));
         return problems.isEmpty() ? 0 : 1;
     }
@@ -138,26 +148,66 @@ final class ExportCommand implements Callable<Integer> {
             exportArchive(new ArchiveReader(ObjectStore.at(archive, System.getenv())));
             return 0;
         }
-        try (HarborClient client = cluster.connect()) {
-            var gaps = new ArrayList<Period>();
-            long oldest = ObservationPages.read(client, query, output, (from, to) -> gaps.add(new Period(from, to)));
-            tellOf(gaps.isEmpty() ? List.of(Period.before(oldest)) : Period.union(gaps.stream()));
+        var clients = new ArrayList<HarborClient>();
+        try {
+            for (int node = 0; node < Math.min(GATEWAYS, cluster.nodes().size()); node++) {
+                clients.add(cluster.connectFrom(node));
+            }
+
+            var turns = new AtomicInteger();
+            long first = ObservationPages.afterFirst(clients.getFirst(), query)
+                    .map(next -> Cursor.parse(next).time())
+                    .orElse(Long.MAX_VALUE);
+            copy(first, (slice, lines) -> read(clients.get(turns.getAndIncrement() % clients.size()), slice, lines));
+        } finally {
+            clients.forEach(HarborClient::close);
         }
         return 0;
     }
 
-    private void exportArchive(ArchiveReader reader) {
-        ObservationQuery asked = ObservationEndpoints.queryOf(
-                query, Bbox.parse(query.getOrDefault("bbox", Bbox.WORLD.text())), ObservationEndpoints.MAX_LINES);
-        tellOf(ObservationPage.forEach(asked, reader::observations, this::print));
+    private void read(HarborClient client, Period slice, ObjIntConsumer<byte[]> lines)
+            throws IOException, InterruptedException {
+        var parameters = new LinkedHashMap<>(query);
+        parameters.putAll(Map.of("from", "" + slice.from(), "to", "" + slice.to()));
+        var listed = new ArrayList<Period>();
+        long oldest = ObservationPages.read(client, parameters, lines, (from, to) -> listed.add(new Period(from, to)));
+        gaps.addAll(listed.isEmpty() ? List.of(Period.before(oldest)) : listed);
+    }
+
+    private void exportArchive(ArchiveReader reader) throws IOException, InterruptedException {
+        long first =
+                reader.observations(asked().with(asked().tracks(), 1)).through().time();
+        copy(
+                first,
+                (slice, lines) -> gaps.addAll(ObservationPage.forEach(
+                        asked().between(Cursor.before(slice.from()), Cursor.before(slice.to() + 1)),
+                        reader::observations,
+                        found -> print(found, lines))));
         System.err.println(
                 "The archive may lack some from " + Instant.ofEpochMilli(reader.through(Series.OBSERVATIONS)) + " on.");
     }
 
-    private void print(TrackedObservations found) {
-        var lines = new ByteArrayOutputStream();
-        ObservationJson.write(found, lines);
-        output.accept(lines.toByteArray(), lines.size());
+    private ObservationQuery asked() {
+        return ObservationEndpoints.queryOf(
+                query, Bbox.parse(query.getOrDefault("bbox", Bbox.WORLD.text())), ROWS_OF_A_SLICE);
+    }
+
+    /** {@code first} is a time up to which there is little to read. One ship's observations are few, and go in one piece. */
+    private void copy(long first, SlicedExport.Source source) throws IOException, InterruptedException {
+        ObservationQuery asked = asked();
+        long to = asked.through().time() - 1;
+        long unsliced = asked.isIndexed() ? to : Math.min(first, to);
+        source.read(new Period(asked.after().time(), unsliced), output);
+        SlicedExport.copy(new Period(unsliced + 1, to), source, output);
+        tellOf(Period.union(gaps.stream()));
+    }
+
+    private static void print(TrackedObservations found, ObjIntConsumer<byte[]> output) {
+        for (int from = 0; from < found.size(); from += ROWS_A_WRITE) {
+            byte[] lines = ObservationJson.lines(found, from, Math.min(found.size(), from + ROWS_A_WRITE))
+                    .take();
+            output.accept(lines, lines.length);
+        }
     }
 
     /** The first is all before what is kept. */

@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import tools.jackson.core.JacksonException;
@@ -38,31 +39,52 @@ public final class ObservationPages {
             HarborClient client, Map<String, String> query, ObjIntConsumer<byte[]> lines, BiConsumer<Long, Long> gaps)
             throws IOException, InterruptedException {
         var parameters = new LinkedHashMap<>(query);
-        long oldest = 0;
+        long oldest;
         do {
-            byte[] page = get(client, parameters);
-            int lastLine = Math.max(0, page.length - 1);
-            while (lastLine > 0 && page[lastLine - 1] != '\n') {
-                lastLine--;
-            }
-            parameters.remove("after");
-            try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), page, lastLine, page.length - lastLine)) {
-                in.nextToken();
-                for (String name = in.nextName(); name != null; name = in.nextName()) {
-                    in.nextToken();
-                    switch (name) {
-                        case "oldest" -> oldest = in.getLongValue();
-                        case "next" -> parameters.put("after", in.getString());
-                        case "gaps" -> readGaps(in, gaps);
-                        default -> in.skipChildren();
-                    }
-                }
-            } catch (JacksonException e) {
-                throw new IOException("the reply is not a page of observations", e);
-            }
-            lines.accept(page, lastLine);
+            oldest = readPage(client, parameters, lines, gaps);
         } while (parameters.containsKey("after"));
         return oldest;
+    }
+
+    /** It leaves {@code after} among the parameters if there is more. */
+    private static long readPage(
+            HarborClient client,
+            Map<String, String> parameters,
+            ObjIntConsumer<byte[]> lines,
+            BiConsumer<Long, Long> gaps)
+            throws IOException, InterruptedException {
+        long oldest = 0;
+        byte[] page = get(client, parameters);
+        int lastLine = Math.max(0, page.length - 1);
+        while (lastLine > 0 && page[lastLine - 1] != '\n') {
+            lastLine--;
+        }
+        parameters.remove("after");
+        try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), page, lastLine, page.length - lastLine)) {
+            in.nextToken();
+            for (String name = in.nextName(); name != null; name = in.nextName()) {
+                in.nextToken();
+                switch (name) {
+                    case "oldest" -> oldest = in.getLongValue();
+                    case "next" -> parameters.put("after", in.getString());
+                    case "gaps" -> readGaps(in, gaps);
+                    default -> in.skipChildren();
+                }
+            }
+        } catch (JacksonException e) {
+            throw new IOException("the reply is not a page of observations", e);
+        }
+        lines.accept(page, lastLine);
+        return oldest;
+    }
+
+    /** The {@code next} of a page of one line, unless that page has all. */
+    public static Optional<String> afterFirst(HarborClient client, Map<String, String> query)
+            throws IOException, InterruptedException {
+        var parameters = new LinkedHashMap<>(query);
+        parameters.put("limit", "1");
+        readPage(client, parameters, (_, _) -> {}, (_, _) -> {});
+        return Optional.ofNullable(parameters.get("after"));
     }
 
     private static void readGaps(JsonParser in, BiConsumer<Long, Long> gaps) {

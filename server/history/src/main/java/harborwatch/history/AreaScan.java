@@ -65,6 +65,12 @@ final class AreaScan {
         long first = Minute.of(question.from()) - Presence.SILENT_MINUTES;
         followEmergencies(Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS, first - 1);
         long coveredTo = read(first, Minute.of(question.to()) + wholeMinutesAfter(origin.gaps(), question));
+        if (coveredTo < question.to()) {
+            // All shards will be asked again for the shorter span.
+            paths.clear();
+            presences.clear();
+            return coveredTo;
+        }
         presences.forEach((id, presence) -> presence.holdUp(restored.contains(id.longValue()) ? List.of() : stalls));
         Phase end = ShardHistory.endOfRestoredTracks(origin).orElse(Presence.UNDATED_END);
         restored.forEach(id -> presenceOf(id).add(end));

@@ -58,6 +58,7 @@ public final class History implements AutoCloseable {
     private final Optional<Budget> diskBudget;
     private final Semaphore scans = new Semaphore(SCANS_AT_ONCE);
     private final Semaphore archiveSearches = new Semaphore(SCANS_AT_ONCE);
+    private final PageLengths playbacks = new PageLengths();
     // Apart, so that a long playback never holds up an officer's click on a track.
     private final ExecutorService trackReaders;
     private final ExecutorService areaReaders;
@@ -278,7 +279,7 @@ public final class History implements AutoCloseable {
 
     /** Both times are included. If there are identities, only points that have one of them are given. */
     public CompletableFuture<Playback> playback(Bbox box, List<String> identities, long from, long to, long stepMs) {
-        return search(shards -> PlaybackSearch.find(box, identities, new Period(from, to), stepMs, shards));
+        return search(shards -> playbacks.find(box, identities, new Period(from, to), stepMs, shards));
     }
 
     @Override

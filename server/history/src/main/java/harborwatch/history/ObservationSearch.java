@@ -2,12 +2,16 @@ package harborwatch.history;
 
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Squares;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** Gathers a page of observations from all shards. It blocks, so use a virtual thread. */
 final class ObservationSearch {
     private static final int MAX_TRACKS = 1_000;
+    /** A box of no more lies on a shard or two, which must then fill the page. */
+    private static final int SQUARES_OF_A_CELL = 36;
+
     private static final int LEAST_FROM_A_SHARD = 10_000;
     /** A forwarded observation takes up to two hops to its track, and each round lasts a commit of every shard. */
     private static final int ROUNDS_FOR_TRACKS = 5;
@@ -15,9 +19,13 @@ final class ObservationSearch {
     private ObservationSearch() {}
 
     static ObservationPage find(ObservationQuery asked, Past shards) {
+        boolean isSmall = Squares.of(asked.box())
+                .filter(squares -> squares.size() <= SQUARES_OF_A_CELL)
+                .isPresent();
+        int share = isSmall ? asked.limit() : 2 * asked.limit() / shards.count();
         ObservationQuery query = asked.with(
                 withMerged(shards, asked.tracks(), asked.after().time()),
-                Math.min(asked.limit(), Math.max(LEAST_FROM_A_SHARD, 2 * asked.limit() / shards.count())));
+                Math.min(asked.limit(), Math.max(LEAST_FROM_A_SHARD, share)));
         ObservationPage page = ObservationPage.join(shards.ask(query), asked.limit());
         for (int round = 0; round < ROUNDS_FOR_TRACKS && page.lacksTracks(); round++) {
             shards.renewed().ask(query).forEach(page::takeTracksFrom);

@@ -56,6 +56,11 @@ final class Paths {
         points += known.points().size();
     }
 
+    void clear() {
+        byTrack.clear();
+        points = 0;
+    }
+
     boolean has(long id) {
         return byTrack.containsKey(id);
     }
@@ -77,7 +82,8 @@ final class Paths {
                             chunk.points().stream()
                                     .sorted(Comparator.comparingLong(Point::time))
                                     .toList());
-                    return chunk.with(path, Contribution.total(chunk.sensors().stream()));
+                    return chunk.with(
+                            path, chunk.sensors().isEmpty() ? List.of() : Contribution.total(chunk.sensors().stream()));
                 })
                 .toList();
     }

@@ -83,6 +83,26 @@ public final class JsonBytes {
         return this;
     }
 
+    /** The shortest decimal that reads back as the value, as {@link Float#toString} gives it. */
+    JsonBytes putFloat(float value) {
+        int hundredths = Math.round(value * 100);
+        return hundredths != 0 && Math.abs(value) < 10_000 && hundredths / 100f == value
+                ? putFixed(hundredths % 10 == 0 ? hundredths / 10 : hundredths, hundredths % 10 == 0 ? 1 : 2)
+                : put(literal(Float.isFinite(value) ? Float.toString(value) : "\"" + value + '"'));
+    }
+
+    /** The same for an angle in 1e-7 degrees. */
+    JsonBytes putDegrees(int e7) {
+        return Math.abs(e7) >= 10_000 ? putFixed(e7, 7).trimZeros() : put(literal(Double.toString(Degrees.fromE7(e7))));
+    }
+
+    private JsonBytes trimZeros() {
+        while (bytes[size - 1] == '0' && bytes[size - 2] != '.') {
+            size--;
+        }
+        return this;
+    }
+
     /** With leading zeros. */
     JsonBytes putNineDigits(int value) {
         byte[] out = room(LONGEST_NUMBER);
@@ -144,6 +164,11 @@ public final class JsonBytes {
         }
         size += text.length();
         return put('"');
+    }
+
+    JsonBytes reserve(int more) {
+        room(more);
+        return this;
     }
 
     public int size() {

@@ -1,8 +1,6 @@
 package harborwatch.model;
 
 import java.util.Locale;
-import tools.jackson.core.SerializableString;
-import tools.jackson.core.io.SerializedString;
 
 /** The keys of an observation's line of JSON. Those up to {@link #LON} are required. */
 enum ObservationField {
@@ -36,6 +34,7 @@ enum ObservationField {
 
     final String label = name().toLowerCase(Locale.ROOT);
 
-    @SuppressWarnings("ImmutableEnumChecker") // It only caches its own encoding.
-    final SerializableString key = new SerializedString(label);
+    /** With all that comes between the value before and its own. */
+    @SuppressWarnings("ImmutableEnumChecker") // A record of numbers.
+    final JsonBytes.Words key = JsonBytes.Words.of((ordinal() == 0 ? "{\"" : ",\"") + label + "\":");
 }

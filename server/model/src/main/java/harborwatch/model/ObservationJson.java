@@ -1,11 +1,10 @@
 package harborwatch.model;
 
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.function.IntToLongFunction;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
@@ -20,10 +19,12 @@ public final class ObservationJson {
             // Python writes NaN. It is read so that the refusal can name the field.
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
-            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
-            .rootValueSeparator("")
             .build();
+
+    private static final JsonBytes.Words TRACK = JsonBytes.Words.of(",\"track\":");
+    private static final JsonBytes.Words RECEIVED = JsonBytes.Words.of(",\"received\":");
+    private static final int USUAL_LINE_BYTES = 220;
+    private static final int ROWS_AT_ONCE = 512;
 
     private ObservationJson() {}
 
@@ -37,26 +38,40 @@ public final class ObservationJson {
         write(batch.rows(), batch::track, stream);
     }
 
+    /** The lines of the rows {@code [from, to)}, with their tracks. */
+    public static JsonBytes lines(TrackedObservations batch, int from, int to) {
+        return lines(batch.rows(), batch::track, from, to);
+    }
+
     private static void write(Observations batch, IntToLongFunction tracks, OutputStream stream) {
-        try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), stream)) {
-            for (int row = 0; row < batch.size(); row++) {
-                out.writeStartObject();
-                writeFields(out, batch, row);
-                if (tracks.applyAsLong(row) != TrackedObservations.NO_TRACK) {
-                    out.writeStringProperty("track", TrackRows.idText(tracks.applyAsLong(row)));
-                }
-                out.writeEndObject();
-                out.writeRaw('\n');
+        try {
+            for (int from = 0; from < batch.size(); from += ROWS_AT_ONCE) {
+                stream.write(lines(batch, tracks, from, Math.min(batch.size(), from + ROWS_AT_ONCE))
+                        .take());
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    private static void writeFields(JsonGenerator out, Observations batch, int row) {
-        out.writeName(ObservationField.SENSOR.key).writeString(batch.sensor[row]);
-        out.writeName(ObservationField.SEQ.key).writeNumber(batch.seq[row]);
-        out.writeName(ObservationField.TIME.key).writeNumber(Aside.measuredMs(batch, row));
-        out.writeName(ObservationField.LAT.key).writeNumber(Degrees.fromE7(batch.latE7[row]));
-        out.writeName(ObservationField.LON.key).writeNumber(Degrees.fromE7(batch.lonE7[row]));
+    private static JsonBytes lines(Observations batch, IntToLongFunction tracks, int from, int to) {
+        var out = new JsonBytes().reserve(USUAL_LINE_BYTES * (to - from));
+        for (int row = from; row < to; row++) {
+            writeFields(out, batch, row);
+            if (tracks.applyAsLong(row) != TrackedObservations.NO_TRACK) {
+                out.put(TRACK).putId(tracks.applyAsLong(row));
+            }
+            out.put('}').put('\n');
+        }
+        return out;
+    }
+
+    private static void writeFields(JsonBytes out, Observations batch, int row) {
+        out.put(ObservationField.SENSOR.key).putString(batch.sensor[row]);
+        out.put(ObservationField.SEQ.key).putNumber(batch.seq[row]);
+        out.put(ObservationField.TIME.key).putNumber(Aside.measuredMs(batch, row));
+        out.put(ObservationField.LAT.key).putDegrees(batch.latE7[row]);
+        out.put(ObservationField.LON.key).putDegrees(batch.lonE7[row]);
         writeIfPresent(out, ObservationField.ERR_M, batch.errM[row]);
         if (Aside.isBearing(batch, row)) {
             writeIfPresent(out, ObservationField.BEARING_DEG, Aside.bearingDeg(batch, row));
@@ -70,48 +85,48 @@ public final class ObservationJson {
         writeIfPresent(out, ObservationField.SPEED_MPS, batch.speedMps[row]);
         writeIfPresent(out, ObservationField.COURSE_DEG, batch.courseDeg[row]);
         if (Aside.isLate(batch, row)) {
-            out.writeNumberProperty("received", batch.time[row]);
+            out.put(RECEIVED).putNumber(batch.time[row]);
         } else if (batch.scan[row] != Observations.NO_SCAN) {
-            out.writeName(ObservationField.SCAN.key).writeNumber(batch.scan[row]);
+            out.put(ObservationField.SCAN.key).putNumber(batch.scan[row]);
         }
         if (Aside.kindOf(batch, row) != Kind.UNKNOWN) {
-            out.writeName(ObservationField.KIND.key)
-                    .writeString(Aside.kindOf(batch, row).label());
+            out.put(ObservationField.KIND.key)
+                    .putString(Aside.kindOf(batch, row).label());
         }
         String identity = Identity.text(batch.identity[row], batch.identityText[row]);
         if (identity != null) {
-            out.writeName(ObservationField.IDENTITY.key).writeString(identity);
+            out.put(ObservationField.IDENTITY.key).putString(identity);
         }
         writeCondition(out, batch.condition[row]);
         if (batch.hasSignalAge(row)) {
-            out.writeName(ObservationField.SIGNAL_AGE_MS.key).writeNumber(batch.signalAgeMs[row]);
+            out.put(ObservationField.SIGNAL_AGE_MS.key).putNumber(batch.signalAgeMs[row]);
         }
         int outline = batch.outline[row];
         if (outline != Outline.NONE) {
-            out.writeName(ObservationField.TO_BOW_M.key).writeNumber(Outline.toBowM(outline));
-            out.writeName(ObservationField.TO_STERN_M.key).writeNumber(Outline.toSternM(outline));
-            out.writeName(ObservationField.TO_PORT_M.key).writeNumber(Outline.toPortM(outline));
-            out.writeName(ObservationField.TO_STARBOARD_M.key).writeNumber(Outline.toStarboardM(outline));
+            out.put(ObservationField.TO_BOW_M.key).putNumber(Outline.toBowM(outline));
+            out.put(ObservationField.TO_STERN_M.key).putNumber(Outline.toSternM(outline));
+            out.put(ObservationField.TO_PORT_M.key).putNumber(Outline.toPortM(outline));
+            out.put(ObservationField.TO_STARBOARD_M.key).putNumber(Outline.toStarboardM(outline));
         }
     }
 
-    private static void writeCondition(JsonGenerator out, char condition) {
+    private static void writeCondition(JsonBytes out, char condition) {
         if (Condition.headingDeg(condition) >= 0) {
-            out.writeName(ObservationField.HEADING_DEG.key).writeNumber(Condition.headingDeg(condition));
+            out.put(ObservationField.HEADING_DEG.key).putNumber(Condition.headingDeg(condition));
         }
         if (Condition.navStatus(condition) != NavStatus.UNKNOWN) {
-            out.writeName(ObservationField.NAV_STATUS.key)
-                    .writeString(Condition.navStatus(condition).label());
+            out.put(ObservationField.NAV_STATUS.key)
+                    .putString(Condition.navStatus(condition).label());
         }
         if (Condition.emergency(condition) != Emergency.NONE) {
-            out.writeName(ObservationField.EMERGENCY.key)
-                    .writeString(Condition.emergency(condition).label());
+            out.put(ObservationField.EMERGENCY.key)
+                    .putString(Condition.emergency(condition).label());
         }
     }
 
-    private static void writeIfPresent(JsonGenerator out, ObservationField field, float value) {
+    private static void writeIfPresent(JsonBytes out, ObservationField field, float value) {
         if (!Float.isNaN(value)) {
-            out.writeName(field.key).writeNumber(value);
+            out.put(field.key).putFloat(value);
         }
     }
 }

@@ -1,7 +1,6 @@
 package harborwatch.model;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.BitSet;
 
 /**
  * Up to 64 observations of one sensor that name no object, with their tracks, as a {@link BitColumn} for each field and
@@ -120,6 +119,16 @@ public final class PlotBlock {
         return time.mayHold(from, to);
     }
 
+    /** A bit for each row whose time lies in a span, ends included. */
+    public long rowsDuring(long from, long to) {
+        long[] times = time.unpack();
+        long found = 0;
+        for (int i = 0; i < size; i++) {
+            found |= (times[i] >= from && times[i] <= to ? 1L : 0) << i;
+        }
+        return found;
+    }
+
     /** A bit for each row that has one of some tracks. */
     public long rowsOf(LongSet tracks) {
         long[] high = highId.unpack();
@@ -139,10 +148,13 @@ public final class PlotBlock {
             int i = Long.numberOfTrailingZeros(left);
             wanted &= box.contains((int) lat.get(i), (int) lon.get(i)) ? -1 : ~(1L << i);
         }
-        int[] picked = BitSet.valueOf(new long[] {wanted & BitColumn.all(size)}).stream()
-                .toArray();
-        if (picked.length == 0) {
+        wanted &= BitColumn.all(size);
+        if (wanted == 0) {
             return;
+        }
+        int[] picked = new int[Long.bitCount(wanted)];
+        for (int at = 0; wanted != 0; wanted &= wanted - 1) {
+            picked[at++] = Long.numberOfTrailingZeros(wanted);
         }
         Observations rows = batch.rows();
         int first = rows.size();

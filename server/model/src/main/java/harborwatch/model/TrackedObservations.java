@@ -1,6 +1,7 @@
 package harborwatch.model;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /** Observations, each with the track that it was applied to. */
 public record TrackedObservations(Observations rows, LongArrayList tracks) {
@@ -26,6 +27,19 @@ public record TrackedObservations(Observations rows, LongArrayList tracks) {
 
     public void add(TrackedObservations source, int row) {
         add(source.rows, row, source.track(row));
+    }
+
+    /** Adds the rows {@code [from, to)}. */
+    public void addAll(TrackedObservations source, int from, int to) {
+        rows.addAll(source.rows, from, to);
+        tracks.addElements(tracks.size(), source.tracks.elements(), from, to - from);
+    }
+
+    /** Copies of some rows, in their order. */
+    public TrackedObservations pick(int[] some) {
+        long[] picked = new long[some.length];
+        Arrays.setAll(picked, row -> track(some[row]));
+        return new TrackedObservations(rows.pick(some), LongArrayList.wrap(picked));
     }
 
     public void clear() {

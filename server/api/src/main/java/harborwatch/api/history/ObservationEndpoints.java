@@ -15,12 +15,12 @@ import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
+import harborwatch.model.JsonBytes;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.TrackRows;
 import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -102,14 +102,12 @@ public final class ObservationEndpoints implements Endpoints {
     }
 
     private static byte[] lines(ObservationPage page, ObservationQuery query) {
-        var out = new ByteArrayOutputStream(200 * page.found().size() + 64);
-        ObservationJson.write(page.found(), out);
+        JsonBytes out = ObservationJson.lines(page.found(), 0, page.found().size());
         boolean cut = page.through().compareTo(query.through()) < 0;
-        out.writeBytes(Replies.JSON.writeValueAsBytes(new LastLine(
+        out.put(Replies.JSON.writeValueAsBytes(new LastLine(
                 page.oldest(),
                 page.gaps().size() > 1 ? page.gaps() : null,
                 cut ? page.through().text() : null)));
-        out.write('\n');
-        return out.toByteArray();
+        return out.put('\n').take();
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
+import harborwatch.model.Squares;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -101,8 +102,8 @@ public final class Archive {
 
     /** The same, but without most of those that have nothing in a box. */
     public Stream<PackEntry> packs(Catalog catalog, Period span, Bbox box) {
-        return Tiles.of(box)
-                .map(tiles -> packs(catalog, span, Index.TILE, tiles))
+        return Squares.of(box)
+                .map(squares -> packs(catalog, span, Index.SQUARE, squares))
                 .orElseGet(() -> packs(catalog, span));
     }
 
@@ -121,8 +122,8 @@ public final class Archive {
                 .toList();
         return near.isEmpty()
                 ? near
-                : Tiles.of(box)
-                        .map(tiles -> blocksWith(pack, Index.TILE, tiles).stream()
+                : Squares.of(box)
+                        .map(squares -> blocksWith(pack, Index.SQUARE, squares).stream()
                                 .filter(block -> block.box().intersects(box))
                                 .toList())
                         .orElse(near);

@@ -1,13 +1,14 @@
 package harborwatch.history.archive;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.Squares;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.IntSummaryStatistics;
 
 /** Where a block's positions lie. */
 public final class Footprint {
-    final LongSet tiles = new LongOpenHashSet();
+    final LongSet squares = new LongOpenHashSet();
 
     private final IntSummaryStatistics lat = new IntSummaryStatistics();
     private final IntSummaryStatistics lon = new IntSummaryStatistics();
@@ -15,7 +16,7 @@ public final class Footprint {
     public void add(int latE7, int lonE7) {
         lat.accept(latE7);
         lon.accept(lonE7);
-        tiles.add(Tiles.at(latE7, lonE7));
+        squares.add(Squares.at(latE7, lonE7));
     }
 
     Bbox box() {

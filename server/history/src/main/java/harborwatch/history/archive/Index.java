@@ -8,6 +8,6 @@ public enum Index {
     IDENTITY,
     /** From a track to those that were merged into it. */
     SURVIVOR,
-    /** From one of the {@link Tiles} to the blocks that have a position in it. */
-    TILE
+    /** From one of the {@link harborwatch.model.Squares} to the blocks that have a position in it. */
+    SQUARE
 }

@@ -30,7 +30,7 @@ public final class PackWriter {
     }
 
     public void addBlock(ByteWriter content, Footprint footprint, Period span, boolean hasEmergency) {
-        footprint.tiles.forEach(tile -> index(Index.TILE, tile, nextBlock()));
+        footprint.squares.forEach(square -> index(Index.SQUARE, square, nextBlock()));
         rawBytes += content.size();
         blocks.add(new Pack.Block(append(content.toBytes()), footprint.box(), span, hasEmergency));
     }

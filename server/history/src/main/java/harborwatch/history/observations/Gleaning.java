@@ -63,7 +63,10 @@ final class Gleaning {
 
     private void collect(String sensor, PlotBlock block) {
         long wanted = block.mayTouch(query.after().time(), lastTime()) ? query.candidates(sensor, block) : 0;
-        if (wanted != 0) {
+        wanted &= wanted == 0 ? 0 : block.rowsDuring(query.after().time(), lastTime());
+        if (wanted != 0 && (wanted & ~block.rowsDuring(query.after().time() + 1, lastTime() - 1)) == 0) {
+            block.addTo(page.found(), sensor, wanted, query.box());
+        } else if (wanted != 0) {
             plots.clear();
             block.addTo(plots, sensor, wanted, query.box());
             Observations rows = plots.rows();

@@ -20,7 +20,6 @@ import harborwatch.stream.segment.Lanes;
 import harborwatch.stream.segment.SegmentEncoder;
 import harborwatch.stream.segment.SegmentPart;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
@@ -139,9 +138,9 @@ public final class ObservationLayout implements Layout {
         var runs = new LinkedHashMap<String, IntArrayList>();
         some.forEach(row -> runs.computeIfAbsent(all.rows().sensor[row], _ -> new IntArrayList())
                 .add(row));
-        var sorted = new TrackedObservations(new Observations(some.size()), new LongArrayList(some.size()));
-        runs.values().forEach(run -> run.forEach(row -> sorted.add(all, row)));
-        return sorted;
+        var sorted = new IntArrayList(some.size());
+        runs.values().forEach(sorted::addAll);
+        return all.pick(sorted.toIntArray());
     }
 
     private static void writeBlock(TrackedObservations block, PackWriter out) {

@@ -9,9 +9,12 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -37,16 +40,18 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
         Gaps holes = pages.stream().map(ObservationPage::holes).reduce(Gaps.NONE, Gaps::and);
         long earliest =
                 pages.stream().mapToLong(ObservationPage::earliest).min().orElseThrow();
-        var all = new TrackedObservations();
-        for (ObservationPage page : pages) {
-            for (int row = 0; row < page.found.size(); row++) {
-                if (page.found.rows().time[row] >= completeFrom) {
-                    all.add(page.found, row);
-                }
-            }
-        }
+
         Cursor through =
                 Collections.min(pages.stream().map(ObservationPage::through).toList());
+        var all = new TrackedObservations();
+        all.rows()
+                .reserve(pages.stream()
+                        .mapToInt(page -> page.countThrough(through))
+                        .sum());
+        for (ObservationPage page : pages) {
+            int end = page.countThrough(through);
+            all.addAll(page.found, Math.min(end, page.countThrough(Cursor.before(completeFrom))), end);
+        }
         return new ObservationPage(all, through, completeFrom, holes, earliest).first(limit);
     }
 
@@ -117,7 +122,7 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
     ObservationPage first(int limit) {
         Observations rows = found.rows();
         int[] order = sorted();
-        var kept = new TrackedObservations();
+        var kept = new IntArrayList(Math.min(limit, order.length));
         Cursor end = through;
         for (int i = 0; i < order.length; i++) {
             int row = order[i];
@@ -128,10 +133,10 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
                 end = Cursor.at(rows, row);
             }
             if (i == 0 || compare(rows, order[i - 1], row) != 0) {
-                kept.add(found, row);
+                kept.add(row);
             }
         }
-        return new ObservationPage(kept, end, completeFrom, holes, earliest);
+        return new ObservationPage(found.pick(kept.toIntArray()), end, completeFrom, holes, earliest);
     }
 
     /** This empty page, with those of a longer one that come next after a cursor. */
@@ -140,8 +145,7 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
         Cursor end =
                 from + limit < longer.found.size() ? Cursor.at(longer.found.rows(), from + limit - 1) : longer.through;
         int to = longer.countThrough(end);
-        found.rows().addAll(longer.found.rows(), from, to);
-        found.tracks().addElements(0, longer.found.tracks().elements(), from, to - from);
+        found.addAll(longer.found, from, to);
         return new ObservationPage(found, end, Math.max(completeFrom, longer.completeFrom), holes, earliest);
     }
 
@@ -158,14 +162,15 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
         return low;
     }
 
-    /** By time first, which takes no comparisons, and then within each millisecond. */
+    /** By time and sensor first, which takes no comparisons. */
     private int[] sorted() {
         Observations rows = found.rows();
         int[] order = IntStream.range(0, found.size()).toArray();
-        LongArrays.radixSortIndirect(order, rows.time, 0, order.length, true);
+        long[] keys = timesAndSensors(rows);
+        LongArrays.radixSortIndirect(order, keys, 0, order.length, true);
         int[] scratch = order.clone();
         for (int from = 0, to = 0; from < order.length; from = to) {
-            while (to < order.length && rows.time[order[to]] == rows.time[order[from]]) {
+            while (to < order.length && keys[order[to]] == keys[order[from]]) {
                 to++;
             }
             IntArrays.mergeSort(
@@ -179,6 +184,21 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
                     scratch);
         }
         return order;
+    }
+
+    /** Numbers that are in their order. */
+    private static long[] timesAndSensors(Observations rows) {
+        var ranks = new Object2IntOpenHashMap<String>();
+        Arrays.stream(rows.sensor, 0, rows.size())
+                .distinct()
+                .sorted()
+                .forEachOrdered(sensor -> ranks.put(sensor, ranks.size()));
+        long earliest = Arrays.stream(rows.time, 0, rows.size()).min().orElse(0);
+        long[] keys = new long[rows.size()];
+        Arrays.setAll(
+                keys,
+                row -> Math.multiplyExact(rows.time[row] - earliest, ranks.size()) + ranks.getInt(rows.sensor[row]));
+        return keys;
     }
 
     public ByteBuffer encode() {
@@ -198,7 +218,9 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
     /** A sensor that wrongly uses one number in two places has both saved, so the place counts too. */
     private static int compare(Observations rows, int one, int other) {
         int order = Long.compare(rows.time[one], rows.time[other]);
-        order = order != 0 ? order : rows.sensor[one].compareTo(rows.sensor[other]);
+        order = order != 0 || rows.sensor[one].equals(rows.sensor[other])
+                ? order
+                : rows.sensor[one].compareTo(rows.sensor[other]);
         order = order != 0 ? order : Long.compare(rows.seq[one], rows.seq[other]);
         order = order != 0 ? order : Integer.compare(rows.latE7[one], rows.latE7[other]);
         return order != 0 ? order : Integer.compare(rows.lonE7[one], rows.lonE7[other]);

@@ -1,6 +1,7 @@
 package harborwatch.history.observations;
 
 import harborwatch.history.gaps.Gaps;
+import harborwatch.model.Squares;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.Lanes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -9,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Answers one query from one replica's observations. It blocks on the disk. */
@@ -67,9 +69,13 @@ public final class ObservationScan {
                         .touches(query.after().time(), query.through().time()))
                 .sorted(Comparator.comparingLong(segment -> segment.span().earliest()))
                 .toList();
+        Optional<LongSet> squares = Squares.of(query.box());
         for (Segment segment : touched) {
             if (!gleaning.goesOnAt(segment.span().earliest())) {
                 break;
+            }
+            if (squares.isPresent() && !Lanes.mayLieIn(squares.get(), read(segment, Lanes.SQUARES))) {
+                continue;
             }
             long lanes = lanesWith(query.tracks(), segment) & lanesWith(query.identities(), segment);
             for (; lanes != 0; lanes &= lanes - 1) {

@@ -37,8 +37,14 @@ public final class ObservationStore {
     /** The lanes' ends leave the processor's cache between two commits. */
     private static final int PARTS_AT_ONCE = 16;
 
+    /** About 100 MB, for an export that reads a dozen spans at once. */
+    private static final int ROWS_READ_AHEAD = 1_000_000;
+
     final Cache<ObservationQuery, ObservationScan.ReadAhead> readAhead = CacheBuilder.newBuilder()
-            .maximumSize(2)
+            .concurrencyLevel(1)
+            .maximumWeight(ROWS_READ_AHEAD)
+            .<ObservationQuery, ObservationScan.ReadAhead>weigher((_, ahead) ->
+                    ahead.pages().found().size() + ahead.segments().size())
             .expireAfterAccess(20, TimeUnit.SECONDS)
             .build();
 

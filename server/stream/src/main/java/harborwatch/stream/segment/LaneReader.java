@@ -1,5 +1,7 @@
 package harborwatch.stream.segment;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
@@ -19,6 +21,8 @@ public final class LaneReader {
     public interface Blocks {
         void accept(String sensor, PlotBlock block);
     }
+
+    private static final Interner<String> SENSORS = Interners.newWeakInterner();
 
     private final PlotBlock block = new PlotBlock();
     private final Blocks blocks;
@@ -149,7 +153,8 @@ public final class LaneReader {
     private void readSensor(int number) {
         sensorNumber = number;
         if (sensorNumber == sensorNames.size()) {
-            sensorNames.add(in.getString());
+            // One string for all lanes, which sorting and grouping then compare at once.
+            sensorNames.add(SENSORS.intern(in.getString()));
             ofSensors = LongArrays.grow(ofSensors, sensorNames.size() * Fields.SENSOR_WORDS);
         }
         sensor = Objects.checkIndex(sensorNumber, sensorNames.size()) * Fields.SENSOR_WORDS;

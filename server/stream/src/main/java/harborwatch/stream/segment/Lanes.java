@@ -3,6 +3,9 @@ package harborwatch.stream.segment;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.stream.Stream;
 
@@ -22,6 +25,12 @@ public final class Lanes {
     private static final int INDEX_LANES = 16;
     public static final int COUNT = DATA_LANES + INDEX_LANES;
 
+    /** This index lane also lists the {@link Squares} that the segment's observations lie in, from 0.11.0 on. */
+    public static final int SQUARES = COUNT - 1;
+
+    /** In place of a data lane, with seven more bits of the fingerprint. An earlier release then reads one lane too many. */
+    private static final int IS_SQUARE = 128;
+
     private Lanes() {}
 
     public static ByteWriter[] empty() {
@@ -40,9 +49,32 @@ public final class Lanes {
         for (var in = new ByteReader(indexLane); in.remaining() > 0; ) {
             int fingerprint = in.getByte() << 8 | in.getByte();
             int lane = in.getByte();
-            lanes |= fingerprint == wanted ? 1L << lane : 0;
+            lanes |= fingerprint == wanted && lane < IS_SQUARE ? 1L << lane : 0;
         }
         return lanes;
+    }
+
+    /** False only if the segment has no observation in any of some squares, given its lane {@link #SQUARES}. */
+    public static boolean mayLieIn(LongSet squares, ByteBuffer lane) {
+        IntSet wanted = IntOpenHashSet.toSet(
+                squares.longStream().mapToInt(square -> fingerprint(square) << 8 | markOf(square)));
+        boolean listsSquares = false;
+        for (var in = new ByteReader(lane); in.remaining() > 0; ) {
+            int entry = in.getByte() << 16 | in.getByte() << 8 | in.getByte();
+            if (wanted.contains(entry)) {
+                return true;
+            }
+            listsSquares |= (entry & IS_SQUARE) != 0;
+        }
+        return !listsSquares;
+    }
+
+    static void addSquare(ByteWriter[] lanes, long square) {
+        addToIndex(lanes[SQUARES], square, markOf(square));
+    }
+
+    private static int markOf(long square) {
+        return IS_SQUARE | ((int) HashCommon.murmurHash3(square) & (IS_SQUARE - 1));
     }
 
     static int dataLane(long key) {

@@ -5,9 +5,12 @@ import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.PlotBlock;
 import harborwatch.model.Slots;
+import harborwatch.model.Squares;
 import harborwatch.model.TrackedObservations;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -47,6 +50,7 @@ public final class SegmentEncoder {
     private final ByteWriter part = new ByteWriter();
     private final PlotBlock block = new PlotBlock();
     private final Slots tracksInBlocks = new Slots();
+    private final LongSet squares = new LongOpenHashSet();
     private int[] shapes = {};
     private long[] ofSensors = new long[Fields.SENSOR_WORDS];
     private int sensorWords;
@@ -101,6 +105,7 @@ public final class SegmentEncoder {
         sensorWords = 0;
         tracks.clear();
         tracksInBlocks.clear();
+        squares.clear();
         bytes = 0;
     }
 
@@ -121,7 +126,19 @@ public final class SegmentEncoder {
                 addSingly(rows, trackIds, sensor, from, to);
             }
         }
+        indexSquares(rows);
         return Span.of(rows.time, rows.size());
+    }
+
+    private void indexSquares(Observations rows) {
+        long last = -1;
+        for (int row = 0; row < rows.size(); row++) {
+            long square = Squares.at(rows.latE7[row], rows.lonE7[row]);
+            if (square != last && squares.add(square)) {
+                Lanes.addSquare(added, square);
+            }
+            last = square;
+        }
     }
 
     private static int endOfRun(Observations rows, int from) {

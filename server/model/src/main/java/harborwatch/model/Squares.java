@@ -1,23 +1,22 @@
-package harborwatch.history.archive;
+package harborwatch.model;
 
-import harborwatch.model.Bbox;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
 
-/** The keys of {@link Index#TILE}: squares of latitude and longitude, about 3 km high. */
-final class Tiles {
+/** Squares of latitude and longitude, about 3 km high. History is indexed by their keys. */
+public final class Squares {
     private static final int SHIFT = 18;
     private static final int MOST = 1_024;
 
-    private Tiles() {}
+    private Squares() {}
 
-    static long at(int latE7, int lonE7) {
+    public static long at(int latE7, int lonE7) {
         return key(latE7 >> SHIFT, lonE7 >> SHIFT);
     }
 
-    /** Empty for a box so large that the blocks' own boxes do as well. */
-    static Optional<LongSet> of(Bbox box) {
+    /** Empty for a box that has too many to look up. */
+    public static Optional<LongSet> of(Bbox box) {
         long count = ((box.northE7() >> SHIFT) - (box.southE7() >> SHIFT) + 1L)
                 * ((box.eastE7() >> SHIFT) - (box.westE7() >> SHIFT) + 1);
         if (box.crossesAntimeridian() || count > MOST) {
