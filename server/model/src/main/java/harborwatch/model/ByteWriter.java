@@ -181,14 +181,17 @@ public final class ByteWriter {
 
     public ByteWriter endTaggedSection(int begun) {
         int length = size - begun;
-        int longer = (31 - Integer.numberOfLeadingZeros(length | 1)) / 7;
-        if (longer > 0) {
-            System.arraycopy(room(longer), begun, bytes, begun + longer, length);
+        if (length < 0x80) {
+            bytes[begun - 1] = (byte) length;
+            size -= length == 0 ? 2 : 0;
+            return this;
         }
+        int longer = (31 - Integer.numberOfLeadingZeros(length)) / 7;
+        System.arraycopy(room(longer), begun, bytes, begun + longer, length);
         for (int i = 0; i <= longer; i++) {
             bytes[begun - 1 + i] = (byte) (((length >>> (7 * i)) & 0x7f) | (i < longer ? 0x80 : 0));
         }
-        size += length == 0 ? -2 : longer;
+        size += longer;
         return this;
     }
 

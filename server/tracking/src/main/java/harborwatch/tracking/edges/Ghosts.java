@@ -21,6 +21,8 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Removal;
 import harborwatch.tracking.track.Timers;
 import harborwatch.tracking.track.Track;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -63,7 +65,7 @@ public final class Ghosts {
     private final Counterparts counterparts;
     private final Inquiries inquiries;
     private final RollCalls rollCalls;
-    private final SortedMap<Integer, Message> messages = new TreeMap<>();
+    private final Int2ObjectMap<Message> messages = new Int2ObjectOpenHashMap<>();
     private final List<Track> announced = new ArrayList<>();
     private final Position place = new Position();
     private final Measurement alertReach = new Measurement().spread(ALERT_M * ALERT_M, 0, ALERT_M * ALERT_M);

@@ -331,6 +331,7 @@ public final class Changes {
         to.outline = from.outline;
         to.wake = to.wake == null ? from.wake : to.wake;
         to.statedVelocity = from.statedVelocity;
+        to.memoIsDue();
         to.hits = Math.max(to.hits, from.hits);
         Conditions.hear(to, from.condition, from.conditionTimeMs);
     }

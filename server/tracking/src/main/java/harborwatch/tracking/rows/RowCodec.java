@@ -96,7 +96,6 @@ public final class RowCodec {
         writeUpdate(track, rows, row);
         long standing = (long) rows.labels(row) << 10
                 | (track.speedSquared() > 2 ? 512 : 0)
-                | (track.believesVelocities() ? 0 : 256)
                 | (track.isOnlyCalled ? 128 : 0)
                 | Math.min(track.hits, 15) << 3
                 | (track.isLive() ? 4 : 0)

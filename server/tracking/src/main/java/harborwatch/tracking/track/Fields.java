@@ -31,7 +31,7 @@ public final class Fields {
     }
 
     public void endWriting(ByteWriter into) {
-        into.putVarint(present).putBytes(out.view());
+        into.putVarint(present).putBytes(out.room(0), out.size());
     }
 
     /** With nothing to read, each field has its usual value. */

@@ -203,6 +203,9 @@ public final class Updater {
         if (report.hasVelocity()) {
             boolean wasBelieved = track.believesVelocities();
             statedVelocityOf(track).weigh(report, way);
+            if (wasBelieved != track.believesVelocities()) {
+                track.memoIsDue();
+            }
             if (wasBelieved && !track.believesVelocities()) {
                 tracks.filters.loosen(track, report.errorM, Filters.LOOSE_MPS + report.speedMps);
             }
@@ -225,6 +228,7 @@ public final class Updater {
                 && square(report.velocity.east - eastMps) + square(report.velocity.north - northMps)
                         > OUTRUN_SQUARED * (velocityVariance + report.velocity.ee)) {
             statedVelocityOf(track).belie(report);
+            track.memoIsDue();
         }
         tracks.trails.mark(track, report.timeMs);
         track.timeMs = report.timeMs;
