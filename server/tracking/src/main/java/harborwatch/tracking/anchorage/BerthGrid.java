@@ -2,6 +2,7 @@ package harborwatch.tracking.anchorage;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,11 +11,11 @@ import java.util.List;
 final class BerthGrid {
     private static final double CELLS_PER_M = 1.0 / 64;
     private static final int SIDE = 128;
-    private static final int MOST_UNSORTED = 24;
+    private static final int NONE = -1;
 
     final List<Berth> all = new ArrayList<>();
 
-    // Copied here in the order of the cells, so that a search reads one run for each row. Those added since come last.
+    // Copied here in the order of the cells, so that a search reads one run for each row.
     Berth[] listed = {};
     float[] east = {};
     float[] north = {};
@@ -22,15 +23,28 @@ final class BerthGrid {
 
     private final int[] startOfCell = new int[SIDE * SIDE + 2];
     private int sorted;
-    private final int[] runs = new int[4 * SIDE + 2];
+
+    // Those added since are chained by cell, newest first, and numbered from zero.
+    private final int[] newestInCell = new int[SIDE * SIDE];
+    private final IntArrayList addedBefore = new IntArrayList();
+
+    private final int[] runs = new int[4 * SIDE];
     private final List<Berth> inCircle = new ArrayList<>();
 
+    BerthGrid() {
+        Arrays.fill(newestInCell, NONE);
+    }
+
     void add(Berth berth) {
+        addedBefore.add(newestInCell[cellOf(berth)]);
+        newestInCell[cellOf(berth)] = all.size() - sorted;
         all.add(berth);
-        if (all.size() > sorted + MOST_UNSORTED || all.size() > listed.length) {
+    }
+
+    /** Call it before the lists are read, which lack the berths that were added since they were made. */
+    void listAdded() {
+        if (sorted < all.size()) {
             sort();
-        } else {
-            list(all.size() - 1, berth);
         }
     }
 
@@ -56,9 +70,6 @@ final class BerthGrid {
                 setRun(count++, startOfCell[first], startOfCell[first + columns - unwrapped]);
             }
         }
-        if (sorted < all.size()) {
-            setRun(count++, sorted, all.size());
-        }
         return count;
     }
 
@@ -80,7 +91,23 @@ final class BerthGrid {
                 }
             }
         }
+        if (sorted < all.size()) {
+            findAdded(x, y, radiusM);
+        }
         return inCircle;
+    }
+
+    private void findAdded(double x, double y, double radiusM) {
+        for (int row = cell(y - radiusM); row <= cell(y + radiusM); row++) {
+            for (int column = cell(x - radiusM); column <= cell(x + radiusM); column++) {
+                for (int at = newestInCell[index(column, row)]; at != NONE; at = addedBefore.getInt(at)) {
+                    Berth berth = all.get(sorted + at);
+                    if (berth.distanceTo(x, y) <= radiusM) {
+                        inCircle.add(berth);
+                    }
+                }
+            }
+        }
     }
 
     private void setRun(int run, int from, int to) {
@@ -91,12 +118,14 @@ final class BerthGrid {
     /** A counting sort. */
     private void sort() {
         sorted = all.size();
-        if (listed.length < sorted + MOST_UNSORTED) {
-            listed = new Berth[2 * sorted + MOST_UNSORTED];
+        if (listed.length < sorted) {
+            listed = new Berth[2 * sorted];
             east = new float[listed.length];
             north = new float[listed.length];
             variance = new float[listed.length];
         }
+        addedBefore.clear();
+        Arrays.fill(newestInCell, NONE);
         Arrays.fill(startOfCell, 0);
         all.forEach(berth -> startOfCell[cellOf(berth) + 2]++);
         for (int cell = 1; cell < startOfCell.length; cell++) {

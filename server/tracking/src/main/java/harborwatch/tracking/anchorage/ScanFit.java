@@ -85,6 +85,7 @@ final class ScanFit {
     }
 
     private void prepare(Scan scan, BerthGrid berths) {
+        berths.listAdded();
         edges = coveredCount = 0;
         firstEdge = firstEdge.length > scan.size ? firstEdge : new int[2 * scan.size];
         if (supply.length < berths.listed.length) {

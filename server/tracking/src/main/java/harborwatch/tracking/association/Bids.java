@@ -45,6 +45,9 @@ final class Bids {
     private final double[] nearestCosts = new double[MOST_EDGES];
     private Track[] nearest = {};
 
+    /** How many plots of the last batch needed the wider search. Where most do, it is made first. */
+    private int unsettled;
+
     Bids(Tracks tracks, Edges edges, Assignment assignment, Columns columns, Wins wins) {
         this.tracks = tracks;
         this.edges = edges;
@@ -62,7 +65,10 @@ final class Bids {
 
     /** Each stage fetches for many plots at once, so that their waits for memory overlap. */
     void sort(List<Report> all, int from, int to, List<Report> contested) {
-        tracks.index.nearEach(all, from, to, NEAR_SIGMAS, candidates, firstCandidate);
+        boolean searchesWide = from > 0 && 4 * unsettled > 3 * TrackIndex.SEARCHES_AT_ONCE;
+        unsettled = 0;
+        tracks.index.nearEach(
+                all, from, to, searchesWide ? Gate.SEARCH_SIGMAS : NEAR_SIGMAS, candidates, firstCandidate);
         tracks.prefetch.forGating(candidates);
         if (all.get(from).isLate()) {
             tracks.prefetch.forTrails(candidates, false);
@@ -73,8 +79,13 @@ final class Bids {
                     StrayCosts.asNewTrack(plot), coarsePlots.explain(plot, Tuning.GATE_SQUARED) + COARSE_MARGIN);
             int edgeCount = findNearest(plot, newTrackCost, candidates, firstCandidate[i], firstCandidate[i + 1]);
             if (edgeCount == 0 || !plot.fit.isAtEase || plot.fit.distanceSquared > NEAR_SIGMAS * NEAR_SIGMAS) {
-                IntArrayList further = gate.candidates(plot);
-                edgeCount = findNearest(plot, newTrackCost, further, 0, further.size());
+                unsettled++;
+                if (!searchesWide) {
+                    IntArrayList further = gate.candidates(plot);
+                    edgeCount = findNearest(plot, newTrackCost, further, 0, further.size());
+                }
+            } else if (searchesWide && edgeCount > 1) {
+                edgeCount = keepNear(plot, edgeCount);
             }
             if (edgeCount == 1 && isUncontested(nearest[0], plot)) {
                 nearest[0].column = WON;
@@ -111,6 +122,19 @@ final class Bids {
             }
         }
         return count;
+    }
+
+    /** Drops the rivals that only the wider search finds, and returns how many tracks are left. */
+    private int keepNear(Report plot, int count) {
+        IntArrayList near = tracks.index.near(plot.position, plot.timeMs, plot.error, NEAR_SIGMAS);
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (nearest[i].slot == plot.fit.slot || near.contains(nearest[i].slot)) {
+                nearest[kept] = nearest[i];
+                nearestCosts[kept++] = nearestCosts[i];
+            }
+        }
+        return kept;
     }
 
     private void addRow(Report plot, double newTrackCost, int count) {

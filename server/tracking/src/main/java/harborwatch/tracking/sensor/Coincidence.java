@@ -37,6 +37,12 @@ public final class Coincidence {
     public record Plot(Measurement place, List<Ship> inReach) {}
 
     record Moved(Plot plot, double east, double north) {
+        Measurement wayTo(Ship ship, Measurement into) {
+            Measurement place = plot.place;
+            return into.at(ship.east - east, ship.north - north)
+                    .spread(place.ee + ship.variance, place.en, place.nn + ship.variance);
+        }
+
         double wayM() {
             return Math.hypot(east - plot.place.east, north - plot.place.north);
         }
@@ -118,12 +124,18 @@ public final class Coincidence {
     }
 
     private static boolean survives(Match match, Measurement step, List<Ship> ships) {
-        Moved moved = match.moved;
-        List<Ship> others = Stream.concat(moved.plot.inReach.stream(), ships.stream())
-                .filter(other -> other.id != match.ship.id)
-                .toList();
-        var plot = new Plot(moved.plot.place, others);
-        return match(new Moved(plot, moved.east + step.east, moved.north + step.north)) != null;
+        return meetsAnother(match, step, match.moved.plot.inReach) || meetsAnother(match, step, ships);
+    }
+
+    private static boolean meetsAnother(Match match, Measurement step, List<Ship> ships) {
+        var stepped = new Moved(match.moved.plot, match.moved.east + step.east, match.moved.north + step.north);
+        var residual = new Measurement();
+        for (Ship ship : ships) {
+            if (ship.id != match.ship.id && stepped.wayTo(ship, residual).distanceSquared() < MATCH_SQUARED) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** True if no half of the horizon is free of them. */
@@ -137,13 +149,10 @@ public final class Coincidence {
     }
 
     private static @Nullable Match match(Moved moved) {
-        Measurement place = moved.plot.place;
         var residual = new Measurement();
         Match best = null;
         for (Ship ship : moved.plot.inReach) {
-            residual.at(ship.east - moved.east, ship.north - moved.north)
-                    .spread(place.ee + ship.variance, place.en, place.nn + ship.variance);
-            double squared = residual.distanceSquared();
+            double squared = moved.wayTo(ship, residual).distanceSquared();
             double ratio = squared < MATCH_SQUARED ? Math.exp(-residual.cost(squared)) / ship.perM2 : 0;
             if (ratio > (best == null ? 0 : best.ratio)) {
                 best = new Match(moved, ship, residual, ratio);

@@ -16,7 +16,13 @@ final class BoxGrid {
     /** Bounds the work when thousands of tracks lie on one spot. The rest are found by their identities alone. */
     static final int MOST_PER_BUCKET = 2_400;
 
-    private static final Tiling[] TILINGS = {new Tiling(16), new Tiling(19), new Tiling(21)};
+    private static final Tiling USUAL = new Tiling(16);
+    private static final Tiling DENSE = new Tiling(15);
+
+    // How many others an entry shares its bucket with, on average, when the finest tiling changes between those two.
+    private static final int DENSE_COMPANY = 120;
+    private static final int USUAL_COMPANY = 16;
+
     private static final double[] LARGEST_HALF_M = {1_200, 5_000, Double.MAX_VALUE};
 
     /** The bit above each of a piece's fields, which a subtraction clears if that field falls short. */
@@ -31,12 +37,16 @@ final class BoxGrid {
     /** See {@code Prefetch}. */
     long checksum;
 
-    private final int[] boxesAt = new int[LAYERS * TILINGS.length];
+    private final Tiling[] tilings = {USUAL, new Tiling(19), new Tiling(21)};
+    private final int[] boxesAt = new int[LAYERS * tilings.length];
     private final LongArrayList pieces = new LongArrayList();
     private long[] buckets = new long[64];
     private long[] entries = new long[64];
     private int used;
     private int size;
+
+    /** Of entries that share a bucket. */
+    private long pairs;
 
     static int levelFor(double halfWidthM, double halfHeightM) {
         int level = 0;
@@ -46,9 +56,14 @@ final class BoxGrid {
         return level;
     }
 
-    /** True once tiles share buckets too often. The owner then calls {@link #clearAndGrow}, and adds every box again. */
+    /** True once tiles share buckets too often, or are of the wrong size. The owner then calls {@link #clearAndGrow}, and adds every box again. */
     boolean isCrowded() {
-        return size > 2 * buckets.length && buckets.length < 1 << (Long.SIZE - 1 - Tiling.PIECE_BITS);
+        return fittingTiling() != tilings[0]
+                || (size > 2 * buckets.length && buckets.length < 1 << (Long.SIZE - 1 - Tiling.PIECE_BITS));
+    }
+
+    private Tiling fittingTiling() {
+        return 2 * pairs > (long) size * (tilings[0] == USUAL ? DENSE_COMPANY : USUAL_COMPANY) ? DENSE : USUAL;
     }
 
     void clearAndGrow(int expectedBoxes) {
@@ -61,12 +76,13 @@ final class BoxGrid {
         if (expectedBoxes > 0) {
             entries = new long[4 * count + length];
         }
-        used = size = 0;
+        tilings[0] = fittingTiling();
+        pairs = used = size = 0;
         Arrays.fill(boxesAt, 0);
     }
 
     void add(int number, Box box, int layer, int level) {
-        boxesAt[layer * TILINGS.length + level]++;
+        boxesAt[layer * tilings.length + level]++;
         pieces.clear();
         cut(box, layer, level, pieces);
         for (int i = 0; i < pieces.size(); i++) {
@@ -79,13 +95,14 @@ final class BoxGrid {
                 }
                 entries[start(buckets[index]++) + count] = (long) number << Tiling.PIECE_BITS | sides(piece);
                 size++;
+                pairs += count;
             }
         }
     }
 
     /** Takes what {@link #add} took. */
     void remove(int number, Box box, int layer, int level) {
-        boxesAt[layer * TILINGS.length + level]--;
+        boxesAt[layer * tilings.length + level]--;
         pieces.clear();
         cut(box, layer, level, pieces);
         for (int i = 0; i < pieces.size(); i++) {
@@ -97,6 +114,7 @@ final class BoxGrid {
                     entries[at] = entries[last];
                     buckets[index]--;
                     size--;
+                    pairs -= last - first;
                     break;
                 }
             }
@@ -105,15 +123,15 @@ final class BoxGrid {
 
     /** Appends the pieces of a box that a search must probe, those of the finest tiling first. */
     void aim(Box box, int layer, LongArrayList probes) {
-        for (int level = 0; level < TILINGS.length; level++) {
-            if (boxesAt[layer * TILINGS.length + level] > 0) {
+        for (int level = 0; level < tilings.length; level++) {
+            if (boxesAt[layer * tilings.length + level] > 0) {
                 cut(box, layer, level, probes);
             }
         }
     }
 
     void cut(Box box, int layer, int level, LongArrayList into) {
-        TILINGS[level].cut(box, layer, buckets.length - 1, into);
+        tilings[level].cut(box, layer, buckets.length - 1, into);
     }
 
     /** Each loop's reads are independent and close together, so that dozens wait for memory at once. */

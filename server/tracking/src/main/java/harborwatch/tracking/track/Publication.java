@@ -93,6 +93,7 @@ public abstract sealed class Publication extends Vitals permits Fitting {
     public final int fetchParts() {
         return (int) (sight.timeMs + trailPace.fetch() + transponder.heardMs)
                 + sight.count
+                + (statedVelocity != null && statedVelocity.isBelied() ? 1 : 0)
                 + (transponder.isParted ? 1 : 0)
                 + (looks == null ? 0 : looks.size());
     }

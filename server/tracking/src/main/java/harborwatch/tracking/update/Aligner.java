@@ -51,6 +51,7 @@ public final class Aligner {
     private static final long FRESH_MS = 35_000;
     private static final long FRESH_AT_REST_MS = 200_000;
     private static final double AT_REST_MPS = 0.3;
+    /** Among more, any turn finds a ship. */
     private static final int MOST_IN_REACH = 1_000;
 
     /** As log odds: what two tests in a row must show, and what one must. */
@@ -175,7 +176,7 @@ public final class Aligner {
                 sensor.radar == null ? null : place(origin, sensor.radar.site.latE7, sensor.radar.site.lonE7);
         List<Coincidence.Plot> plots = bearings.sample().stream()
                 .map(plot -> withShips(plot, origin, site))
-                .filter(plot -> !plot.inReach().isEmpty() && plot.inReach().size() <= MOST_IN_REACH)
+                .filter(plot -> !plot.inReach().isEmpty())
                 .toList();
         var search = new TurnSearch(plots, site);
         double unturned = Math.max(0, search.evidenceUnturned());
@@ -248,6 +249,9 @@ public final class Aligner {
         var near = new ArrayList<Heard>();
         SEARCHED.cover(plot.latE7(), plot.lonE7(), reachM, reachM, tiles);
         tiles.forEach(tile -> near.addAll(ships.getOrDefault(tile, List.of())));
+        if (near.size() > MOST_IN_REACH) {
+            return new Coincidence.Plot(place, List.of());
+        }
         near.removeIf(ship -> ship.course.distanceTo(plot.timeMs(), plot.latE7(), plot.lonE7()) > reachM);
         double aroundPerM2 = near.size() / (Math.PI * square(reachM));
         if (site != null) {
