@@ -79,6 +79,12 @@ public sealed interface Cargo {
         return encoded[0] == CELL;
     }
 
+    static boolean hasCauses(byte[] encoded) {
+        var in = new ByteReader(encoded);
+        in.getByte();
+        return Sections.read("a transfer's cargo", in, ROWS).has(CAUSES);
+    }
+
     static Cargo decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         int type = in.getVersion("a transfer's cargo", CELL);

@@ -169,12 +169,11 @@ final class TransferSender {
     private void sendAfter(long confirmed, int receiver, Line line, int node) {
         long follows = 0;
         int unconfirmed = 0;
-        long last = canFailAlone() ? known.get(receiver) : Long.MAX_VALUE;
         for (Transfer transfer : outbox.transfersTo(receiver)) {
             if (transfer.number() <= confirmed) {
                 continue;
             }
-            if (++unconfirmed > MAX_UNCONFIRMED_TRANSFERS || transfer.number() > last) {
+            if (++unconfirmed > MAX_UNCONFIRMED_TRANSFERS || awaitsItsAnnouncement(transfer)) {
                 return;
             }
             if (transfer.number() > line.sent) {
@@ -183,6 +182,11 @@ final class TransferSender {
             }
             follows = transfer.number();
         }
+    }
+
+    /** Forwarded reports have no published past, so no update will depend on the commit that sent them. */
+    private boolean awaitsItsAnnouncement(Transfer transfer) {
+        return transfer.number() > known.get(transfer.toShard()) && Cargo.hasCauses(transfer.cargo()) && canFailAlone();
     }
 
     /**
