@@ -14,7 +14,9 @@ class FarSitesTest {
 
         sites.runFor(9_000);
 
-        assertThat(IntStream.rangeClosed(1, 6).mapToLong(node -> sites.seenAt(node, fromMs, fromMs + 8_000).p99Ms()))
+        assertThat(IntStream.rangeClosed(1, 6)
+                        .mapToLong(node ->
+                                sites.seenAt(node, fromMs, fromMs + 8_000).p99Ms()))
                 .allMatch(ms -> ms > 0 && ms < 170);
     }
 }

@@ -25,6 +25,7 @@ final class Outbox {
                 transfers.removeFirst();
             }
         });
+        byReceiver.values().removeIf(Deque::isEmpty);
     }
 
     ShardCounters delivered() {
@@ -33,9 +34,7 @@ final class Outbox {
 
     long lastNumber(int receiver) {
         Deque<Transfer> transfers = byReceiver.get(receiver);
-        long last = transfers == null || transfers.isEmpty()
-                ? 0
-                : transfers.getLast().number();
+        long last = transfers == null ? 0 : transfers.getLast().number();
         return Math.max(delivered.get(receiver), last);
     }
 

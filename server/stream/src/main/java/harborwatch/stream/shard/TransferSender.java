@@ -40,6 +40,9 @@ final class TransferSender {
     private final Outbox outbox;
     private final ShardContext context;
     private final Map<Integer, Line> lines = new TreeMap<>();
+    /** Those that may await a receipt. In a large cluster they are few of all. */
+    private final Map<Integer, Line> busy = new TreeMap<>();
+
     private final BitSet unreachable = new BitSet();
     private ShardCounters delivered;
     private long lowestNumber;
@@ -53,7 +56,7 @@ final class TransferSender {
         this.outbox = outbox;
         this.context = context;
         delivered = outbox.delivered();
-        outbox.transfers().forEach(transfer -> lineTo(transfer.toShard()));
+        outbox.transfers().forEach(transfer -> busy.put(transfer.toShard(), lineTo(transfer.toShard())));
     }
 
     static long lowestNumberIn(long sequence) {
@@ -72,6 +75,7 @@ final class TransferSender {
     /** The next transfer to a shard. It leaves only once it is in the committed outbox. */
     Transfer compose(int receiver, Cargo cargo) {
         Line line = lineTo(receiver);
+        busy.put(receiver, line);
         if (line.numbered <= delivered.get(receiver)) {
             noteProgress(line);
         }
@@ -81,7 +85,7 @@ final class TransferSender {
 
     /** Standbys learn of commits from the next append. Pass the result to {@link #onCommit} with that record. */
     ShardCounters onAppend() {
-        for (int receiver : lines.keySet()) {
+        for (int receiver : busy.keySet()) {
             announced = announced.raise(receiver, outbox.lastNumber(receiver));
         }
         return announced;
@@ -92,7 +96,7 @@ final class TransferSender {
     }
 
     boolean wantsRecord() {
-        return lines.keySet().stream().anyMatch(receiver -> outbox.lastNumber(receiver) > announced.get(receiver))
+        return busy.keySet().stream().anyMatch(receiver -> outbox.lastNumber(receiver) > announced.get(receiver))
                 && canFailAlone();
     }
 
@@ -141,7 +145,7 @@ final class TransferSender {
      * receiver can tell a lost transfer from one that is still crossing a narrow link.
      */
     void send(long nowMs) {
-        lines.forEach((receiver, line) -> {
+        busy.forEach((receiver, line) -> {
             long confirmed = delivered.get(receiver);
             unreachable.set(receiver, line.numbered > confirmed && nowMs - line.progressAtMs >= UNREACHABLE_AFTER_MS);
             if (line.numbered <= confirmed) {
@@ -163,6 +167,7 @@ final class TransferSender {
                 sendAfter(confirmed, receiver, line, leader.node());
             }
         });
+        busy.entrySet().removeIf(line -> line.getValue().numbered <= delivered.get(line.getKey()));
     }
 
     /** The first transfer follows none, so a receiver that has forgotten earlier ones does not wait for them. */
