@@ -12,6 +12,7 @@ import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Room;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Tracks;
@@ -78,6 +79,7 @@ final class Straddles {
     private final Measurement middle = new Measurement();
     private final Measurement way = new Measurement();
     private List<Report> plots = List.of();
+    private final IntArrayList fused = new IntArrayList();
     private final IntArrayList latitudes = new IntArrayList();
     private @Nullable Reading best;
 
@@ -93,6 +95,7 @@ final class Straddles {
     List<Straddle> find(List<Report> scan) {
         plots = scan;
         latitudes.clear();
+        fused.clear();
         var found = new ArrayList<Straddle>();
         if (plots.size() > BUSY_PLOTS && plots.getFirst().sensor.rhythm.periodMs() == 0) {
             return found;
@@ -110,12 +113,13 @@ final class Straddles {
                         && track != winner(row)
                         && !hasSenior(row, track)
                         && mayHaveEnds(track)
-                        && found.stream().noneMatch(one -> one.track == track)) {
+                        && !fused.contains(track.slot)) {
                     weigh(row, track, Room.forLongHull(track, slots, USUAL_NEAR, tracks));
                 }
             }
             if (best != null
                     && (Hull.hasAxis(best.track) || best.track.isInDistress() || room.allowsLong(best.track))) {
+                fused.add(best.track.slot);
                 found.add(fuse(plot, best));
             }
         }
@@ -162,28 +166,36 @@ final class Straddles {
         if (!hasPlot && !plot.signals() && track.ends.arePlain()) {
             offer(new Reading(scale * track.ends.ofOne(keel, residual, plot.timeMs) / MISSED, track, null, null));
         }
+        if (hasPlot) {
+            int own = assignment.rowOf(track.column);
+            if (takeAsOtherEnd(own, row)) {
+                weighBoth(track, keel, plot, plots.get(own), scale / asMiddle(longShare));
+            }
+            return;
+        }
         int reachE7 = (int) (2 * REACH_M / Earth.metresPerLatE7(plot.position.latE7));
         int latE7 = plot.position.latE7;
         int[] latsE7 = latitudes();
         for (int other = 0; other < plots.size(); other++) {
-            if (Math.abs(latsE7[other] - latE7) >= reachE7) {
-                continue;
-            }
-            Report mate = plots.get(other);
-            if (other != row
-                    && !mate.isFused
-                    && (hasPlot ? winner(other) == track : !isClaimed(other) && !hasSenior(other, track))
-                    && offset.between(
-                                            plot.position.latE7,
-                                            plot.position.lonE7,
-                                            mate.position.latE7,
-                                            mate.position.lonE7)
-                                    .length()
-                            < 2 * REACH_M) {
-                otherEnd.at(offset.east, offset.north).spread(mate.error.ee, mate.error.en, mate.error.nn);
-                weighBoth(track, keel, plot, mate, scale / (hasPlot ? asMiddle(longShare) : MISSED * otherwise(other)));
+            if (Math.abs(latsE7[other] - latE7) < reachE7
+                    && !isClaimed(other)
+                    && !hasSenior(other, track)
+                    && takeAsOtherEnd(other, row)) {
+                weighBoth(track, keel, plot, plots.get(other), scale / (MISSED * otherwise(other)));
             }
         }
+    }
+
+    /** Sets {@link #otherEnd}, unless that plot is spent or too far off. */
+    private boolean takeAsOtherEnd(int other, int row) {
+        Report mate = plots.get(other);
+        Position from = plots.get(row).position;
+        offset.between(from.latE7, from.lonE7, mate.position.latE7, mate.position.lonE7);
+        if (other == row || mate.isFused || offset.length() >= 2 * REACH_M) {
+            return false;
+        }
+        otherEnd.at(offset.east, offset.north).spread(mate.error.ee, mate.error.en, mate.error.nn);
+        return true;
     }
 
     private int[] latitudes() {

@@ -100,6 +100,10 @@ public final class Assignment {
         return edgeCost[edge];
     }
 
+    public int rowOf(int column) {
+        return rowOfColumn[column];
+    }
+
     public boolean isTaken(int column) {
         return rowOfColumn[column] != NONE;
     }

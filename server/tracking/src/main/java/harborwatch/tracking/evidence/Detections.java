@@ -110,6 +110,18 @@ public final class Detections {
         return at < 0 ? 0 : entries[at + SEEN];
     }
 
+    /** True if one sensor's last scans have all seen the track, or all but one. */
+    public boolean isSeldomMissed(Track track) {
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            if (Integer.bitCount(entries[at + SEEN] & ((1 << RECENT_SCANS) - 1)) >= RECENT_SCANS - 1
+                    && (int) track.timeMs - entries[at + TIME] < WINDOW_MS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** True unless a plot's sensor has lately seen the track twice, or is all that has seen it. */
     public boolean isStranger(Track track, Report plot) {
         int at = find(track, plot.sensor.key);

@@ -77,6 +77,7 @@ final class Twins {
     private static final double ECHO_SHARE = 0.5;
 
     private static final int CLEAR_WATER = 3;
+    private static final int SOME_NEAR = 4;
     private static final int USUAL_NEAR = 6;
     private static final int MOST_NEAR = 10;
     private static final double MOST_CROWDING = 0.7;
@@ -85,7 +86,7 @@ final class Twins {
     // that may be on its hull.
     private static final double MOST_TOGETHER = 0.72;
     private static final double HALF_TOGETHER = 0.5;
-    private static final double THIRD_TOGETHER = 0.3;
+    private static final double SELDOM_TOGETHER = 0.3;
 
     /** Scans see two boats together more often than this. */
     private static final double OFTEN_SPLIT = 0.6;
@@ -158,9 +159,18 @@ final class Twins {
     private boolean isDue(Track track) {
         return (track.hits >= LEAST_SCANS || track.hasIdentity())
                 && (Hull.isStatedLong(track) || (track.mooring == null && track.crowding <= MOST_CROWDING))
+                && !isAboveSuspicion(track)
                 && mayBeOnHull(track)
                 && (track.looks == null || track.looks.hasNews() || track.missesInARow > 1)
                 && !room.isAfterAnOutage();
+    }
+
+    /** Of two tracks on one hull, scans often miss at least one, and that one looks for the other. */
+    private boolean isAboveSuspicion(Track track) {
+        return track.isPublishedLive()
+                && !track.isLean
+                && track.missesInARow == 0
+                && tracks.detections.isSeldomMissed(track);
     }
 
     private void survey(Track track) {
@@ -171,14 +181,18 @@ final class Twins {
         isInQuestion = false;
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && other != track
-                    && (Course.of(other).distanceTo(track) < REACH_M + ECHO_SHARE * (track.echoM() + other.echoM())
-                            || wereSeenAsEnds(track, other))) {
+            if (other != null && other != track && (isWithin(REACH_M, track, other) || wereSeenAsEnds(track, other))) {
                 near.add(other);
                 shown += other.isOnScreen() ? 1 : 0;
             }
         }
+    }
+
+    private boolean isWithin(double distanceM, Track track, Track other) {
+        double seconds = (track.timeMs - other.timeMs) * 1e-3;
+        offset.between(other.latE7, other.lonE7, track.latE7, track.lonE7);
+        return square(offset.east - seconds * other.eastMps) + square(offset.north - seconds * other.northMps)
+                < square(distanceM + ECHO_SHARE * (track.echoM() + other.echoM()));
     }
 
     /** False fixes can hold a track well off the plots that it takes. */
@@ -218,15 +232,23 @@ final class Twins {
         if (areMissedTogether || (isOpen && (isClear || other.isUnconfirmed))) {
             return true;
         }
-        if (!isClear && ship.isAtEase && other.isAtEase && !ship.hasIdentity()) {
+        if (!isClear && ship.isAtEase && other.isAtEase && ship.isSeenAt(other.timeMs)) {
             return false;
         }
         Detections.Overlap overlap = overlap(ship, other);
-        if (overlap.both() <= (isClear ? OFTEN_SPLIT : HALF_TOGETHER) * overlap.either()) {
+        if (overlap.both() <= mostTogether(ship, other, isClear) * overlap.either()) {
             return true;
         }
         // Scans may have shown the middle before the younger track began.
         return isClear && (overlap.either() < SPLITS_IN_A_ROW || Hull.isStatedLong(ship));
+    }
+
+    private double mostTogether(Track ship, Track other, boolean isClear) {
+        if (shown <= SOME_NEAR && other.spanMs() < OLD_MS) {
+            return MOST_TOGETHER;
+        }
+        // Tracks that are further apart cannot share the plots of a hull's middle.
+        return isClear ? OFTEN_SPLIT : isWithin(REACH_M / 2, ship, other) ? HALF_TOGETHER : SELDOM_TOGETHER;
     }
 
     /** Such a pair may still be doubted, but is not merged. */
@@ -352,8 +374,8 @@ final class Twins {
                     && (other.wasEverShown || !Pool.isUnproven(third))
                     && third.looks != null
                     && (Pool.isUnproven(third)
-                            || takeTurns(third, ship, THIRD_TOGETHER)
-                            || takeTurns(third, other, THIRD_TOGETHER))) {
+                            || takeTurns(third, ship, SELDOM_TOGETHER)
+                            || takeTurns(third, other, SELDOM_TOGETHER))) {
                 pool.addThird(third);
             }
         }
