@@ -22,7 +22,7 @@ final class Transponders {
     /** Other shards are asked so much sooner, for their answers to be in time. */
     private static final long ASK_AHEAD_MS = 10_000;
 
-    private static final long AWAITS_SHARDS_MS = 60_000;
+    private static final long AWAITS_SHARDS_MS = 20_000;
 
     private final Holds holds;
     private final Contacts contacts;
