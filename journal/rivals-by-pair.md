@@ -30,4 +30,4 @@ That change also moves the runs' timing, so four against none is weak evidence. 
 
 - **Letting a held ship claim only the likelier of two new tracks, always.** Wild fixes and a late relay then freed its false track. It now holds only if the identity was already shared.
 - **Telling a turn apart by the fixes' times, or by their velocities.** The first parted one flight on its filter's overshoot. The second fell to a frozen velocity.
-- **A `dark` that needs every shard.** One dead shard would have silenced it for the whole coast, so it waits a minute at most. This was reasoned, and not built.
+- **A `dark` that needs every shard.** One dead shard would have silenced it for the whole coast, so it waits 20 s at most. This was reasoned, and not built.

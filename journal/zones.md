@@ -30,6 +30,8 @@ In 13 of them the tracker's velocity had swung by up to 5 m/s for an update or t
 The third changed next to nothing. My guess is that the swings come with takeovers and handoffs, which also lose the usual error. The last needs no memory to be safe.
 The other two stories are [the tracker's](bugs/broken-tracks-mislead-rules.md), which is open.
 
+With 36 seeds, four alerts of pairs ended or came twice by one such swing, which only their raising had allowed for. And `dark` was missed, since its wait of 60 s for other shards began anew with each takeover; it is now 20 s.
+
 Three real nodes showed one more fault. `dark` came 30 s late after a kill, because a receiver's last fix was saved only with the next round, and its loss looked like an outage. It is now saved in the same record.
 
 ## Pairs

@@ -51,11 +51,13 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
                 tcpaS);
     }
 
-    Truth judge(Rule rule, Rulebook book) {
+    /** An alert that is raised is not ended by what a swing of velocity can explain. */
+    Truth judge(Rule rule, Rulebook book, boolean isRaised) {
         if (rule.except().contains(one.identity) || rule.except().contains(other.identity)) {
             return Truth.NO;
         }
-        Truth truth = rule.on() == Cause.COLLISION ? collides(rule, book) : meets(rule);
+        double swingMps = isRaised ? one.swingMps + other.swingMps : 0;
+        Truth truth = rule.on() == Cause.COLLISION ? collides(rule, book, swingMps) : meets(rule, swingMps);
         return truth != Truth.NO && areLevel() ? truth : Truth.NO;
     }
 
@@ -72,15 +74,16 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
                 rule.afterMs(rule.on() == Cause.MEET ? MEETING_FOR_S : isLeftToUs(rule) ? CLOSING_FOR_S : 0));
     }
 
-    private Truth collides(Rule rule, Rulebook book) {
+    private Truth collides(Rule rule, Rulebook book, double swingMps) {
         double soonS = rule.limit(Limit.TCPA_S, DEFAULT_TCPA_S);
         // A track's velocity is off by about its position's error in 10 s.
         double noiseMps = Math.max((one.errM + other.errM) / 10, one.swingMps + other.swingMps);
-        if (closingMps <= Math.min(0, Conduct.RESTING_MPS - noiseMps / 2) || tcpaS > 1.5 * soonS + 10) {
+        if (closingMps <= Math.min(0, Conduct.RESTING_MPS - noiseMps / 2)
+                || tcpaS * closingMps > (1.5 * soonS + 10) * Math.max(0, closingMps + swingMps)) {
             return Truth.NO;
         }
         double nearM = isLeftToUs(rule) ? hullsM(book) : rule.limit(Limit.CPA_M, 0);
-        if (cpaM > nearM + Math.max(50, nearM / 4) + noiseMps * tcpaS / 2) {
+        if (cpaM > nearM + Math.max(50, nearM / 4) + (noiseMps / 2 + swingMps) * tcpaS) {
             return Truth.NO;
         }
         // Two that keep company within the limit would seem to close whenever noise says so.
@@ -109,10 +112,10 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
                 DEFAULT_CPA_M + lengthM / 2 + Math.min(one.speedMps(), other.speedMps()) * SEA_ROOM_S);
     }
 
-    private Truth meets(Rule rule) {
+    private Truth meets(Rule rule, double swingMps) {
         double beyondM = rangeM - rule.limit(Limit.WITHIN_M, DEFAULT_WITHIN_M);
         double excessMps = Math.max(one.speedMps(), other.speedMps()) - rule.limit(Limit.UNDER_MPS, MEETING_MPS);
-        if (beyondM > one.marginM() + other.marginM() || excessMps > 1) {
+        if (beyondM > one.marginM() + other.marginM() || excessMps > 1 + swingMps) {
             return Truth.NO;
         }
         return excessMps >= 0 ? Truth.DOUBTFUL : beyondM > 0 ? Truth.AT_THE_EDGE : Truth.YES;

@@ -167,7 +167,7 @@ final class Pairs {
             return;
         }
         Encounter encounter = Encounter.of(own, other);
-        Truth truth = encounter.judge(rule, book);
+        Truth truth = encounter.judge(rule, book, hold.isRaised);
         if (truth == Truth.YES && !hold.isRaised && !applies(rule.key(), own, other)) {
             truth = Truth.DOUBTFUL;
         }
@@ -241,7 +241,7 @@ final class Pairs {
             long key = i < ownRules ? own.rules().getLong(i) : other.rules().getLong(i - ownRules);
             Rule rule = i >= ownRules && own.rules().contains(key) ? null : book.rule(key);
             if (rule != null
-                    && encounter.judge(rule, book) == Truth.YES
+                    && encounter.judge(rule, book, false) == Truth.YES
                     && applies(key, own, other)
                     && !other.claims(key, own)
                     && hasRoom(contacts.of(own.track()), key)
