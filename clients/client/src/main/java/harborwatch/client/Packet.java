@@ -78,9 +78,10 @@ final class Packet {
     /** Settles the invalid rows, and returns the others. */
     Part validRows() {
         var valid = new IntArrayList(observations.size());
+ var rules = new ObservationRules();
         for (int row = 0; row < observations.size(); row++) {
             try {
-                ObservationRules.enforce(observations, row);
+                rules.enforceNext(observations, row);
                 valid.add(row);
             } catch (FormatException e) {
                 record(row, Verdict.INVALID, e.getMessage());

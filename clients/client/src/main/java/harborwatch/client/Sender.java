@@ -122,9 +122,11 @@ public final class Sender implements AutoCloseable {
         Map<Integer, Thinning> thinning = thinningByShard();
         var rowsByWorker = new Int2ObjectOpenHashMap<IntList>();
         var unwanted = new IntArrayList();
+        // Many at once are quicker.
+        long[] leaves = part.isFresh() ? Cells.leavesOf(observations) : null;
         for (int i = 0; i < part.rows().size(); i++) {
             int row = part.rows().getInt(i);
-            long leaf = Cells.leafAt(observations.latE7[row], observations.lonE7[row]);
+            long leaf = leaves == null ? Cells.leafAt(observations.latE7[row], observations.lonE7[row]) : leaves[row];
             int shard = current.cells().ownerOf(leaf);
             if (DistressLane.isDistress(observations, row)
                     && (part.isDistress() || hasRoomForDistress(observations, row))) {
