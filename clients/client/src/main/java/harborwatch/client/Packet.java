@@ -78,7 +78,7 @@ final class Packet {
     /** Settles the invalid rows, and returns the others. */
     Part validRows() {
         var valid = new IntArrayList(observations.size());
- var rules = new ObservationRules();
+        var rules = new ObservationRules();
         for (int row = 0; row < observations.size(); row++) {
             try {
                 rules.enforceNext(observations, row);

@@ -17,6 +17,7 @@ final class IngestMetrics {
 
     IngestMetrics(PrometheusRegistry registry, MemoryBudget budget) {
         Counter observations = Counter.builder()
+                .withoutExemplars()
                 .name("harborwatch_observations_total")
                 .help("Observations that this node answered one by one, repeats included.")
                 .labelNames("verdict")
@@ -25,12 +26,14 @@ final class IngestMetrics {
                 .map(verdict -> observations.labelValues(verdict.label()))
                 .toList();
         requests = Counter.builder()
+                .withoutExemplars()
                 .name("harborwatch_ingest_requests_total")
                 .help("Requests that carried observations, by HTTP status. 429 is overload, 503 an unknown outcome.")
                 .labelNames("status")
                 .register(registry);
         List.of("200", "429", "503").forEach(requests::initLabelValues);
         saveSeconds = Histogram.builder()
+                .withoutExemplars()
                 .name("harborwatch_save_seconds")
                 .help("From the end of a request's body until its observations are committed.")
                 .classicOnly()
