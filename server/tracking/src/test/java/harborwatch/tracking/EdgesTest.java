@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two trackers, whose edge is the antimeridian. */
@@ -43,6 +44,27 @@ class EdgesTest {
         assertThat(desk.everLive).hasSize(1);
         assertThat(desk.handoffs).isEqualTo(1);
         desk.assertAllApplied();
+    }
+
+    @ParameterizedTest(name = "with no ghosts until {0} s, and again until {1} s; turning: {2}")
+    @CsvSource({"22,48,false", "22,48,true", "48,48,false", "22,60,false", "70,70,false"})
+    void andOneWhoseFixesTwiceMissItsGhost(int firstUntilS, int secondUntilS, boolean turns) {
+        // Its fix at 20 s falls in a corner of the other shard's cell, which it enters at 43 s.
+        var moving = new Desk(0, 0, 2, (_, lonE7) -> lonE7 > 34_500 || Math.abs(lonE7 - 16_180) < 500 ? 1 : 0);
+        moving.play(0, 100, second -> {
+            moving.ghostsArrive = second < 18 || (second >= firstUntilS && second < 42) || second >= secondUntilS;
+            if (second == 20 || second == 44) {
+                moving.failOver(0);
+            }
+            int northS = turns ? Math.max(0, second - 43) : 0;
+            if (second % 2 == 0) {
+                moving.fix("ais", "mmsi:240000001", 9 * (second - northS), 9 * northS, 9, northS > 0 ? 0 : 90);
+            }
+        });
+
+        assertThat(moving.liveRows()).map(moving.picture.rows()::id).containsExactly(1L);
+        assertThat(moving.unconfirmedRows()).isEmpty();
+        moving.assertAllApplied();
     }
 
     @Test

@@ -433,6 +433,18 @@ public final class Identities {
         return areNear(track, namesake) && !areTwoTransponders(track, namesake);
     }
 
+    /** True if a once live track's fixes have ceased, and a namesake's go on where they led, whenever that one began. */
+    public static boolean isContinuedBy(Track silent, Track namesake) {
+        return silent.wasEverLive
+                && !silent.transponder.isShared
+                && !silent.transponder.isParted
+                && !silent.isSuppressed()
+                && hadAFixLast(namesake)
+                && silent.transponder.isOverdueAt(namesake.transponder.heardMs)
+                && liesWhereFixLeads(namesake, silent)
+                && movesAt(silent, namesake.eastMps, namesake.northMps);
+    }
+
     /** True if a namesake goes on reporting, from where this track's object could be, while this one is silent. */
     public static boolean isOutpacedBy(Track track, Track namesake) {
         long patienceMs =

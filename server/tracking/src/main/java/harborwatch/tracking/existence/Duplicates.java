@@ -142,11 +142,12 @@ final class Duplicates {
     boolean resumesNamesake(Track track) {
         Track namesake = track.wasEverLive ? null : tracks.holders.namesake(track);
         boolean resumes = namesake != null
-                && namesake.isOnScreen()
                 && track.transponder.intervalS > 0
                 && !track.lastFixWasFarOff
                 && !Casualties.areApart(track, namesake)
-                && successions.lostPredecessor(track, new IntArrayList()) == namesake;
+                && (Identities.isContinuedBy(namesake, track)
+                        || (namesake.isOnScreen()
+                                && successions.lostPredecessor(track, new IntArrayList()) == namesake));
         if (namesake != null && resumes) {
             merge(track, namesake);
         }
@@ -174,17 +175,19 @@ final class Duplicates {
         return false;
     }
 
-    /** Merges a live track into a namesake that has carried on from it, and then returns true. */
+    /** Merges a live track with a namesake if one has carried on from the other, and then returns true. */
     boolean yieldsToNamesake(Track track) {
         Track namesake = tracks.holders.namesake(track);
-        if (namesake == null
-                || !namesake.isLive()
-                || !Identities.isOutpacedBy(track, namesake)
-                || Casualties.areApart(track, namesake)) {
+        if (namesake == null || Casualties.areApart(track, namesake)) {
             return false;
         }
-        merge(track, namesake);
-        return true;
+        boolean areOne = namesake.isLive()
+                ? Identities.isOutpacedBy(track, namesake)
+                : Identities.isContinuedBy(namesake, track);
+        if (areOne) {
+            merge(track, namesake);
+        }
+        return areOne;
     }
 
     /** Merges a live track with a live neighbour that is the same object. Returns true if one may be. */

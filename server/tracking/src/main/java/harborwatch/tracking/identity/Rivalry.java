@@ -194,6 +194,10 @@ public final class Rivalry {
         if (track.isGhost() || !hasRivals(track) || (own.credit == Credit.SOUND && awaitsRival(track))) {
             return;
         }
+        if (isOnANamesakesWay(track)) {
+            changes.finish(track, Status.ENDED, 0);
+            return;
+        }
         credit = isFree(track) && Partings.contests(track, tracks) ? Credit.CONTESTED : Credit.SOUND;
         if (own.partner != Identity.NONE) {
             Partners.introduce(track, tracks);
@@ -227,6 +231,16 @@ public final class Rivalry {
         if (credit != own.credit) {
             grant(track);
         }
+    }
+
+    /** True for a hidden track of one fix that missed its ship's ghost, as in a takeover. It would wait for the next such fix. */
+    private boolean isOnANamesakesWay(Track track) {
+        Track namesake = track.isLoneFix() && !track.wasEverShown ? tracks.holders.namesake(track) : null;
+        return namesake != null
+                && namesake.isLive()
+                && mayCompete(track, namesake)
+                && namesake.transponder.fix != null
+                && Dissent.leadsTo(Course.of(track), namesake.transponder.fix);
     }
 
     /** Stations report minutes apart, and one that has been proven waits only for those that have fallen silent under radar. */

@@ -146,6 +146,7 @@ public final class Transponder {
             opening = other.opening;
             alias = other.alias;
         }
+        credit = other.credit.compareTo(credit) < 0 ? other.credit : credit;
         heardMs = other.heardMs;
         spokeMs = Math.max(spokeMs, other.spokeMs);
         intervalS = Math.max(intervalS, other.intervalS);
