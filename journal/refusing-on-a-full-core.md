@@ -73,7 +73,7 @@ Four causes were left on a core that is full without the flood. The figures are 
 | A flood's first queue was given the 2.6 s of a burst | Only those who refuse ask for repeats. So a worker that is asked takes half a second of work for a strain. | 1.4 | 1.7 |
 | The first distress loaded the alerts' code inside a step, for over 4 s | The rehearsal has a beacon. This was seen in one profile, and not timed alone. | | |
 
-After the flood, a worker with a tenth to spare thinned the usual load for five seconds, since it remembered the flood's rates. It now forgets them when the questions end, and refuses nothing from the second second.
+After the flood, a worker with a tenth to spare thinned the usual load for five seconds, since it remembered the flood's rates. When the questions end and the load has plainly fallen, it now forgets those rates and ends its strain. In 32 seeded floods the last refusal came within 1.2 s, against up to 5.6 s with the forgetting alone.
 
 **What failed.** The first limit on a step took overdue reviews for the cost of its rows, and a real cluster then saved 100 rows a second for eight seconds. Reviews are now left out of that pace. A limit of 280 ms cost known ships a quarter of their reports beside a flood of objects.
 
@@ -93,9 +93,26 @@ In the last round the cores saved a seventh to a fortieth as much before the flo
 
 `SmallNodesFloodTest` asked for 99% of the ships on the screen at the third second, which no calm run has either. `FullCoreFloodTest` replaces it with the same bounds. It reaches less far: it has no sockets, readers or cold code, which only these runs cover.
 
+## A new coast
+
+With 9,000 objects in those runs, 0.9.0 had 97% on the screen after 6 s in two rounds, and this build 71 and 74%. In the rig, the smaller first window was a cause: a worker 1.2 times too slow showed none at 6 s against 39%, and one 2.6 times too slow 15% at 12 s against 41%.
+At two other speeds it made little difference. Since the worker now meets a flood's onset itself, the window is whole again, and a row's wait leaves room for its own step. That took the seeded p99 to 0.9 to 1.5 s.
+**Both came after the real floods above, which were not run again.**
+
+## Slow uploads on a busy machine
+
+`FloodedGatewayTest` once had one of sixteen slow uploads refused by an idle gateway. Twelve busy loops on four cores did not repeat it, so these causes come from reading the code. Each has a test under simulated time.
+
+- A body that had found room was shed if another event loop took that room a moment later.
+- Sixteen bodies that ended together had 600 ms for all, on cold code. A burst after which nothing comes now has 2.5 s.
+- Uploads that had not come filled the window, so the others were marked for shedding. They now leave it after 50 ms.
+
+The busy loops did show another fault, in four runs of four: a flood that got no answers used up the memory of its sender's repeats. Each lane now has its own share.
+
 ## Not built
 
 - Answering the question for repeats off the worker's thread. A refusal would not even wait for the running step. It needs a proof of leadership without a commit, and Raft's acknowledgements carry no round number.
 - A step with only distress and questions after each slow one. It would halve their wait, for about a third of the rows.
 - Passing Vert.x's router by. The profile gives it 3.5% of the core, for a second path through tokens and errors.
 - Refusing reports that are late by their sensor's standard whenever the gateway sheds. It would refuse retries that come too late, but a storm's flush would then close its own window.
+- A cheaper skim. With the quick compiler it takes about 140 ns a line, and testing two of its three marks by their shared bits would save one operation in nine.

@@ -29,3 +29,5 @@ The case itself was run once since, on four cores that its checker shared with t
 
 Two later runs had the same four shared cores, on a machine with a load of 80. Both failed. One, with [deadlines](../deadlines.md), refused 30% at a p99 of 23 s, and a node that seemed slow handed over two workers. The other, with the code of 0.10.0, refused 17% at 25 s.
 Whether that difference is the build's or the machine's is not known.
+
+One run on eight cores, whose host withheld some CPU, had `--warm-up 12 --hold 8`. It failed, with 6.9% refused, at a p99 of 1.4 s. The first coast had 39% of what was saved in the flood, so the nodes' cold cores had little more than twice its load to share.

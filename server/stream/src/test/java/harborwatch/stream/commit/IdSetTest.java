@@ -7,6 +7,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.stream.commit.IdSet.Group;
 import harborwatch.stream.commit.IdSet.Match;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -33,6 +34,8 @@ class IdSetTest {
                 }
             }
             committed.addAll(IdSet.read(new ByteReader(encoded(ids))));
+            assertThat(committed.highestSeqs().applyAsLong("radar")).isEqualTo(Collections.max(plain.keySet()));
+            assertThat(committed.highestSeqs().applyAsLong("other")).isNegative();
         }
     }
 
