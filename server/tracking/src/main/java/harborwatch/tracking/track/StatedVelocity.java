@@ -77,6 +77,8 @@ public final class StatedVelocity {
                     (float) (kept * allowedM + seconds * (LEEWAY_MPS + LEEWAY_SHARE * report.speedMps + changeMps / 2));
             // Once it is belied, it must fit well to be believed again.
             double limitM = (allowedM + marginM(report)) / (isBelied || isRepeated ? 2 : 1);
+            // A steady ship repeats its velocity too, and its positions are as noisy as any.
+            limitM += isRepeated && !isBelied ? noiseM(report) / 2 : 0;
             // One wild fix is undone by the next. A plot has passed a gate.
             excesses = driftEast * driftEast + driftNorth * driftNorth > limitM * limitM
                     ? Math.min(excesses + (report.hasIdentity() ? 1 : 2), 2)
@@ -87,7 +89,11 @@ public final class StatedVelocity {
     }
 
     private static double marginM(Report report) {
-        return SIGMAS * Math.sqrt(report.error.ee + report.error.nn) + MISTIMING_S * report.speedMps;
+        return noiseM(report) + MISTIMING_S * report.speedMps;
+    }
+
+    private static double noiseM(Report report) {
+        return SIGMAS * Math.sqrt(report.error.ee + report.error.nn);
     }
 
     private void remember(Report report) {
