@@ -18,6 +18,16 @@ class UnseenInACrowdTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void noShipTakesANeighbourForItsEcho(long seed) {
+        assertAllShown(seed, 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void norIfNoErrorIsStated(long seed) {
+        assertAllShown(seed, Float.NaN);
+    }
+
+    private void assertAllShown(long seed, float errorM) {
         var random = new SplittableRandom(seed);
 
         desk.play(0, 120, second -> {
@@ -27,11 +37,11 @@ class UnseenInACrowdTest {
                 boolean isNamed = ship < SIDE && ship % 2 == 1;
                 if (second % 2 == 0 && !(isNamed && second > 40)) {
                     desk.report("radar", random.nextGaussian(eastM, 5), random.nextGaussian(northM, 5));
-                    desk.stateError(5);
+                    desk.stateError(errorM);
                 }
                 if (isNamed && second % 10 == 1) {
                     desk.fix("ais", "mmsi:" + (240_000_000 + ship), eastM, northM, 2, 90);
-                    desk.stateError(5);
+                    desk.stateError(errorM);
                 }
             }
         });

@@ -65,7 +65,7 @@ public final class Identities {
     private static final double SAME_VELOCITY_MPS = 5;
 
     private static final long SAME_SCAN_MS = 5_000;
-    private static final long NEIGHBOURS_MS = 20_000;
+    public static final long NEIGHBOURS_MS = 20_000;
 
     /** This outlasts a storm's silence. */
     private static final long SHARP_FOR_MS = 45_000;

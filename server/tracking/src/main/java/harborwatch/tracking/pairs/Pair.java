@@ -27,7 +27,7 @@ public final class Pair {
 
     private static final double CLOSE_SQUARED = 9;
     /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
-    private static final double TOUCHING_M = 26;
+    static final double TOUCHING_M = 26;
 
     private static final double CROSSING_MPS = 5;
     private static final double CROSSING_SIGMAS = 3;

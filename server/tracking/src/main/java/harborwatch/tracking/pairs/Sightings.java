@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.track.Course;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -33,7 +34,8 @@ public final class Sightings {
     /** A row keeps the scans of little more than this. */
     private static final long LONGEST_TURN_MS = 24_000;
 
-    private static final int MEMORY_SCANS = 12;
+    
+ private static final int MEMORY_SCANS = 12;
     private static final int SCANS_TO_RESOLVE = 3;
     /** There a spare track can live on its neighbours' plots, but hardly in this many of one sensor's last scans. */
     private static final int SCANS_TO_RESOLVE_IN_A_CROWD = 9;
@@ -224,6 +226,15 @@ public final class Sightings {
                 && !plots.hasIdentity()
                 && square(pair.gap.east) + square(pair.gap.north) < square(fixes.transponder.reachM + 2 * plots.errM)
                 && !tracks.detections.hasSeenSince(fixes, plots.timeMs - Detections.WINDOW_MS)
-                && tracks.detections.hasAny(plots);
+                && tracks.detections.hasAny(plots)
+                && !wereLongNeighbours(fixes, plots);
+    }
+
+    /** An echo can fade. Fixes that state no error may then reach a boat that has long had plots of its own. */
+    private static boolean wereLongNeighbours(Track ship, Track boat) {
+        return boat.wasEverLive
+                && ship.sight.count >= MEMORY_SCANS
+                && ship.sight.timeMs - Math.max(ship.birthMs, boat.birthMs) > Identities.NEIGHBOURS_MS
+                && Course.of(ship).distanceTo(boat) > 2 * Pair.TOUCHING_M;
     }
 }
