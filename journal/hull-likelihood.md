@@ -65,5 +65,4 @@ Each cell is before, then after. Counts are summed over the runs. The full coast
 
 - Boats in company were at first hidden more often: in 43 worlds for 35. Plots under 48 m apart are no longer fused, and a craft is now absent in 30 worlds, for 34 just before.
 - On the seeds that were tuned on, wrong names rose: from 0.088 to 0.137% on the hull-heavy sea, and from 0.022 to 0.029% in `harbor`. In one run of `outage` they rose from 0.04 to 0.08%. None was traced.
-- The tracker grew by some 1,100 lines, and a track by 800 bytes. Only tracks in question need their plots, and that was not tried.
-- `Twins` took 18% of a profile before it rested between trials. It has not been timed on a quiet machine.
+- The tracker grew by some 1,100 lines, and a track by 800 bytes. `Twins` took a fifth of the tracker's time. [Both were then cut](cost-of-judging.md).

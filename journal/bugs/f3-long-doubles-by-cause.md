@@ -95,8 +95,8 @@ same reports, since a plot has no size and a radar does not state its resolution
 
 Only how common each world is can choose. One track is shown if most scans give the middle, and two with one unconfirmed if about half do. **Both are live, and a hull is doubled, in these cases:**
 
-- Every scan so far [has split it](hull-split-in-every-scan.md), or about four in five: worlds 302, 840 and 903.
-- Its ends lie within about three errors of a plot from each other, where two boats often give one plot: worlds 247 and 1342, with ends 83 and 56 m apart.
+- Every scan so far [has split it](hull-split-in-every-scan.md), or about four in five: worlds 302, 430, 840 and 903.
+- Its ends lie within a few errors of a plot from each other, where two boats often give one plot, and over three scans in five split it: world 1903, after seven such scans in a row.
 
 The other two of the seven (172 and 546) are aircraft, and count under [worlds that break](f4-small-worlds-break.md).
 A long ship that states neither heading nor antenna can still take a boat that keeps station on a possible line of its keel for its echo, until a scan splits its hull. The same reports would come if that boat were the hull. Seed 101 still does so.

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one invariant: <b>an object has a size, and can go by two names.</b> Its antenna is not at its echo, a long hull
  * can give two plots, and a flight can be heard in two ways. Such reports make a second track, which is true to them and
- * so cannot be merged away. It is kept as a hidden <i>part</i> of the <i>whole</i>, which shows the object. That lasts only
+ * so cannot be merged away. It is kept as a hidden <i>part</i> of the named <i>whole</i>, which shows the object. That lasts only
  * while the two keep station, so a boat that was taken for a part is shown as soon as it draws away. A ship's main echo
  * needs no track of its own once it is known for that; see {@link Antennas}.
  */

@@ -373,7 +373,9 @@ final class Twins {
                     && third.hits >= LEAST_SCANS
                     && (other.wasEverShown || !Pool.isUnproven(third))
                     && third.looks != null
-                    && (Pool.isUnproven(third) || (third.isUnconfirmed && shown < CLEAR_WATER) || takeTurns(third, ship, SELDOM_TOGETHER)
+                    && (Pool.isUnproven(third)
+                            || (third.isUnconfirmed && shown < CLEAR_WATER)
+                            || takeTurns(third, ship, SELDOM_TOGETHER)
                             || takeTurns(third, other, SELDOM_TOGETHER))) {
                 pool.addThird(third);
             }

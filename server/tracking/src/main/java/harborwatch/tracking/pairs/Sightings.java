@@ -1,6 +1,5 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.track.Course;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -10,6 +9,7 @@ import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -34,8 +34,7 @@ public final class Sightings {
     /** A row keeps the scans of little more than this. */
     private static final long LONGEST_TURN_MS = 24_000;
 
-    
- private static final int MEMORY_SCANS = 12;
+    private static final int MEMORY_SCANS = 12;
     private static final int SCANS_TO_RESOLVE = 3;
     /** There a spare track can live on its neighbours' plots, but hardly in this many of one sensor's last scans. */
     private static final int SCANS_TO_RESOLVE_IN_A_CROWD = 9;
