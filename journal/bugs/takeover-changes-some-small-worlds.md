@@ -13,3 +13,14 @@ mended the common case, but not these, which were not traced one by one. A longe
 
 0.10.0 has [that row](../memo.md). Of 1,000 worlds from seed 5001, 22 differed before and 14 after. In 12 of those 14, a craft is live in one run and unconfirmed in the other.
 What a takeover still forgets is the trail, the three models apart from their mixture, each sensor's delay and progress, the strays of a run, and the census.
+
+Under 0.11.0, 10 of the first 600 differ. Eight were shrunk and read:
+
+| worlds | what differs |
+| --- | --- |
+| 5005, 5092 | Of two boats side by side, one is unconfirmed in both runs, but not the same one. |
+| 5096, 5129 | A turning flight under a slow radar takes another plot. It is the run with the takeover that follows the flight. |
+| 5161, 5306, 5358 | A named ship is unconfirmed in the plain run, and live after the takeover. |
+| 5380 | A relay repeats a message from before the takeover, which is then taken for new. Of these, only this picture is the worse for it. |
+
+Keeping a track's last odds and all its hits in the memo changed none of the ten. Nor did writing the notes at once after a slow transponder's fix. Neither was kept.
