@@ -1,7 +1,7 @@
 # What a report costs in a dense harbor
 
 **The problem.** When 20,000 ships appear at once within 4 km, one worker gets 150,000 reports a second at 9 to 14 µs each, and refuses nearly half until the balancer has spread them.
-To refuse none it would need about 5 µs. **That was missed, and nothing here is in the product yet.**
+To refuse none it would need about 5 µs. **That was missed.** [A second attempt](tracker-in-a-crowd-again.md) put part of this in the product.
 
 Builds took turns step by step in one JVM, on one recorded input, on a busy Xeon. Copies of one build differed by up to 4%. *Dense* is 5,000 ships within 2 km, which is that density, at about 22 µs a report there.
 *Open* is Tessaly with 15,000 objects in two trackers, at about 9.

@@ -24,6 +24,6 @@ public abstract sealed class Eligibility extends Estimate permits Vitals {
 
     /** See {@code Prefetch}. */
     public final int fetchForGate() {
-        return fetchEstimate() + (removal == null ? 0 : 1);
+        return fetchEstimate() + condition;
     }
 }

@@ -83,17 +83,17 @@ public abstract sealed class Publication extends Vitals permits Fitting {
     /** Reads a field of each cache line up to here. The JVM lays a class's out by size, and in order within a size. */
     public final int fetchForPlot() {
         return fetchForGate()
-                + (int) (plotAwakeMs + id + distressMs)
+                + (int) (plotAwakeMs + row)
                 + foresight
                 + waypointMs
-                + (statedVelocity == null ? 0 : 1);
+                + (part == null ? 0 : 1)
+                + (hasCompany ? 1 : 0);
     }
 
     /** The objects of its own that every plot, or its row, reads. */
     public final int fetchParts() {
         return (int) (sight.timeMs + trailPace.fetch() + transponder.heardMs)
                 + sight.count
-                + (statedVelocity != null && statedVelocity.isBelied() ? 1 : 0)
                 + (transponder.isParted ? 1 : 0)
                 + (looks == null ? 0 : looks.size());
     }
