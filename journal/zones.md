@@ -32,6 +32,9 @@ The other two stories are [the tracker's](bugs/broken-tracks-mislead-rules.md), 
 
 With 36 seeds, four alerts of pairs ended or came twice by one such swing, which only their raising had allowed for. And `dark` was missed, since its wait of 60 s for other shards began anew with each takeover; it is now 20 s.
 
+The guess about the swings was wrong. A steady ship states the very same velocity each time, `StatedVelocity` halved its whole margin for one that may have frozen, and noise alone then belied it for a fix.
+Sixty seeds also showed ships whose fixes passed to a stray track of their own identity, and one collision raised again as the two were abreast. With those mended, 90 seeds had no wrong story of 2,970; 60 of them had been read.
+
 Three real nodes showed one more fault. `dark` came 30 s late after a kill, because a receiver's last fix was saved only with the next round, and its loss looked like an outage. It is now saved in the same record.
 
 ## Pairs

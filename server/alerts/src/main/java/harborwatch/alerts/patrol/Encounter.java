@@ -91,7 +91,9 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
         if (isLeftToUs(rule) && isUsualInAHarbour(book)) {
             return Truth.DOUBTFUL;
         }
-        return cpaM <= nearM && tcpaS <= soonS && closingMps > leastMps ? Truth.YES : Truth.DOUBTFUL;
+        // Two that have just passed each other can seem not to have.
+        boolean isAbreast = Math.sqrt(rangeM * rangeM - cpaM * cpaM) < one.errM + other.errM;
+        return cpaM <= nearM && tcpaS <= soonS && closingMps > leastMps && !isAbreast ? Truth.YES : Truth.DOUBTFUL;
     }
 
     /** Tugs and pilots come alongside. */
