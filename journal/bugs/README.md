@@ -99,7 +99,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [dsc-expansion-ignored](dsc-expansion-ignored.md) | A boat without AIS is shown up to 2 km from where its DSC alert puts it | fixed |
 | [dsc-expansion-withdraws-another-alert](dsc-expansion-withdraws-another-alert.md) | With two radios on one UDP port, a ship's exact position can wipe out another ship's alert | fixed |
 | [dsc-relay-of-unknown-ship](dsc-relay-of-unknown-ship.md) | A relayed DSC alert is dropped if the ship in distress has no known MMSI | fixed |
-| [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed | **open** |
+| [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed | fixed |
 | [early-cancellation-forgotten](early-cancellation-forgotten.md) | A cancelled call can still raise an alarm if its boat had no track and the call comes after its cancellation | fixed |
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
 | [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
@@ -245,10 +245,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times could show a ship twice, if some of them were not heard directly | fixed |
 | [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | fixed |
 | [bearing-makes-track-at-antenna](bearing-makes-track-at-antenna.md) | A report that is only a bearing makes a live track at the antenna | fixed |
-| [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | **open** |
+| [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
 | [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
-| [correction-lost-in-a-crowd](correction-lost-in-a-crowd.md) | After an outage of over 30 s, an ended nameless boat can be shown again if its last velocity was wrong, over 12 ships were near, or it turned into another shard beside one | **open** |
+| [correction-lost-in-a-crowd](correction-lost-in-a-crowd.md) | After an outage of over 30 s, an ended nameless boat was shown again if its last velocity was wrong, over 12 ships were near, or it turned into another shard beside one | fixed |
 | [correction-lost-when-its-boat-cannot-be-traced](correction-lost-when-its-boat-cannot-be-traced.md) | After an outage of over 30 s, an ended nameless boat was shown again if it was off its old course and another ship was near | fixed |
 | [crowd-known-in-part-taken-for-a-knock](crowd-known-in-part-taken-for-a-knock.md) | A sound radar was taken for knocked if its plots of a crowd's named ships were missing, and those of their neighbours were not | fixed |
 | [dark-ship-still-at-anchor](dark-ship-still-at-anchor.md) | A ship that switched off her transponder at anchor and sailed was still shown at anchor, with her old heading | fixed |
@@ -262,13 +262,13 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [f10-rough-input](f10-rough-input.md) | In heavy rain, or with most packets lost, ships are lost and doubled more often | **open** |
 | [f11-doubles-when-a-hot-spot-jumps](f11-doubles-when-a-hot-spot-jumps.md) | When a hot spot jumps, a few ships are on the screen twice for over 10 s, with one track unconfirmed | **open** |
 | [f2-storm-doubles](f2-storm-doubles.md) | In a storm a few objects are on the screen twice for over 10 s, mostly with one track unconfirmed | **open** |
-| [f3-long-doubles-by-cause](f3-long-doubles-by-cause.md) | A long ship that states no size, or whose track has just begun, can still be two live tracks for over 10 s | **open** |
+| [f3-long-doubles-by-cause](f3-long-doubles-by-cause.md) | A long ship that states no size, or whose track has just begun, could be two live tracks for over 10 s | fixed |
 | [f4-small-worlds-break](f4-small-worlds-break.md) | About one small random world in seventeen has a craft that is hidden, misplaced or doubled for a while | **open** |
 | [f5-lone-wild-fix-live-after-takeover](f5-lone-wild-fix-live-after-takeover.md) | Just after a takeover, one wild fix is shown as a live ship beside the real one | fixed |
 | [f6-real-radar](f6-real-radar.md) | On recordings of a real radar, boats are off the screen for nearly a tenth of the time | **open** |
 | [f7-nameless-drones-off-screen](f7-nameless-drones-off-screen.md) | In a storm, a nameless drone that turns is shown over 50 m from its place for 1 to 3% of the time | **open** |
 | [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd, or under one far radar, are not all shown in their places | **open** |
-| [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft with false fixes can still be live twice if it shares its identity, or if its false track goes on getting plots | **open** |
+| [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft with false fixes is still live twice more often than one with true fixes | **open** |
 | [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
 | [fixes-false-before-any-scan](fixes-false-before-any-scan.md) | A ship is shown twice if its fixes were already false, or came only by a late relay, when a radar first saw it | unavoidable |
@@ -278,7 +278,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
 | [harbor-refills-slowly-after-restart](harbor-refills-slowly-after-restart.md) | After all nodes restarted under overload, a dense harbor was slow to fill again, and a ship could be live twice | fixed |
 | [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull that every scan splits for over 10 s is shown as two ships | unavoidable |
-| [id-passes-to-neighbour-while-scans-are-lost](id-passes-to-neighbour-while-scans-are-lost.md) | While half or more of a moving crowd's reports are lost, a track can pass to the next ship, and count as a double for up to 16 s | **open** |
+| [id-passes-to-neighbour-while-scans-are-lost](id-passes-to-neighbour-while-scans-are-lost.md) | While half or more of a moving crowd's reports are lost, a track can pass to the next ship, and count as a double for up to 16 s | fixed |
 | [lagging-receiver-doubles-aircraft](lagging-receiver-doubles-aircraft.md) | A receiver that lagged behind a hub drew a second aircraft | fixed |
 | [lost-track-live-again-after-handoff](lost-track-live-again-after-handoff.md) | After an outage, a lost track became live again when it changed shard | fixed |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
@@ -333,18 +333,19 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | fixed |
 | [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | fixed |
 | [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | fixed |
-| [e2-flood-goes-unanswered](e2-flood-goes-unanswered.md) | In a plain JSON flood on small nodes, some requests get no verdict within 3 s | **open** |
-| [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers | **open** |
+| [e2-flood-goes-unanswered](e2-flood-goes-unanswered.md) | In a plain JSON flood on small nodes, some requests get no verdict within 3 s | fixed |
+| [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers | fixed |
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | fixed |
 | [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, some timely reports are refused: 0.6% on quiet cores, and 4% on a full machine | **open** |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
+| [flood-beyond-what-nodes-receive](flood-beyond-what-nodes-receive.md) | When a plain flood brings more bytes than the nodes can receive, requests time out, distress in them goes unconfirmed, and what is saved is late | **open** |
 | [flood-mark-outlasts-flush](flood-mark-outlasts-flush.md) | On a very busy machine, a sender stays refused after its flush has ended | fixed |
 | [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
-| [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | **open** |
+| [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | fixed |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
-| [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | **open** |
+| [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
 
 ## Reads and the console
 
@@ -396,6 +397,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [playback-hides-outage](playback-hides-outage.md) | Playback across an outage drew solid doubles, and did not say that the picture was frozen | fixed |
 | [playback-lists-ship-that-left](playback-lists-ship-that-left.md) | Playback listed a ship that had left the box before the span | fixed |
 | [playback-lists-tracks-not-shown](playback-lists-tracks-not-shown.md) | Playback and the console's export listed tracks that were on no screen in the period | fixed |
+| [playback-of-a-track-that-comes-back](playback-of-a-track-that-comes-back.md) | Playback was wrong for a track that changed its look on another shard, and came back within the minute | fixed |
 | [playback-shown-from-late-reports](playback-shown-from-late-reports.md) | After an outage, playback said that a craft was shown in a box before any screen had it there | fixed |
 | [playback-shows-first-name-early](playback-shows-first-name-early.md) | The interface did not say that playback gives an identity its first name before that was heard | fixed |
 | [playback-shows-new-track-early](playback-shows-new-track-early.md) | Playback can show a new ship some seconds before it was on any screen, if late reports came for that time | fixed |
