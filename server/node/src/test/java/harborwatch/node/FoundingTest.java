@@ -32,8 +32,9 @@ final class FoundingTest {
                 .containsExactly(6, 6, 6, 18, 24);
 
         NodeConfig sharing = founder(List.of(Host.LOCAL, Host.LOCAL, Host.LOCAL), Map.of());
-        assertThat(Founding.proposal(sharing, 16).shardCount()).isEqualTo(6);
-        assertThat(Founding.proposal(sharing, 32).shardCount()).isEqualTo(12);
+        assertThat(Founding.proposal(sharing, 16).cells().foundingShards()).isEqualTo(6);
+        assertThat(Founding.proposal(sharing, 32).cells().foundingShards()).isEqualTo(12);
+        assertThat(Founding.proposal(sharing, 32).shardCount()).isEqualTo(24);
     }
 
     @Test
@@ -56,6 +57,19 @@ final class FoundingTest {
         assertThat(Founding.policy(config, Upgrade.founded(Founding.proposal(config, 8)))
                         .shardsPerNode())
                 .isEqualTo(6);
+    }
+
+    @Test
+    void eachFounderLeadsTwoShardsWithCellsAndItsShareOfTheSpares() throws IOException {
+        NodeConfig config = founder(List.of(Host.LOCAL, Host.LOCAL, Host.LOCAL), Map.of());
+        Topology founded = Founding.proposal(config, 18);
+
+        assertThat(Founding.policy(config, Upgrade.founded(founded)).sparesPerNode())
+                .isEqualTo(2);
+        assertThat(founded.cells().owners()).containsExactly(0, 1, 2, 3, 4, 5);
+        assertThat(IntStream.range(0, 12)
+                        .map(shard -> founded.placement(shard).replicas().getFirst()))
+                .containsExactly(1, 1, 2, 2, 3, 3, 1, 1, 2, 2, 3, 3);
     }
 
     @Test

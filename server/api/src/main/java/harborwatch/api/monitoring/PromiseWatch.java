@@ -40,6 +40,7 @@ public final class PromiseWatch {
 
     private static Counter counter(PrometheusRegistry metrics, String name, String help) {
         return Counter.builder()
+                .withoutExemplars()
                 .name("harborwatch_" + name + "_total")
                 .help(help)
                 .register(metrics);

@@ -31,7 +31,7 @@ public record Topology(
     }
 
     public int shardCount() {
-        return groups.tailMap(0).size();
+        return groups.isEmpty() ? 0 : groups.lastKey() + 1;
     }
 
     public Placement placement(int group) {

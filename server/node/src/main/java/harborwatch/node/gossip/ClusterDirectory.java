@@ -14,7 +14,10 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Placement and cells as the controller last decided them; leaders as they announce themselves, without it. */
 public final class ClusterDirectory implements Directory {
+    private record Answer(long version, boolean isYes) {}
+
     private final StateCopy copy;
+    private final Map<Integer, Answer> failsAlone = new ConcurrentHashMap<>();
     private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
     private final Map<Integer, StrainedAreas> strained = new ConcurrentHashMap<>();
     private final ClusterLevel level;
@@ -103,6 +106,18 @@ public final class ClusterDirectory implements Directory {
     public List<Integer> replicas(int shard) {
         var placement = copy.get().topology().groups().get(shard);
         return placement == null ? List.of() : placement.replicas();
+    }
+
+    /** A worker asks several times for each record. */
+    @Override
+    public boolean canFailAlone(int shard) {
+        long version = copy.get().version();
+        Answer known = failsAlone.get(shard);
+        if (known == null || known.version != version) {
+            known = new Answer(version, Directory.super.canFailAlone(shard));
+            failsAlone.put(shard, known);
+        }
+        return known.isYes;
     }
 
     @Override

@@ -130,7 +130,7 @@ final class Bypass {
     }
 
     private List<Arrival> toHold(Commit commit, IntToLongFunction merged) {
-        return commit.ledger().arrivals().stream()
+        return commit.ledgerWithoutIds().arrivals().stream()
                 .filter(arrival -> lacks(commit, arrival.fromShard(), merged))
                 .toList();
     }

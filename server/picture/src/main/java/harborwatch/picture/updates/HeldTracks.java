@@ -116,7 +116,10 @@ final class HeldTracks {
                 return false;
             }
             int sender = recall.adoption.sender();
-            hold(commit.ledger().arrivals().stream().filter(arrival -> arrival.fromShard() == sender), commit, unnamed);
+            hold(
+                    commit.ledgerWithoutIds().arrivals().stream().filter(arrival -> arrival.fromShard() == sender),
+                    commit,
+                    unnamed);
             reader.take(commit);
         }
         return true;

@@ -158,7 +158,7 @@ final class Mirror {
             }
             table.apply(commit);
             if (feeds.loop().context().directory().shardCount() > Coverage.FEW_SHARDS) {
-                CellMap changed = commit.ledger().ownership();
+                CellMap changed = commit.ledgerWithoutIds().ownership();
                 state.ownership = changed == null ? state.ownership : changed;
             } else {
                 state.ownership = null;

@@ -205,7 +205,8 @@ final class TileTable {
         // A shard that was away can still list a transfer whose track has arrived, ended and been forgotten.
         lastCommits
                 .values()
-                .forEach(last -> received.put(last.shard(), last.ledger().received()));
+                .forEach(last ->
+                        received.put(last.shard(), last.ledgerWithoutIds().received()));
         lastCommits.clear();
         received.put(shard, snapshot.received());
         snapshotsDependOn = snapshotsDependOn.raise(snapshot.dependencies());

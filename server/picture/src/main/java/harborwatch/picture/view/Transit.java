@@ -70,7 +70,7 @@ final class Transit {
 
     private static List<InTransit> transfersOf(Commit commit) {
         var transfers = new ArrayList<InTransit>();
-        for (Transfer transfer : commit.ledger().transfers()) {
+        for (Transfer transfer : commit.ledgerWithoutIds().transfers()) {
             if (Cargo.decode(transfer.cargo()) instanceof Cargo.Tracks cargo) {
                 transfers.add(new InTransit(
                         transfer.toShard(), transfer.number(), cargo.parcel().tracks()));

@@ -47,7 +47,7 @@ public record Commit(
         int origin,
         ByteBuffer entry) {
     /** A worker appends no more records than this before the first of them is committed. */
-    public static final int MOST_IN_FLIGHT = 3;
+    public static final int MOST_IN_FLIGHT = 10;
 
     /** The version, epoch, sequences and log time come first, and then these {@link Sections}. */
     public static final int VERSION = 6;
@@ -300,5 +300,10 @@ public record Commit(
     /** Decodes the part that only the shard's own replicas need. */
     public Ledger ledger() {
         return Ledger.read(new ByteReader(encodedLedger));
+    }
+
+    /** For readers, who have no use for the saved ids. Those are nearly all of a ledger. */
+    public Ledger ledgerWithoutIds() {
+        return Ledger.read(new ByteReader(encodedLedger), _ -> new IdSet());
     }
 }

@@ -7,6 +7,7 @@ import harborwatch.model.Levels;
 import harborwatch.model.Sections;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,6 +136,10 @@ public record Ledger(
 
     /** Takes the rest of the input. */
     public static Ledger read(ByteReader in) {
+        return read(in, IdSet::read);
+    }
+
+    static Ledger read(ByteReader in, Function<ByteReader, IdSet> ids) {
         Sections sections = Sections.read("a record's ledger", in, ARRIVALS);
         var transfers = new ArrayList<Transfer>();
         for (ByteReader each = sections.reader(TRANSFERS); each.remaining() > 0; ) {
@@ -147,7 +152,7 @@ public record Ledger(
         ByteReader counts = sections.reader(COUNTS);
         return new Ledger(
                 counts.getVarint(),
-                IdSet.read(sections.reader(SAVED_IDS)),
+                ids.apply(sections.reader(SAVED_IDS)),
                 transfers,
                 ShardCounters.read(counts),
                 ShardCounters.read(counts),

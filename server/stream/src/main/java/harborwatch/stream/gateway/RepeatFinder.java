@@ -65,7 +65,9 @@ final class RepeatFinder {
     /** See {@link Router#areasWorthNaming}. */
     int areasWorthNaming() {
         int shards = directory.shardCount();
-        boolean asksAll = shards <= FEW_SHARDS && monotonicMs.getAsLong() >= slowUntilMs;
+        // Spare shards answer at little cost.
+        boolean areFew = shards <= 2 * FEW_SHARDS && directory.cells().owners().count() <= FEW_SHARDS;
+        boolean asksAll = areFew && monotonicMs.getAsLong() >= slowUntilMs;
         for (int shard = 0; asksAll && shard < shards; shard++) {
             asksAll = directory.leader(shard).node() != Directory.Leader.UNKNOWN.node();
         }

@@ -254,7 +254,7 @@ final class Composer {
         }
     }
 
-    /** Standbys learn of a commit from the append after it, so a record with updates is followed promptly. */
+    /** A record with updates is followed promptly. Without that, readers waited longer at a takeover. */
     boolean wantsRecord() {
         return published || moves.wantsRecord();
     }

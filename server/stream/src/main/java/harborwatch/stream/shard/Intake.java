@@ -161,9 +161,14 @@ final class Intake {
         plannedAtMs = nowMs;
         steppedAtMs = nowMs;
         if (wasStrained) {
-            beginStrain(0, nowMs);
-            warmAtMs = nowMs;
+            inheritStrain(nowMs);
         }
+    }
+
+    /** For a worker that has taken water over from a strained one. */
+    void inheritStrain(long nowMs) {
+        beginStrain(0, nowMs);
+        warmAtMs = Math.min(warmAtMs, nowMs);
     }
 
     Batch add(Submit submit, ObservationIds found, long logTime, long nowMs) {

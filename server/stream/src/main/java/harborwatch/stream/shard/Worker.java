@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,8 @@ final class Worker {
 
     // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
     private static final long RESTING_TICK_MS = 2_000;
+    private static final long SPARE_TICK_MS = 725;
+    private static final long SPARE_TICK_SPREAD_MS = 50;
     private static final long REST_AFTER_MS = 10_000;
     private static final long HARMLESS_PUBLISHING_LAG_MS = 200;
     private static final long HARMLESS_DELIVERY_LAG_MS = 500;
@@ -72,6 +75,7 @@ final class Worker {
     private final LoadMeter meter;
     private final Excess excess;
     private final LogRoom room;
+    private final InFlight inFlight;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private final Deque<Held> held = new ArrayDeque<>();
     private final Asks asks = new Asks();
@@ -102,6 +106,7 @@ final class Worker {
         meter = new LoadMeter(context.monotonicMs());
         excess = new Excess(context.monotonicMs(), state.tracks().size() == 0);
         room = new LogRoom(log);
+        inFlight = new InFlight(config.tickMs());
         stepper = new Stepper(
                 config.shard(),
                 state,
@@ -177,6 +182,8 @@ final class Worker {
         }
         progressAtMs = context.monotonicMs();
         commitMs = progressAtMs - record.cutAtMs;
+        inFlight.onCommit(
+                TimeUnit.NANOSECONDS.toMillis(context.nanoTime().getAsLong() - record.appendedAtNanos), progressAtMs);
         for (Pending.Reply reply : record.replies) {
             Batch batch = reply.slice().batch();
             batch.noteCommitted(reply.rows(), reply.answers());
@@ -199,6 +206,9 @@ final class Worker {
             record.restored.committed().complete(null);
         }
         recovery.onCommit(record);
+        if (state.ownershipRevision == record.sequence && isFilledInOverload()) {
+            queue.inheritStrain(progressAtMs);
+        }
         Supplier<Summary> summary = state.summaryIfDue();
         if (summary != null) {
             context.background().execute(() -> summaries.add(summary.get()));
@@ -280,6 +290,15 @@ final class Worker {
         return false;
     }
 
+    private boolean isFilledInOverload() {
+        return config.shard() >= state.ownership.foundingShards()
+                && !queue.isStrained()
+                && state.ownership
+                        .owners()
+                        .anyMatch(other ->
+                                !context.directory().strainedAreas(other).equals(StrainedAreas.NONE));
+    }
+
     private void accept(Submit submit) {
         if (recovery.isWaiting() && !(submit.leaves().length == 0 && recovery.isEmptyForAllItKnows())) {
             held.add(new Held(submit, context.monotonicMs()));
@@ -347,7 +366,7 @@ final class Worker {
                 || outgoing.wantsRecord()) {
             return lastRecordAtMs + tickMs;
         }
-        return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : IDLE_TICK_MS);
+        return lastRecordAtMs + idleMs();
     }
 
     private boolean awaitsRules(long nowMs) {
@@ -355,21 +374,33 @@ final class Worker {
                 && stepper.composer().lacksRules();
     }
 
-    private boolean mayRest() {
-        return context.monotonicMs() - lastMessageAtMs > REST_AFTER_MS
-                && pending.isEmpty()
+    private long idleMs() {
+        boolean isUnasked = context.monotonicMs() - lastMessageAtMs > REST_AFTER_MS;
+        if ((isUnasked || !state.ownership.givesCellsTo(config.shard())) && isEmpty()) {
+            // Spares that one read has roused must not go on writing in step.
+            return isUnasked ? RESTING_TICK_MS : SPARE_TICK_MS + config.shard() % SPARE_TICK_SPREAD_MS;
+        }
+        return IDLE_TICK_MS;
+    }
+
+    private boolean isEmpty() {
+        return pending.isEmpty()
                 && !stepper.composer().isMovingCells()
                 && state.tracks().size() == 0
                 && state.outbox.transfers().isEmpty();
     }
 
-    /** Group commit: a slow log gets fewer records, unless there is a full one to be made. A full log gets only refusals and distress. */
+    /** A full log gets only refusals and distress. */
     private boolean hasRoomInFlight() {
         if (room.rows() == 0) {
             return pending.isEmpty() && context.monotonicMs() - lastRecordAtMs >= IDLE_TICK_MS;
         }
-        return pending.isEmpty()
-                || (pending.size() < Commit.MOST_IN_FLIGHT && stepper.composer().hasTracker() && queue.hasFullStep());
+        if (pending.isEmpty() || !stepper.composer().hasTracker()) {
+            return pending.isEmpty();
+        }
+        int level = context.directory().level().get();
+        return (queue.hasFullStep() && pending.size() < InFlight.MOST_IF_FULL)
+                || (pending.size() < inFlight.most(level) && !queue.isStrained() && !log.areLinksFull());
     }
 
     private Stream<Batch> unanswered() {

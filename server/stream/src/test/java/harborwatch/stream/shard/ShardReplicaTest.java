@@ -269,7 +269,8 @@ class ShardReplicaTest {
 
     @ParameterizedTest
     @CsvSource({"1, 40, 40", "4, 8, 10"})
-    void aSlowLogIsGivenFewerRecords(int ticksToCommit, int fewest, int most) {
+    void aLogThatIsSlowForItsFullLinksIsGivenFewerRecords(int ticksToCommit, int fewest, int most) {
+        rig.areLinksFull = true;
         var committedAtTick = new ArrayDeque<Integer>();
         int lastSecondsRecords = 0;
         for (int tick = 0; tick < 400; tick++) {

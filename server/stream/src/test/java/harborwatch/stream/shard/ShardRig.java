@@ -45,6 +45,7 @@ final class ShardRig implements ReplicatedLog {
     long publishingLagMs;
     long deliveryLagMs;
     long readersLagMs;
+    boolean areLinksFull;
 
     private long nextIndex;
 
@@ -192,6 +193,11 @@ final class ShardRig implements ReplicatedLog {
     @Override
     public void append(long term, ByteBuffer entry) {
         appended.add(entry);
+    }
+
+    @Override
+    public boolean areLinksFull() {
+        return areLinksFull;
     }
 
     @Override
