@@ -126,6 +126,18 @@ test('each object appears once, is drawn, and moves', async () => {
   await soon(drawnDroneX).toBeGreaterThan(firstX + 1);
 });
 
+test('a map of a whole coast takes a coarse view, and a harbor an exact one', async () => {
+  for (const [view, coarse] of [
+    ['at=39.1,23.21,9', 'true'],
+    [FLEET_VIEW, 'false'],
+  ] as const) {
+    const opened = page.waitForResponse((reply) => reply.url().includes(`coarse=${coarse}`) && reply.ok());
+    await visit(view);
+    await opened;
+    await soon(textOf('.legend .count')).toBe(`${FLEET_SIZE} tracks`);
+  }
+});
+
 test("a sensor's markup stays text", async () => {
   await soon(textOf('.tags')).toContain(HOSTILE_NAME);
   await soon(textOf('.tracks')).toContain(HOSTILE_NAME);
