@@ -76,7 +76,9 @@ function stateOf(track: Track, nowMs: number): { state: State; text: string; gon
     const heard = `last heard ${durationText(nowMs - heardMs)} ago, at ${dateText(heardMs)}`;
     return { state: 'stale', text: `${stored.status === 'ended' ? 'Ended' : 'No longer shown'}: ${heard}`, gone: true };
   }
-  const unvouched = !scene.value?.selected && (problem !== undefined || status.value.ageMs > WARN_AFTER_MS);
+  // The record is often newer than a coarse view's track, and cannot know that it has gone stale.
+  const shown = scene.value?.selected?.track;
+  const unvouched = shown ? shown.state === 'stale' : problem !== undefined || status.value.ageMs > WARN_AFTER_MS;
   const state = unvouched ? 'stale' : track.state;
   return { state, text: MEANINGS[state] };
 }
