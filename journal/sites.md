@@ -40,6 +40,33 @@ So few objects bring few new identities, and the test reads no history, so it do
 
 **Shards are not retired.** An empty one still holds history and has a place in every cursor.
 
+## One read drew every log
+
+The simulation of 200 nodes had come to take 14 minutes. Half of a profile was in readers' loops, though it has only two streams, one view, and a read of all tracks every 700 ms.
+Each read went to another node, which then kept all 200 shards current for 30 s in case the client polled. So some 40 nodes drew every commit of the cluster.
+
+Among more than 16 shards, a node now keeps those that it must fetch for 1.5 s. The price is a snapshot of each for a client that polls less often.
+These are seconds of one thread's CPU for the whole run, one run each, on a busy machine. Each change to the product also shifts the seed's faults.
+
+| change | CPU, s |
+| --- | --- |
+| None | 230 for 35 of the 47 simulated seconds. With a heap of 4 GB it then made no progress, and was stopped. |
+| Fetched shards are dropped; a declined request is repeated less often; one barrier at a time rouses a shard | 176 |
+| With over 100 shards wanted, a reader's rounds are 15 ms apart, since each looks at all. An update can be 25 ms later for it. | 154 |
+| The test's JVM gets huge pages and compact headers, as a node's has | 124 |
+
+Reading a sparse list of shards' counters also copied it for each entry, which was 12% of the first profile. And a worker visited every shard that it had ever sent to at each poll, and a standby at each commit: 11% on 100 nodes.
+Both are mended, and were not timed apart.
+
+Before that second mending, with 60 objects a node and no readers, a simulated node took 17.7 ms of CPU a second among 100, and 16.0 among 12. That is 1.1 times, in one run, on a busy machine where other runs of 12 took up to 24.
+The simulation has no sockets, TLS or controller there, and gossips only round a ring, so it does not stand for real nodes.
+
+## A forwarded report took three commits
+
+From four nodes up, a shard can fail alone. So a transfer waited until a later record had told the standbys of its commit, lest the receiver's updates depend on one that no live node knows of.
+But forwarded reports name no such dependency, and they set the 99th percentile. They now leave at once, unless a track's handoff is ahead of them on the line.
+On six simulated nodes in three sites 30 ms apart, the worst reader's p99 went from 190, 187 and 178 ms to 147, 146 and 134, with three seeds.
+
 ## The benchmark
 
 The checker simulates, sends, judges and scores in one process, and at 2,000,000 a second it fell up to 36 s behind. A minute of that load would be 6 GB if it were all made ahead.
@@ -59,4 +86,4 @@ No report was lost or applied twice. The first run with five copies is void, sin
 | 3 | 201, 243, 254 | 3.6, 3.7, 2.7 | 3.5, 7.0, 7.5 | 30, 48, 34 | 633, 655, 636 |
 | the aim | 120 | | 0.75 | 0.1 | |
 
-Every aim is missed, and the loss [makes reports late](bugs/site-lost-at-peak-is-late.md). The four survivors used 15 of their 16 cores.
+Every aim is missed. The loss also made reports late, which has since been [traced and mended](site-loss.md). The four survivors used 15 of their 16 cores.

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class SummaryPieces {
     private static final int PIECE_BYTES = 64 << 10;
 
+    /** A new worker must read all the commits whose summary had not come. */
+    private static final int USUAL_PIECES = 32;
     /** A summary that waits behind so many comes too late to be of use. */
     private static final int MAX_WAITING = 4;
 
@@ -40,7 +42,11 @@ public final class SummaryPieces {
                 return ByteBuffer.allocate(0);
             }
             ByteBuffer changes = summary.changes();
-            int length = Math.min(changes.remaining() - offset, PIECE_BYTES << (waiting.size() - 1));
+            int pieceBytes = Math.clamp(
+                    changes.remaining() / USUAL_PIECES,
+                    PIECE_BYTES << (waiting.size() - 1),
+                    PIECE_BYTES << (MAX_WAITING - 1));
+            int length = Math.min(changes.remaining() - offset, pieceBytes);
             var out = new ByteWriter(length + 64).putByte(summary.kind().ordinal());
             out.putVarint(summary.after()).putVarint(summary.through());
             out.putVarint(changes.remaining()).putVarint(offset);
