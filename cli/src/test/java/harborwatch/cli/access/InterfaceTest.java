@@ -120,13 +120,13 @@ final class InterfaceTest {
             assertThat(call(operation.method, operation.path.replaceAll("\\{\\w+}", "1"), "guess", "")
                             .statusCode())
                     .as(operation.path)
-                    .isEqualTo(isPublic ? 200 : 401);
+                    .isEqualTo(!isPublic ? 401 : operation.method.equals("GET") ? 200 : 400);
         });
         assertThat(operations.stream()
                         .filter(operation ->
                                 operation.description.path("security").isEmpty()))
                 .extracting(Operation::path)
-                .containsExactlyInAnyOrder("/healthz", "/readyz", "/v1/openapi.json");
+                .containsExactlyInAnyOrder("/healthz", "/readyz", "/v1/openapi.json", "/v1/sign-in", "/v1/sign-in");
     }
 
     @Test

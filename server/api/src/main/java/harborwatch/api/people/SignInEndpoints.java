@@ -93,9 +93,9 @@ public final class SignInEndpoints implements Endpoints {
     private void showProvider(RoutingContext request) {
         Replies.json(
                 request,
-                Shown.of(sessions.provider()
-                        .orElseThrow(() -> new ApiException(404, "no provider is set"))
-                        .setting()));
+                sessions.provider()
+                        .<Object>map(provider -> Shown.of(provider.setting()))
+                        .orElse(Map.of()));
     }
 
     private void setProvider(RoutingContext request) {

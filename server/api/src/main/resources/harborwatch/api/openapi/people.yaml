@@ -93,7 +93,7 @@ components:
   schemas:
     Provider:
       type: object
-      required: [issuer, client_id, groups]
+      description: Empty if none is set. One that is set needs issuer, client_id and groups.
       properties:
         issuer: {type: string}
         client_id: {type: string}
