@@ -97,7 +97,13 @@ In the last round the cores saved a seventh to a fortieth as much before the flo
 
 With 9,000 objects in those runs, 0.9.0 had 97% on the screen after 6 s in two rounds, and this build 71 and 74%. In the rig, the smaller first window was a cause: a worker 1.2 times too slow showed none at 6 s against 39%, and one 2.6 times too slow 15% at 12 s against 41%.
 At two other speeds it made little difference. Since the worker now meets a flood's onset itself, the window is whole again, and a row's wait leaves room for its own step. That took the seeded p99 to 0.9 to 1.5 s.
-**Both came after the real floods above, which were not run again.**
+Both came after the real floods above, and the new coast was not run again.
+
+Two floods of `--objects 3000 --times 95` then ran on the busy Xeon. One had a p99 of 1.6 s, kept 99.9% on the screen, and refused nothing afterwards. **The other had 16 s,** with 119 requests of 4,000 given 503, and 2 reports of distress unconfirmed.
+Two elections began in its second second, as a node was collecting. Its late reports all appeared at one moment, so we guess that they were sensors' own repeats of reports in doubt. The larger window may have lengthened that collection.
+
+A collection gets its share of a full core by its threads, so crowded nodes now have ten and not three. In one flood of 25 s each, the longest pauses were 0.6 s against 1.2 s, but the machine was twice as slow for the second. Both runs still had elections,
+and were [more than the nodes could receive](bugs/flood-beyond-what-nodes-receive.md).
 
 ## Slow uploads on a busy machine
 

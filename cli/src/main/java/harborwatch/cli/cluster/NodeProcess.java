@@ -27,7 +27,7 @@ public final class NodeProcess {
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=1",
             "-XX:ReservedCodeCacheSize=240m",
-            "-XX:ParallelGCThreads=3",
+            "-XX:ParallelGCThreads=10",
             "-XX:TieredCompileTaskTimeout=60000",
             "-XX:Tier3LoadFeedback=1000",
             "-XX:Tier3InvocationThreshold=30",
