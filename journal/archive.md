@@ -54,3 +54,6 @@ So it would have added a third path and deleted little.
 
 Three nodes and SeaweedFS, under 10,000 observations a second. One node was killed a second after the turn of a minute, when uploads begin, and started again. The store was then killed for 75 s. The alert was raised, and became inactive afterwards.
 With the cluster stopped, `export --archive` gave the same 1,301,114 lines as `export` had, byte for byte. No replica had yet dropped anything in that run.
+
+In a second run, three nodes with `history_gib: 1` were given 1.3 GB of observations as a restore, while their folder could not be used. They dropped nothing. The folder was mended, and one node was killed amid the uploads.
+Once the other two had dropped the first three minutes, two exports of that time had the same checksums as before, through the cluster and with none.
