@@ -131,8 +131,13 @@ final class InterfaceTest {
 
     @Test
     void everyWholeReplyFitsItsSchema() throws Exception {
-        Map<String, String> queries =
-                Map.of("/v1/history", "?from=0&to=2999-01-01T00:00:00.123456789012Z", "/v1/search", "?q=2400");
+        Map<String, String> queries = Map.of(
+                "/v1/history",
+                "?from=0&to=2999-01-01T00:00:00.123456789012Z",
+                "/v1/search",
+                "?q=2400",
+                "/v1/incident",
+                "?from=0&to=1");
         Map<String, String> bodies = Map.of(
                 "/v1/observations", "{\"sensor\":\"a\",\"seq\":1,\"time\":1,\"lat\":0,\"lon\":0}\nrubbish",
                 "/v1/tokens", "{\"name\":\"n\",\"role\":\"officer\"}");
