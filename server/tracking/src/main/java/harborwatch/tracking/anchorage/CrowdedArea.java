@@ -29,6 +29,9 @@ final class CrowdedArea {
 
     private static final double SHORTEST_ROUND_MS = 200;
     private static final double LONGEST_ROUND_MS = 2_500;
+    /** A very large anchorage has longer rounds, or they would take more time than its reports. */
+    private static final double MOST_PLOTS_A_MS = 120;
+
     private static final long SETTLING_MS = 30_000;
     /** Three follow-ups, and a step to spare. */
     private static final long REST_MS = 7_800;
@@ -153,7 +156,8 @@ final class CrowdedArea {
         }
         scans.sort(Comparator.comparingLong(scan -> scan.firstMs));
         double roundMs = ROUND_SHARE_OF_AGE * ageMs();
-        plotsPerMs = keptPlots() / Numbers.clamp(roundMs, SHORTEST_ROUND_MS, LONGEST_ROUND_MS);
+        plotsPerMs =
+                Math.min(keptPlots() / Numbers.clamp(roundMs, SHORTEST_ROUND_MS, LONGEST_ROUND_MS), MOST_PLOTS_A_MS);
         berths.relist();
         berths.all.forEach(Berth::beginRound);
         radars.clear();
