@@ -35,11 +35,27 @@ on nodes of any size. That threshold was not tuned, and our runs of `faults whol
 **The wrong guess** was that the logs are most of a record's cost. Each further record cost about 3 ms, of which 0.8 were in the threads that write, 0.3 in the links' threads, and 1.5 or more on the shards' own threads.
 We did not find out where that part goes.
 
-## A plan for records that follow the load
+## Several records in flight
 
-Nothing of this is built. In one run each at 102,000 a second, a report took 63.8 bytes of log in 0.9.0, and 69.3 early in 0.11.0. Tracks grew from 21.0 to 27.4, and summaries from 10.5 to 14.2.
+A worker used to cut its next record only once the last was committed, unless it was full. Between sites a report so waited for up to one round trip more.
 
-1. **Shards that follow the load** should beat one journal a node, which saved nothing with two shards. Found with two a node, open more while the mean load stays over half, and close them slowly.
-   Count tracks as load too, so that takeovers stay short. A cold start looks like load, and `CellMover`'s ration for newcomers would throttle the new shards.
-2. **A record on every beat**, within the log's window. Level 1 must keep to three in flight, for 0.10.0's readers. `Stepper` rebuilds from committed state after a failure, so it must still wait for an empty pipe.
-3. **Quiet shards.** `Composer` asks for a prompt record after any update, though heartbeats now tell of commits. `Feeds` rouses empty shards every second while anyone reads.
+`InFlight` now allows a record for each beat that a commit takes, up to ten, or three at level 1. It goes by the quickest commit of the last 2 to 4 s, since distance shows in every commit and a shortage of CPU does not.
+Full links, a strain, or a commit that took twice the quickest bring back the old rule.
+
+These are alternating runs of `load.Load --objects 2000 --rate 5000 --sites 3 --round-trip 60 --warm 12 --window 12`, with three nodes on three cores of a very busy machine, and only the quick compiler. The later build has other work too.
+
+| | p99, ms | cores |
+| --- | --- | --- |
+| One in flight | 447, 327 | 1.13, 1.26 |
+| **One for each beat** | 363, 214 | 1.61, 1.44 |
+
+Each pair gained over a round trip, but the pairs differ by as much, so **the aim of 1.5 round trips is not shown.** The price is plain: a far cluster now cuts as many records as a near one.
+
+**What failed.** Without the rule on twice the quickest, a stuttering node 60 ms away had not quite lost its workers after the 2 s that `SlowNodeTest` allows. That margin is still thin.
+
+A record with updates is followed by another a beat later, and we took that for a relic, since heartbeats tell of commits. Without it, readers in `SiteLossTest` waited up to 1.8 s at a takeover, where 1.3 s is allowed,
+and `ShortOfTimeTest` refused known ships. Neither was traced, and the extra record stays.
+
+In one run each at 102,000 a second, a report took 63.8 bytes of log in 0.9.0, and 69.3 early in 0.11.0. Tracks grew from 21.0 to 27.4, and summaries from 10.5 to 14.2.
+
+Shards that follow the load have [their own entry](spare-shards.md).

@@ -8,13 +8,15 @@ import harborwatch.node.config.NodeConfig;
 
 /**
  * How a new cluster is laid out. Its number of shards follows the cores of the founder that first leads the controller,
- * so no node starts a shard before the controller's first entry. Cores that clients may need get spare shards, which rest until the load needs them.
+ * so no node starts a shard before the controller's first entry.
  */
 final class Founding {
     /** With fewer, the survivors of three nodes could not share a dead one's workers evenly. */
     private static final int FEWEST_SHARDS = 2;
-    /** More would outrun what a node does for all of them. */
+
+    /** Each costs CPU at any load, and more would outrun what a node does for all of them. */
     private static final int MOST_SHARDS = 8;
+
     /** What the standbys, the links and the collector take of a node at its highest rate. */
     private static final int CORES_FOR_THE_REST = 2;
 
@@ -28,13 +30,11 @@ final class Founding {
         }
         // A host with several nodes has their clients too, which take about two thirds as much.
         int sharers = 2 * config.nodesOnThisHost() - 1;
-        int open = Math.clamp(cores / sharers - CORES_FOR_THE_REST, FEWEST_SHARDS, MOST_SHARDS);
-        int all = Math.clamp(cores / config.nodesOnThisHost() - CORES_FOR_THE_REST, open, MOST_SHARDS);
-        int spares = config.tuning().shardsPerNode().isPresent() ? 0 : all - open;
+        int shards = Math.clamp(cores / sharers - CORES_FOR_THE_REST, FEWEST_SHARDS, MOST_SHARDS);
         return Placer.found(
                 config.nodes().subList(0, config.founders()),
                 cellLevel,
-                config.tuning().policy(open).plusSpares(spares));
+                config.tuning().policy(shards).plusSpares(config.tuning().sparesPerNode()));
     }
 
     /** The smallest that any founder would propose, so that a reader who comes early only sees shards added. */

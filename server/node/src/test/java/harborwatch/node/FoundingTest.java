@@ -32,9 +32,8 @@ final class FoundingTest {
                 .containsExactly(6, 6, 6, 18, 24);
 
         NodeConfig sharing = founder(List.of(Host.LOCAL, Host.LOCAL, Host.LOCAL), Map.of());
-        assertThat(Founding.proposal(sharing, 16).cells().foundingShards()).isEqualTo(6);
-        assertThat(Founding.proposal(sharing, 32).cells().foundingShards()).isEqualTo(12);
-        assertThat(Founding.proposal(sharing, 32).shardCount()).isEqualTo(24);
+        assertThat(Founding.proposal(sharing, 16).shardCount()).isEqualTo(6);
+        assertThat(Founding.proposal(sharing, 32).shardCount()).isEqualTo(12);
     }
 
     @Test
@@ -60,16 +59,16 @@ final class FoundingTest {
     }
 
     @Test
-    void eachFounderLeadsTwoShardsWithCellsAndItsShareOfTheSpares() throws IOException {
-        NodeConfig config = founder(List.of(Host.LOCAL, Host.LOCAL, Host.LOCAL), Map.of());
-        Topology founded = Founding.proposal(config, 18);
+    void eachFounderLeadsItsShareOfTheSparesAndSoDoesANodeThatJoins() throws IOException {
+        Topology founded = Founding.proposal(founder(separate(3), Map.of("spare_shards_per_node", 2)), 4);
 
-        assertThat(Founding.policy(config, Upgrade.founded(founded)).sparesPerNode())
-                .isEqualTo(2);
         assertThat(founded.cells().owners()).containsExactly(0, 1, 2, 3, 4, 5);
         assertThat(IntStream.range(0, 12)
                         .map(shard -> founded.placement(shard).replicas().getFirst()))
                 .containsExactly(1, 1, 2, 2, 3, 3, 1, 1, 2, 2, 3, 3);
+        assertThat(Founding.policy(founder(separate(3), Map.of()), Upgrade.founded(founded))
+                        .sparesPerNode())
+                .isEqualTo(2);
     }
 
     @Test

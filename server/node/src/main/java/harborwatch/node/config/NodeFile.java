@@ -83,7 +83,7 @@ public final class NodeFile {
                 tree,
                 "",
                 "id data pid_file listen nodes founders replaces cell_level shards_per_node copies tick_ms"
-                        + " serve_in_minority rebuild_after_s history_hours history_gib archive"
+                        + " spare_shards_per_node serve_in_minority rebuild_after_s history_hours history_gib archive"
                         + " archive_observation_days archive_trail_days map https admin_token_sha256 tls");
         int id = top.required("id", whole(1, MAX_NODE_ID));
         int founders = top.required("founders", whole(1, MAX_NODE_ID));
@@ -147,6 +147,7 @@ public final class NodeFile {
         return new NodeConfig.Tuning(
                 top.optional("cell_level", whole(4, 16)).orElse(DEFAULT_CELL_LEVEL),
                 top.optional("shards_per_node", whole(1, 16)),
+                top.optional("spare_shards_per_node", whole(0, 14)).orElse(0),
                 top.optional("copies", matching("[35]", "3 or 5").andThen(Integer::valueOf))
                         .orElse(Placer.Policy.DEFAULT_MOST_COPIES),
                 top.optional("tick_ms", whole(1, 200)).orElse(usualTickMs()),

@@ -161,14 +161,9 @@ final class Intake {
         plannedAtMs = nowMs;
         steppedAtMs = nowMs;
         if (wasStrained) {
-            inheritStrain(nowMs);
+            beginStrain(0, nowMs);
+            warmAtMs = nowMs;
         }
-    }
-
-    /** For a worker that has taken water over from a strained one. */
-    void inheritStrain(long nowMs) {
-        beginStrain(0, nowMs);
-        warmAtMs = Math.min(warmAtMs, nowMs);
     }
 
     Batch add(Submit submit, ObservationIds found, long logTime, long nowMs) {

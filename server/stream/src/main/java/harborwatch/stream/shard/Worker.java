@@ -206,9 +206,6 @@ final class Worker {
             record.restored.committed().complete(null);
         }
         recovery.onCommit(record);
-        if (state.ownershipRevision == record.sequence && isFilledInOverload()) {
-            queue.inheritStrain(progressAtMs);
-        }
         Supplier<Summary> summary = state.summaryIfDue();
         if (summary != null) {
             context.background().execute(() -> summaries.add(summary.get()));
@@ -288,15 +285,6 @@ final class Worker {
             }
         }
         return false;
-    }
-
-    private boolean isFilledInOverload() {
-        return config.shard() >= state.ownership.foundingShards()
-                && !queue.isStrained()
-                && state.ownership
-                        .owners()
-                        .anyMatch(other ->
-                                !context.directory().strainedAreas(other).equals(StrainedAreas.NONE));
     }
 
     private void accept(Submit submit) {
