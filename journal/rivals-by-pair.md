@@ -26,6 +26,9 @@ Each set of seeds showed causes that the one before had not. [What is left](bugs
 With 30 spoofs in each of 15 simulated clusters under faults, all 450 raised `spoof`, and 4 raised a passing `dark` as well. `dark` now waits for the other shards' answers, and then none did.
 That change also moves the runs' timing, so four against none is weak evidence. In one run a `spoof` ended early, which was not traced.
 
+Of 630 more, with a shorter wait, one raised no `spoof` and one a `dark`. Both came from a fix that had missed its ship's ghost in a takeover, and left a hidden track. One such track took the false fixes.
+The other was merged, and passed its long gap on as the transponder's interval. Such a track had also cost ships their ids. Now it ends if it lies on its namesake's way, and else counts as a new one.
+
 ## What failed
 
 - **Letting a held ship claim only the likelier of two new tracks, always.** Wild fixes and a late relay then freed its false track. It now holds only if the identity was already shared.

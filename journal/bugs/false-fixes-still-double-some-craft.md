@@ -24,4 +24,6 @@ These causes were then mended, and their worlds are in `BrokenWorldsTest`:
 | The false fixes fell on the track of a second ship with that identity, which had just gone. | That track begins anew, as a successor. | 7730128 |
 | A true fix on the craft cleared the false track's doubt. | It stays in doubt until it is heard itself. | 7730151 |
 
+After that, 300 new worlds from seed 7760001 gave **8, 5 and 9**, and 1 with no false fixes. They were not traced.
+
 The rest are not known to be unavoidable. In the test's two worlds, the craft's own track takes a jump of its fixes for a manoeuvre, and the echo has no track for a minute.

@@ -490,6 +490,20 @@ class TransponderTest {
                 .anyMatch(row -> isNamed(row) && desk.missM(row, speedMps * 190, northMps * 110) < 30);
     }
 
+    /** A wild fix leaves such a track, and so does one that misses its ship's ghost in a takeover. */
+    @Test
+    void aShipIsMarkedAsPartedThoughItsFalseFixesFallOnTheOldTrackOfAStrayFix() {
+        play(0, 180, 1, second -> {
+            scan(second, 3 * second, 0);
+            if (second % 2 == 0) {
+                ship(NAME, 3 * second, second == 0 ? 2_500 : second < 120 ? 0 : 3_000, 3, 90);
+            }
+        });
+
+        assertThat(desk.missM(onlyLive(), 3 * 178, 0)).isLessThan(60);
+        assertSources(2, true);
+    }
+
     /** Holds the picture to the promise of ten seconds. */
     private void play(int fromS, int toS, int craft, IntConsumer sensors) {
         desk.play(fromS, toS, second -> {

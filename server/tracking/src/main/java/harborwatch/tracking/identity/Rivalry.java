@@ -93,8 +93,7 @@ public final class Rivalry {
 
     /** The gate of a wild fix's track grows, until it takes whatever fix fits no other. */
     private static boolean isAStraysFix(Track track, Report fix) {
-        return !track.wasEverShown
-                && fix.timeMs - track.transponder.heardMs > 1_000 * Transponder.SLOWEST_UNDER_WAY_S
+        return !track.isOnScreen() && fix.timeMs - track.transponder.heardMs > 1_000 * Transponder.SLOWEST_UNDER_WAY_S
                 && !Identities.followsItsLastFix(track, fix);
     }
 
@@ -235,7 +234,7 @@ public final class Rivalry {
 
     /** True for a hidden track of one fix that missed its ship's ghost, as in a takeover. It would wait for the next such fix. */
     private boolean isOnANamesakesWay(Track track) {
-        Track namesake = track.isLoneFix() && !track.wasEverShown ? tracks.holders.namesake(track) : null;
+        Track namesake = track.isLoneFix() && !track.isOnScreen() && !track.wasEverLive ? tracks.holders.namesake(track) : null;
         return namesake != null
                 && namesake.isLive()
                 && mayCompete(track, namesake)

@@ -147,9 +147,11 @@ public final class Transponder {
             alias = other.alias;
         }
         credit = other.credit.compareTo(credit) < 0 ? other.credit : credit;
-        heardMs = other.heardMs;
+        // The other's gaps may be ones in which this track had the fixes.
+intervalS = Math.max(intervalS, Math.min(other.intervalS, (other.heardMs - heardMs) * 1e-3f));
+heardMs = other.heardMs;
         spokeMs = Math.max(spokeMs, other.spokeMs);
-        intervalS = Math.max(intervalS, other.intervalS);
+        
         fix = other.fix;
         receivers = other.receivers;
         isShared |= other.isShared;
