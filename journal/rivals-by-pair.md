@@ -27,7 +27,8 @@ With 30 spoofs in each of 15 simulated clusters under faults, all 450 raised `sp
 That change also moves the runs' timing, so four against none is weak evidence. In one run a `spoof` ended early, which was not traced.
 
 Of 630 more, with a shorter wait, one raised no `spoof` and one a `dark`. Both came from a fix that had missed its ship's ghost in a takeover, and left a hidden track. One such track took the false fixes.
-The other was merged, and passed its long gap on as the transponder's interval. Such a track had also cost ships their ids. Now it ends if it lies on its namesake's way, and else counts as a new one.
+The other was merged, and passed its long gap on as the transponder's interval. Such a track had also cost ships their ids. Now it is merged if it lies on its namesake's way, and else counts as a new one.
+Merely ending it, and only if it had never been shown, left a second alert active where it had been live for a second.
 
 ## What failed
 

@@ -12,6 +12,7 @@ import harborwatch.tracking.filtering.Sweep;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Pasts;
@@ -23,6 +24,8 @@ import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Dissent;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -173,6 +176,20 @@ final class Duplicates {
             }
         }
         return false;
+    }
+
+    /** Merges the hidden track of a fix that missed its ship's ghost, as in a takeover, and then returns true. */
+    boolean joinsNamesakesWay(Track loneFix) {
+        Track namesake = tracks.holders.namesake(loneFix);
+        if (namesake == null
+                || !namesake.isLive()
+                || !Rivalry.mayCompete(loneFix, namesake)
+                || namesake.transponder.fix == null
+                || !Dissent.leadsTo(Course.of(loneFix), namesake.transponder.fix)) {
+            return false;
+        }
+        merge(loneFix, namesake);
+        return true;
     }
 
     /** Merges a live track with a namesake if one has carried on from the other, and then returns true. */

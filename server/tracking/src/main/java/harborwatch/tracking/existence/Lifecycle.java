@@ -239,7 +239,7 @@ public final class Lifecycle {
             giveUp(track);
         } else if (track.isLive()) {
             reviewLive(track, quietMs, supportedByFixes);
-        } else if (track.isLoneFix() && isAnswered(track)) {
+        } else if (track.isLoneFix() && !duplicates.joinsNamesakesWay(track) && isAnswered(track)) {
             propose(track);
         }
         if (tracks.holds(track)

@@ -93,7 +93,8 @@ public final class Rivalry {
 
     /** The gate of a wild fix's track grows, until it takes whatever fix fits no other. */
     private static boolean isAStraysFix(Track track, Report fix) {
-        return !track.isOnScreen() && fix.timeMs - track.transponder.heardMs > 1_000 * Transponder.SLOWEST_UNDER_WAY_S
+        return !track.isOnScreen()
+                && fix.timeMs - track.transponder.heardMs > 1_000 * Transponder.SLOWEST_UNDER_WAY_S
                 && !Identities.followsItsLastFix(track, fix);
     }
 
@@ -193,10 +194,7 @@ public final class Rivalry {
         if (track.isGhost() || !hasRivals(track) || (own.credit == Credit.SOUND && awaitsRival(track))) {
             return;
         }
-        if (isOnANamesakesWay(track)) {
-            changes.finish(track, Status.ENDED, 0);
-            return;
-        }
+
         credit = isFree(track) && Partings.contests(track, tracks) ? Credit.CONTESTED : Credit.SOUND;
         if (own.partner != Identity.NONE) {
             Partners.introduce(track, tracks);
@@ -230,16 +228,6 @@ public final class Rivalry {
         if (credit != own.credit) {
             grant(track);
         }
-    }
-
-    /** True for a hidden track of one fix that missed its ship's ghost, as in a takeover. It would wait for the next such fix. */
-    private boolean isOnANamesakesWay(Track track) {
-        Track namesake = track.isLoneFix() && !track.isOnScreen() && !track.wasEverLive ? tracks.holders.namesake(track) : null;
-        return namesake != null
-                && namesake.isLive()
-                && mayCompete(track, namesake)
-                && namesake.transponder.fix != null
-                && Dissent.leadsTo(Course.of(track), namesake.transponder.fix);
     }
 
     /** Stations report minutes apart, and one that has been proven waits only for those that have fallen silent under radar. */

@@ -148,10 +148,10 @@ public final class Transponder {
         }
         credit = other.credit.compareTo(credit) < 0 ? other.credit : credit;
         // The other's gaps may be ones in which this track had the fixes.
-intervalS = Math.max(intervalS, Math.min(other.intervalS, (other.heardMs - heardMs) * 1e-3f));
-heardMs = other.heardMs;
+        intervalS = Math.max(intervalS, Math.min(other.intervalS, (other.heardMs - heardMs) * 1e-3f));
+        heardMs = other.heardMs;
         spokeMs = Math.max(spokeMs, other.spokeMs);
-        
+
         fix = other.fix;
         receivers = other.receivers;
         isShared |= other.isShared;
