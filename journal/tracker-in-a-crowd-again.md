@@ -40,7 +40,13 @@ The berths' sort was quadratic, and hid at 5,000 ships. Profile at full size.
 | Up to eight times the buckets | 8.6 boxes a search, for 8.7 |
 | The small tiles in open water | 39 entries a search for 49, but 3.0 probes for 2.2 |
 | Boxes that shrink sooner | 15% fewer boxes a search, for half as many listings again |
-| The compiler's usual inlining, or forcing the gate inline | Lost in the noise between separate JVMs |
+| Forcing the gate inline | Lost in the noise between separate JVMs |
+| The compiler's usual inlining | 0.94 open, on the idle machine below. It doubles the compiler's work on a new node. |
+
+## The result
+
+With the cheaper reviews and rows too, at `99395218`, an otherwise idle AMD EPYC ran `tracker.TrackerSpeed 717001 10000 2 2` three times with a node's JVM options.
+The second round took **4.5 to 4.8 µs a report, against 3.8 to 4.1 for 0.9.0**: 1.21 times as long. The first ten seconds, in which every track is born, took 10.3 µs against 6.7.
 
 ## The floor, and why there is no short path on flat columns
 
