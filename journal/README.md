@@ -59,6 +59,9 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | --- | --- | --- | --- |
 | [ticks-shards-and-collector](ticks-shards-and-collector.md) | Which tick, shards and collector? | 25 ms and G1 | Yes |
 | [when-to-cut-a-record](when-to-cut-a-record.md) | Should a record wait for the beat? | Yes, but for every one: a p99 of 60 ms for 92, at 15% more CPU | Yes |
+| [spare-shards](spare-shards.md) | Can shards follow the load? | Built, but off: opening them was too slow | Yes |
+| [ingest-and-compiling](ingest-and-compiling.md) | What is left in ingest? | Little was won there, and 5 to 12% by the compiler's options | Yes |
+| [site-loss](site-loss.md) | Why was a lost site late? | Waits on frozen nodes, and views that started slowly | Yes |
 | [cpu-outside-the-tracker](cpu-outside-the-tracker.md) | Can latency buy CPU? | A longer tick under load saved a quarter | Partly: see the entry on the tick |
 | [using-all-cores](using-all-cores.md) | How are more cores used? | More shards and a fixed heap; twice the rate | Yes |
 | [cold-start](cold-start.md) | Why is a new node slow? | The compiler; so it rehearses, and inlines less | Yes |
@@ -101,6 +104,10 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [safety-texts](safety-texts.md) | When is a text a call? | Only in the form of one; a person judges the rest | Yes |
 | [sectors-and-webhooks](sectors-and-webhooks.md) | Whom does an alert call? | Each screen works that out; webhooks go by time | Yes |
 | [zones](zones.md) | How does a rule raise one alert? | Its state is rows of the record | Yes |
+| [sign-in](sign-in.md) | How does a watch outlast its provider? | By our own tokens, which one node checks | Yes |
+| [asides](asides.md) | How are bearings and late positions kept? | As reports that no track follows | Yes |
+| [archive](archive.md) | How are 30 days kept? | As objects that never change | Yes |
+| [reading-the-past](reading-the-past.md) | Can the past be read faster? | Exports and small boxes can; the aims are not shown at scale | Yes |
 
 ## The tracker
 
@@ -129,5 +136,11 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [tracker-common-report](tracker-common-report.md) | Can most plots skip the filter? | Yes, by tallies; 0.88 of the time, where the aim was half | Yes |
 | [one-echo-one-track](one-echo-one-track.md) | Why did false fixes double a ship? | Two tracks lived on one echo | Yes |
 | [missing-scans](missing-scans.md) | Why did a crowd refill slowly? | Ships took neighbours for their echoes | Yes |
-| [hull-likelihood](hull-likelihood.md) | Can one likelihood join a hull's ends? | It is a patch that awaits its last tests | Yes |
+| [hull-likelihood](hull-likelihood.md) | Can one likelihood join a hull's ends? | Yes; a third of the doubles | Yes |
+| [cost-of-judging](cost-of-judging.md) | What does that likelihood cost? | 22% of the tracker's time at first, and now 5% | Yes |
+| [rivals-by-pair](rivals-by-pair.md) | What if a spoofed identity is shared? | Rivals are judged by pair, across shards | Yes |
+| [lone-radar-on-an-edge](lone-radar-on-an-edge.md) | Why did a takeover leave a second track? | One radar never gave enough scans to merge | Yes |
+| [tracker-layers](tracker-layers.md) | Can the packages run one way? | Yes, by stage and not by topic | Yes |
+| [idle-rules](idle-rules.md), [identity-ablation](identity-ablation.md) | Which rules have become idle? | Very few | Yes |
+| [tracker-in-a-crowd-again](tracker-in-a-crowd-again.md), [rows-and-ghosts](rows-and-ghosts.md) | Can a report cost half? | No; tuning won back about what new rules had added | Yes |
 | [tracker-in-a-crowd](tracker-in-a-crowd.md) | What does a dense harbor cost? | The profile is flat; two patches are not taken | Yes |
