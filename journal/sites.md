@@ -13,6 +13,9 @@ Two witnesses, which store the log and apply nothing, would keep the promise for
 With three copies in three sites, a log sends each commit once to each other site. A node with no copy then fetched it from the worker again, for its readers. It now asks a copy in its own site first.
 With five copies a commit leaves its site three or four times, where two would do. A follower would have to pass it on to its neighbour, which ties one follower's pace to another's. That was not built.
 
+The manual's bytes for each observation come from two runs. Three nodes sent 450 Mbit/s for 400,000 a second, which is 70 bytes a crossing.
+The national benchmark sent about 1,000 Mbit/s for 410,000 to 510,000, at 3.2 crossings and fewer once a site was lost, which is about 100. The figures for each link are worked out from that.
+
 **Workers near their sensors** were not built either. Cells are hashed over all shards, so no shard has a coast, and the Java client sends straight to the worker, so no node sees where a sensor is.
 It needs the client to name its site, and the balancer to gather cells by that. It would save half a round trip.
 
