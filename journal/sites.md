@@ -58,6 +58,8 @@ These are seconds of one thread's CPU for the whole run, one run each, on a busy
 | With over 100 shards wanted, a reader's rounds are 15 ms apart, since each looks at all. An update can be 25 ms later for it. | 154 |
 | The test's JVM gets huge pages and compact headers, as a node's has | 124 |
 
+In the whole suite, at a load of over 100 on 32 cores, the case still took 13 minutes by the clock. Its one thread there competes with all the others.
+
 Reading a sparse list of shards' counters also copied it for each entry, which was 12% of the first profile. And a worker visited every shard that it had ever sent to at each poll, and a standby at each commit: 11% on 100 nodes.
 Both are mended, and were not timed apart.
 
@@ -69,6 +71,20 @@ The simulation has no sockets, TLS or controller there, and gossips only round a
 From four nodes up, a shard can fail alone. So a transfer waited until a later record had told the standbys of its commit, lest the receiver's updates depend on one that no live node knows of.
 But forwarded reports name no such dependency, and they set the 99th percentile. They now leave at once, unless a track's handoff is ahead of them on the line.
 On six simulated nodes in three sites 30 ms apart, the worst reader's p99 went from 190, 187 and 178 ms to 147, 146 and 134, with three seeds.
+
+## A worker of 3 GB
+
+A worker's limit is 500,000 tracks, and 3 GB would be about 700,000. Raising it is [one constant](sites-700000-tracks.patch), which is left out because takeovers were not in time.
+These are single runs of `takeover.py` with the default heap, on five cores of a busy machine. There is no run with 495,000 beside them, so some of the delay may be the machine's.
+
+| tracks | fault | first answer, s | longest time with no request saved whole, s | saved whole, of 200 |
+| --- | --- | --- | --- | --- |
+| 832,000 | kill | 0.38 | 3.8 | 87 |
+| 835,000 | freeze | 1.39 | 9.5 | 80 |
+| 687,000, with a profiler | freeze | 3.13 | 3.1 | 97 |
+
+With 835,000, the first worker's node had 4.2 GB live, and two full collections of a second each. In the profile, the new worker first read the commits whose summary had not come. A large summary now goes in larger pieces, whose gain is not measured.
+After that, a third of the time went on making tracks from rows. A later run here, and five on a host that withheld CPU, were stopped at their time limit. One of those had 495,000.
 
 ## The benchmark
 
