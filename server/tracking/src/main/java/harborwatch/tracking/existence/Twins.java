@@ -46,7 +46,6 @@ final class Twins {
     private static final double TO_MERGE_UNSHOWN = 3;
     private static final double TO_MERGE = 6;
     private static final double TO_MERGE_OLD = 12;
-    private static final long OLD_MS = 30_000;
 
     /** And of a hull that more scans split than most hulls. */
     private static final double TO_MERGE_DOUBTED = 15;
@@ -66,33 +65,6 @@ final class Twins {
     private static final double EXPLAINED = 0.6;
 
     private static final double NEARLY_ALL = 0.9;
-
-    /** No hull is split this often before it first shows its middle. */
-    private static final int SPLITS_IN_A_ROW = 8;
-
-    private static final int LEAST_SCANS = 3;
-    private static final double REACH_M = 300;
-
-    /** A track lies at its antenna, so the far end is further off by this much of the way to the middle. */
-    private static final double ECHO_SHARE = 0.5;
-
-    private static final int CLEAR_WATER = 3;
-    private static final int SOME_NEAR = 4;
-    private static final int USUAL_NEAR = 6;
-    private static final int MOST_NEAR = 10;
-    private static final double MOST_CROWDING = 0.7;
-
-    // Shares of the last scans that saw both: of a pair that may be merged, of one worth a trial, and of a third track
-    // that may be on its hull.
-    private static final double MOST_TOGETHER = 0.72;
-    private static final double HALF_TOGETHER = 0.5;
-    private static final double SELDOM_TOGETHER = 0.3;
-
-    /** Scans see two boats together more often than this. */
-    private static final double OFTEN_SPLIT = 0.6;
-
-    private static final int WINDOW_MS = 12_000;
-    private static final int WINDOW_SCANS = 12;
 
     /** A track that is this far from any merge is not judged again for a few plots. */
     private static final double FAR_SHORT = 12;
@@ -117,36 +89,31 @@ final class Twins {
 
     private final Tracks tracks;
     private final Changes changes;
-    private final Room room;
+    private final TwinSearch search;
     private final Pair pair;
-    private final Pasts pasts;
     private final Antennas antennas;
-    private final Offset offset = new Offset();
 
-    // Around the track in hand.
-    private final List<Track> near = new ArrayList<>();
-    private int shown;
     private boolean isInQuestion;
 
     Twins(Tracks tracks, Changes changes) {
         this.tracks = tracks;
         this.changes = changes;
-        room = new Room(tracks);
+        search = new TwinSearch(tracks);
         pair = new Pair(tracks);
-        pasts = new Pasts(tracks);
         antennas = new Antennas(tracks);
     }
 
     /** Makes one of a track and a shown one that shares its hull, and then returns true. */
     boolean join(Track track) {
-        if (!isDue(track)) {
+        if (!search.isDue(track)) {
             return false;
         }
-        survey(track);
-        for (Track other : near) {
+        search.survey(track);
+        isInQuestion = false;
+        for (Track other : search.near) {
             Track ship = track.hasIdentity() || (!other.hasIdentity() && track.outranks(other)) ? track : other;
             Track nameless = ship == track ? other : track;
-            if (other.isOnScreen() && mayBeOnHull(other) && mayShareAHull(ship, nameless) && judge(ship, nameless)) {
+            if (other.isOnScreen() && TwinSearch.mayBeOnHull(other) && search.mayShareAHull(ship, nameless) && judge(ship, nameless)) {
                 return true;
             }
         }
@@ -154,118 +121,6 @@ final class Twins {
             track.looks.noteJudged(isInQuestion || !track.wasEverShown, track.timeMs);
         }
         return false;
-    }
-
-    private boolean isDue(Track track) {
-        return (track.hits >= LEAST_SCANS || track.hasIdentity())
-                && (Hull.isStatedLong(track) || (track.mooring == null && track.crowding <= MOST_CROWDING))
-                && !isAboveSuspicion(track)
-                && mayBeOnHull(track)
-                && (track.looks == null || track.looks.hasNews() || track.missesInARow > 1)
-                && !room.isAfterAnOutage();
-    }
-
-    /** Of two tracks on one hull, scans often miss at least one, and that one looks for the other. */
-    private boolean isAboveSuspicion(Track track) {
-        return track.isPublishedLive()
-                && !track.isLean
-                && track.missesInARow == 0
-                && tracks.detections.isSeldomMissed(track);
-    }
-
-    private void survey(Track track) {
-        IntArrayList around =
-                room.around(track, track.wasEverLive ? REACH_M + ECHO_SHARE * track.echoM() : 2 * Hull.HALF_LONGEST_M);
-        near.clear();
-        shown = 0;
-        isInQuestion = false;
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null && other != track && (isWithin(REACH_M, track, other) || wereSeenAsEnds(track, other))) {
-                near.add(other);
-                shown += other.isOnScreen() ? 1 : 0;
-            }
-        }
-    }
-
-    private boolean isWithin(double distanceM, Track track, Track other) {
-        double seconds = (track.timeMs - other.timeMs) * 1e-3;
-        offset.between(other.latE7, other.lonE7, track.latE7, track.lonE7);
-        return square(offset.east - seconds * other.eastMps) + square(offset.north - seconds * other.northMps)
-                < square(distanceM + ECHO_SHARE * (track.echoM() + other.echoM()));
-    }
-
-    /** False fixes can hold a track well off the plots that it takes. */
-    private boolean wereSeenAsEnds(Track one, Track other) {
-        return one.hasIdentity() != other.hasIdentity()
-                && Math.abs(one.sight.timeMs - other.sight.timeMs) < Pool.ONE_HULL_MS
-                && offset.between(one.sight.latE7, one.sight.lonE7, other.sight.latE7, other.sight.lonE7)
-                                .length()
-                        < REACH_M;
-    }
-
-    private static boolean mayBeOnHull(Track track) {
-        return Parts.mayJoin(track) && Hull.mayBeShip(track) && track.transponder.isRoutine();
-    }
-
-    /** Scans see a hull's two ends together, as they do two ships, but miss them together too. */
-    private boolean mayShareAHull(Track ship, Track other) {
-        return !other.hasIdentity()
-                && other.sight.count > 0
-                && (shown <= MOST_NEAR || Hull.isStatedLong(ship))
-                && !(ship.mooring != null && other.mooring != null && ship.sight.count > 0)
-                && (Hull.mayReach(ship, ship, other, offset) || wereSeenAsEnds(ship, other))
-                && (ship.hasIdentity()
-                        || Math.max(ship.birthMs, other.birthMs) - Math.min(ship.timeMs, other.timeMs)
-                                < Detections.WINDOW_MS)
-                && isWorthATrial(ship, other)
-                && !Pair.areKnownApart(ship, other)
-                && !pasts.areTwo(ship, other);
-    }
-
-    /** Nearly all pairs that most scans see together are two ships. Only in clear water are there few enough to try. */
-    private boolean isWorthATrial(Track ship, Track other) {
-        boolean isOpen = other.looks != null && other.looks.mayBeOn(ship);
-        boolean isClear = shown < CLEAR_WATER && near.size() <= CLEAR_WATER;
-        // A third track may have the plots of the middle.
-        boolean areMissedTogether = other.wasEverLive && Math.min(ship.missesInARow, other.missesInARow) > 0;
-        if (areMissedTogether || (isOpen && (isClear || other.isUnconfirmed))) {
-            return true;
-        }
-        if (!isClear && ship.isAtEase && other.isAtEase && ship.isSeenAt(other.timeMs)) {
-            return false;
-        }
-        Detections.Overlap overlap = overlap(ship, other);
-        if (overlap.both() <= mostTogether(ship, other, isClear) * overlap.either()) {
-            return true;
-        }
-        // Scans may have shown the middle before the younger track began.
-        return isClear && (overlap.either() < SPLITS_IN_A_ROW || Hull.isStatedLong(ship));
-    }
-
-    private double mostTogether(Track ship, Track other, boolean isClear) {
-        if (shown <= SOME_NEAR && other.spanMs() < OLD_MS) {
-            return MOST_TOGETHER;
-        }
-        // Tracks that are further apart cannot share the plots of a hull's middle.
-        return isClear ? OFTEN_SPLIT : isWithin(REACH_M / 2, ship, other) ? HALF_TOGETHER : SELDOM_TOGETHER;
-    }
-
-    /** Such a pair may still be doubted, but is not merged. */
-    private boolean seemTwo(Track ship, Track other) {
-        return (ship.isAtEase && other.isAtEase && !ship.hasIdentity())
-                || (other.wasEverLive
-                        && Math.max(ship.score, other.score) >= Score.TOP - 1
-                        && !takeTurns(ship, other, MOST_TOGETHER));
-    }
-
-    private boolean takeTurns(Track one, Track other, double mostTogether) {
-        Detections.Overlap overlap = overlap(one, other);
-        return overlap.both() <= mostTogether * overlap.either();
-    }
-
-    private Detections.Overlap overlap(Track one, Track other) {
-        return tracks.detections.overlap(one, other, tracks.sensors, WINDOW_MS, WINDOW_SCANS);
     }
 
     private boolean judge(Track ship, Track other) {
@@ -286,15 +141,14 @@ final class Twins {
     }
 
     private Verdict tryPair(Track ship, Track other, boolean wasDoubted) {
-        List<Scan> scans = scansOf(ship, other);
-        var water = new Account.Water(
-                Math.max(1, shown) / (Math.PI * square(REACH_M)), Math.min(1, square((double) USUAL_NEAR / shown)));
+        List<Scan> scans = search.scansOf(ship, other);
+        Account.Water water = search.water();
         var trial = new Trial(scans, ship, other, water, pair.of(ship, other).gap);
         Trial.Finding one = trial.asOne();
         Account hull = one.account();
-        if (one.explained() < EXPLAINED || hull.hits < Math.max(LEAST_SCANS, hull.misses)) {
+        if (one.explained() < EXPLAINED || hull.hits < Math.max(TwinSearch.LEAST_SCANS, hull.misses)) {
             boolean hasJustBegunToKeepPlots =
-                    other.wasEverLive && scans.size() <= LEAST_SCANS && other.hits > LEAST_SCANS;
+                    other.wasEverLive && scans.size() <= TwinSearch.LEAST_SCANS && other.hits > TwinSearch.LEAST_SCANS;
             return hasJustBegunToKeepPlots ? Verdict.LIKELY_TWO : Verdict.TWO;
         }
         Trial.Finding two =
@@ -330,7 +184,7 @@ final class Twins {
             return byEnds;
         }
         double lead = logOdds - bar(ship, other, hull);
-        if (((lead > 0 && !wereResolved(ship, other)) || glints(ship, other, one)) && !seemTwo(ship, other)) {
+        if (((lead > 0 && !wereResolved(ship, other)) || glints(ship, other, one)) && !search.seemTwo(ship, other)) {
             merge(ship, other, one.account(), claim);
             return Verdict.MERGED;
         }
@@ -345,15 +199,15 @@ final class Twins {
     /** A hull that most scans split gives the plots of two boats that a radar only just resolves, so it is never merged. */
     private Verdict byEnds(Track ship, Trial.Finding one, double logOdds, boolean wasDoubted) {
         Account hull = one.account();
-        boolean isAlone = near.size() <= CLEAR_WATER;
+        boolean isAlone = search.near.size() <= TwinSearch.CLEAR_WATER;
         if (hull.turns == 0 || (!isAlone && mayBeStillThings(ship, hull))) {
-            return isAlone && hull.splits > 0 && hull.hits < SPLITS_IN_A_ROW ? Verdict.OPEN : Verdict.LIKELY_TWO;
+            return isAlone && hull.splits > 0 && hull.hits < TwinSearch.SPLITS_IN_A_ROW ? Verdict.OPEN : Verdict.LIKELY_TWO;
         }
         double ifOftenSplit = logOdds + Ends.favourOftenSplit(hull.splits, hull.hits - hull.splits);
         double bar = (isAlone ? TO_DOUBT_ALONE : TO_DOUBT) - (wasDoubted ? DOUBT_MARGIN : 0);
         if (hull.splits > 1
                 && one.explained() > NEARLY_ALL
-                && (ifOftenSplit > bar || (shown < CLEAR_WATER && isOftenWhole(hull)))) {
+                && (ifOftenSplit > bar || (search.shown < TwinSearch.CLEAR_WATER && isOftenWhole(hull)))) {
             return Verdict.DOUBTFUL;
         }
         return ifOftenSplit > -2 * DOUBT_MARGIN ? Verdict.OPEN : Verdict.LIKELY_TWO;
@@ -361,31 +215,12 @@ final class Twins {
 
     /** So it goes for two boats that are blurred, too, which the odds may favour if the hull turns or its plots are rough. */
     private static boolean isOftenWhole(Account hull) {
-        return hull.turns >= LEAST_SCANS && hull.splits <= OFTEN_SPLIT * hull.hits && hull.ends.lieAlong(hull.keel());
-    }
-
-    /** With two tracks at a hull's ends, a third has the plots of its middle. */
-    private List<Scan> scansOf(Track ship, Track other) {
-        var pool = new Pool(ship, other, tracks.clock.nowMs());
-        for (Track third : near) {
-            if (third != ship
-                    && third != other
-                    && third.hits >= LEAST_SCANS
-                    && (other.wasEverShown || !Pool.isUnproven(third))
-                    && third.looks != null
-                    && (Pool.isUnproven(third)
-                            || (third.isUnconfirmed && shown < CLEAR_WATER)
-                            || takeTurns(third, ship, SELDOM_TOGETHER)
-                            || takeTurns(third, other, SELDOM_TOGETHER))) {
-                pool.addThird(third);
-            }
-        }
-        return pool.scans(tracks.sensors);
+        return hull.turns >= TwinSearch.LEAST_SCANS && hull.splits <= TwinSearch.OFTEN_SPLIT * hull.hits && hull.ends.lieAlong(hull.keel());
     }
 
     /** Any three things that lie still can be in line, and blink by turns, as echoes of the shore do. */
     private static boolean mayBeStillThings(Track ship, Account hull) {
-        return hull.splits > 0 && !hull.keel().isKnown() && !ship.hasIdentity() && hull.turns < LEAST_SCANS;
+        return hull.splits > 0 && !hull.keel().isKnown() && !ship.hasIdentity() && hull.turns < TwinSearch.LEAST_SCANS;
     }
 
     private double bar(Track ship, Track other, Account hull) {
@@ -393,10 +228,10 @@ final class Twins {
         if (mayBeStillThings(ship, hull)) {
             return Double.MAX_VALUE;
         }
-        if (hull.doubt > 1 && !Hull.isStatedLong(ship) && !(hull.ends.areWellApart() && middles >= LEAST_SCANS)) {
-            return shown <= CLEAR_WATER && middles > 1 ? TO_MERGE_DOUBTED : Double.MAX_VALUE;
+        if (hull.doubt > 1 && !Hull.isStatedLong(ship) && !(hull.ends.areWellApart() && middles >= TwinSearch.LEAST_SCANS)) {
+            return search.shown <= TwinSearch.CLEAR_WATER && middles > 1 ? TO_MERGE_DOUBTED : Double.MAX_VALUE;
         }
-        if (ship.wasEverLive && other.wasEverLive && Math.min(ship.spanMs(), other.spanMs()) > OLD_MS) {
+        if (ship.wasEverLive && other.wasEverLive && Math.min(ship.spanMs(), other.spanMs()) > TwinSearch.OLD_MS) {
             return TO_MERGE_OLD;
         }
         return ship.wasEverShown && other.wasEverShown ? TO_MERGE : TO_MERGE_UNSHOWN;
@@ -409,16 +244,16 @@ final class Twins {
                 && Math.hypot(gap.east - ship.echoEastM, gap.north - ship.echoNorthM) < NEAR_ANTENNA_M
                 && 2
                                 * tracks.detections
-                                        .overlap(ship, other, tracks.sensors, WINDOW_MS, Integer.SIZE)
+                                        .overlap(ship, other, tracks.sensors, TwinSearch.WINDOW_MS, Integer.SIZE)
                                         .resolved()
-                        >= WINDOW_SCANS;
+                        >= TwinSearch.WINDOW_SCANS;
     }
 
     /** True for a hull that mostly shows now one end and now the other. One sensor does not miss two ships so often. */
     private boolean glints(Track ship, Track other, Trial.Finding one) {
         Account hull = one.account();
         if (hull.lopsided < 2
-                || hull.splits < LEAST_SCANS
+                || hull.splits < TwinSearch.LEAST_SCANS
                 || one.explained() < 1
                 || !other.wasEverLive
                 || !pair.of(ship, other).moveAsOne()
@@ -427,7 +262,7 @@ final class Twins {
                 || !hull.ends.lieAlong(hull.keel())) {
             return false;
         }
-        Detections.Overlap overlap = overlap(ship, other);
+        Detections.Overlap overlap = search.overlap(ship, other);
         return overlap.alone() >= 2 * overlap.both()
                 && Math.min(plotsOf(ship), plotsOf(other)) > Math.max(plotsOf(ship), plotsOf(other)) / 2;
     }
@@ -435,7 +270,7 @@ final class Twins {
     /** Otherwise radars miss the named ship, or it is one of the others around. */
     private double logOddsOfName(Claim claim, Track other, Account hull, int scans) {
         double otherwise = Claim.chanceUnseen(tracks.radarCover.seesNearlyAll(claim.ship()), scans);
-        for (Track third : near) {
+        for (Track third : search.near) {
             if (third != claim.ship()
                     && third != other
                     && third.isOnScreen()

@@ -1,0 +1,218 @@
+package harborwatch.tracking.existence;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.evidence.Hull;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Pace;
+import harborwatch.tracking.evidence.Score;
+import harborwatch.tracking.filtering.Filters;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.pairs.Account;
+import harborwatch.tracking.pairs.Antennas;
+import harborwatch.tracking.pairs.Claim;
+import harborwatch.tracking.pairs.EchoSearch;
+import harborwatch.tracking.pairs.Pair;
+import harborwatch.tracking.pairs.Passages;
+import harborwatch.tracking.pairs.Pasts;
+import harborwatch.tracking.pairs.Pool;
+import harborwatch.tracking.pairs.Pool.Scan;
+import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.pairs.Trial;
+import harborwatch.tracking.rows.Changes;
+import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.track.Ends;
+import harborwatch.tracking.track.Looks;
+import harborwatch.tracking.track.Track;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the pairs of tracks that are worth a trial by {@link Twins}, and their plots. See journal/cost-of-judging.md. */
+final class TwinSearch {
+    static final long OLD_MS = 30_000;
+
+    /** No hull is split this often before it first shows its middle. */
+    static final int SPLITS_IN_A_ROW = 8;
+
+    static final int LEAST_SCANS = 3;
+    private static final double REACH_M = 300;
+
+    /** A track lies at its antenna, so the far end is further off by this much of the way to the middle. */
+    private static final double ECHO_SHARE = 0.5;
+
+    static final int CLEAR_WATER = 3;
+    private static final int SOME_NEAR = 4;
+    private static final int USUAL_NEAR = 6;
+    private static final int MOST_NEAR = 10;
+    private static final double MOST_CROWDING = 0.7;
+
+    // Shares of the last scans that saw both: of a pair that may be merged, of one worth a trial, and of a third track
+    // that may be on its hull.
+    private static final double MOST_TOGETHER = 0.72;
+    private static final double HALF_TOGETHER = 0.5;
+    private static final double SELDOM_TOGETHER = 0.3;
+
+    /** Scans see two boats together more often than this. */
+    static final double OFTEN_SPLIT = 0.6;
+
+    static final int WINDOW_MS = 12_000;
+    static final int WINDOW_SCANS = 12;
+
+    private final Tracks tracks;
+    private final Room room;
+    private final Pasts pasts;
+    private final Offset offset = new Offset();
+
+    // Around the track that was last surveyed.
+    final List<Track> near = new ArrayList<>();
+    int shown;
+
+    TwinSearch(Tracks tracks) {
+        this.tracks = tracks;
+        room = new Room(tracks);
+        pasts = new Pasts(tracks);
+    }
+
+    boolean isDue(Track track) {
+        return (track.hits >= LEAST_SCANS || track.hasIdentity())
+                && (Hull.isStatedLong(track) || (track.mooring == null && track.crowding <= MOST_CROWDING))
+                && !isAboveSuspicion(track)
+                && mayBeOnHull(track)
+                && (track.looks == null || track.looks.hasNews() || track.missesInARow > 1)
+                && !room.isAfterAnOutage();
+    }
+
+    /** Of two tracks on one hull, scans often miss at least one, and that one looks for the other. */
+    private boolean isAboveSuspicion(Track track) {
+        return track.isPublishedLive()
+                && !track.isLean
+                && track.missesInARow == 0
+                && tracks.detections.isSeldomMissed(track);
+    }
+
+    void survey(Track track) {
+        IntArrayList around =
+                room.around(track, track.wasEverLive ? REACH_M + ECHO_SHARE * track.echoM() : 2 * Hull.HALF_LONGEST_M);
+        near.clear();
+        shown = 0;
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null && other != track && (isWithin(REACH_M, track, other) || wereSeenAsEnds(track, other))) {
+                near.add(other);
+                shown += other.isOnScreen() ? 1 : 0;
+            }
+        }
+    }
+
+    private boolean isWithin(double distanceM, Track track, Track other) {
+        double seconds = (track.timeMs - other.timeMs) * 1e-3;
+        offset.between(other.latE7, other.lonE7, track.latE7, track.lonE7);
+        return square(offset.east - seconds * other.eastMps) + square(offset.north - seconds * other.northMps)
+                < square(distanceM + ECHO_SHARE * (track.echoM() + other.echoM()));
+    }
+
+    /** False fixes can hold a track well off the plots that it takes. */
+    private boolean wereSeenAsEnds(Track one, Track other) {
+        return one.hasIdentity() != other.hasIdentity()
+                && Math.abs(one.sight.timeMs - other.sight.timeMs) < Pool.ONE_HULL_MS
+                && offset.between(one.sight.latE7, one.sight.lonE7, other.sight.latE7, other.sight.lonE7)
+                                .length()
+                        < REACH_M;
+    }
+
+    static boolean mayBeOnHull(Track track) {
+        return Parts.mayJoin(track) && Hull.mayBeShip(track) && track.transponder.isRoutine();
+    }
+
+    /** Scans see a hull's two ends together, as they do two ships, but miss them together too. */
+    boolean mayShareAHull(Track ship, Track other) {
+        return !other.hasIdentity()
+                && other.sight.count > 0
+                && (shown <= MOST_NEAR || Hull.isStatedLong(ship))
+                && !(ship.mooring != null && other.mooring != null && ship.sight.count > 0)
+                && (Hull.mayReach(ship, ship, other, offset) || wereSeenAsEnds(ship, other))
+                && (ship.hasIdentity()
+                        || Math.max(ship.birthMs, other.birthMs) - Math.min(ship.timeMs, other.timeMs)
+                                < Detections.WINDOW_MS)
+                && isWorthATrial(ship, other)
+                && !Pair.areKnownApart(ship, other)
+                && !pasts.areTwo(ship, other);
+    }
+
+    /** Nearly all pairs that most scans see together are two ships. Only in clear water are there few enough to try. */
+    private boolean isWorthATrial(Track ship, Track other) {
+        boolean isOpen = other.looks != null && other.looks.mayBeOn(ship);
+        boolean isClear = shown < CLEAR_WATER && near.size() <= CLEAR_WATER;
+        // A third track may have the plots of the middle.
+        boolean areMissedTogether = other.wasEverLive && Math.min(ship.missesInARow, other.missesInARow) > 0;
+        if (areMissedTogether || (isOpen && (isClear || other.isUnconfirmed))) {
+            return true;
+        }
+        if (!isClear && ship.isAtEase && other.isAtEase && ship.isSeenAt(other.timeMs)) {
+            return false;
+        }
+        Detections.Overlap overlap = overlap(ship, other);
+        if (overlap.both() <= mostTogether(ship, other, isClear) * overlap.either()) {
+            return true;
+        }
+        // Scans may have shown the middle before the younger track began.
+        return isClear && (overlap.either() < SPLITS_IN_A_ROW || Hull.isStatedLong(ship));
+    }
+
+    private double mostTogether(Track ship, Track other, boolean isClear) {
+        if (shown <= SOME_NEAR && other.spanMs() < OLD_MS) {
+            return MOST_TOGETHER;
+        }
+        // Tracks that are further apart cannot share the plots of a hull's middle.
+        return isClear ? OFTEN_SPLIT : isWithin(REACH_M / 2, ship, other) ? HALF_TOGETHER : SELDOM_TOGETHER;
+    }
+
+    /** Such a pair may still be doubted, but is not merged. */
+    boolean seemTwo(Track ship, Track other) {
+        return (ship.isAtEase && other.isAtEase && !ship.hasIdentity())
+                || (other.wasEverLive
+                        && Math.max(ship.score, other.score) >= Score.TOP - 1
+                        && !takeTurns(ship, other, MOST_TOGETHER));
+    }
+
+    private boolean takeTurns(Track one, Track other, double mostTogether) {
+        Detections.Overlap overlap = overlap(one, other);
+        return overlap.both() <= mostTogether * overlap.either();
+    }
+
+    Detections.Overlap overlap(Track one, Track other) {
+        return tracks.detections.overlap(one, other, tracks.sensors, WINDOW_MS, WINDOW_SCANS);
+    }
+
+    Account.Water water() {
+        return new Account.Water(
+                Math.max(1, shown) / (Math.PI * square(REACH_M)), Math.min(1, square((double) USUAL_NEAR / shown)));
+    }
+
+    /** With two tracks at a hull's ends, a third has the plots of its middle. */
+    List<Scan> scansOf(Track ship, Track other) {
+        var pool = new Pool(ship, other, tracks.clock.nowMs());
+        for (Track third : near) {
+            if (third != ship
+                    && third != other
+                    && third.hits >= LEAST_SCANS
+                    && (other.wasEverShown || !Pool.isUnproven(third))
+                    && third.looks != null
+                    && (Pool.isUnproven(third)
+                            || (third.isUnconfirmed && shown < CLEAR_WATER)
+                            || takeTurns(third, ship, SELDOM_TOGETHER)
+                            || takeTurns(third, other, SELDOM_TOGETHER))) {
+                pool.addThird(third);
+            }
+        }
+        return pool.scans(tracks.sensors);
+    }
+}
