@@ -66,3 +66,16 @@ Each cell is before, then after. Counts are summed over the runs. The full coast
 - Boats in company were at first hidden more often: in 43 worlds for 35. Plots under 48 m apart are no longer fused, and a craft is now absent in 30 worlds, for 34 just before.
 - On the seeds that were tuned on, wrong names rose: from 0.088 to 0.137% on the hull-heavy sea, and from 0.022 to 0.029% in `harbor`. In one run of `outage` they rose from 0.04 to 0.08%. None was traced.
 - The tracker grew by some 1,100 lines, and a track by 800 bytes. `Twins` took a fifth of the tracker's time. [Both were then cut](cost-of-judging.md).
+
+## At full size, afterwards
+
+With [the fixes for long doubles](bugs/f3-long-doubles-by-cause.md), [the deletions](idle-rules.md) and [fewer trials](cost-of-judging.md). Each is one run of 60,000 objects on a new seed.
+
+| | live twice for over 10 s | with unconfirmed | of those, wild fixes; long hulls | live, % | id switches an hour |
+| --- | --- | --- | --- | --- | --- |
+| `real-coast`, 4101 | 0 | 49 | 9; 7 | 99.61 | 0.20 |
+| `real-coast`, 4102 | 0, and one of just 10 s | 43 | 5; 11 | 99.75 | 0.13 |
+| `tessaly-storm`, 4101 | 0 | 27 | 8; 0 | 99.40 | 0.25 |
+
+A third of the first run's were ships of 50 to 90 m at anchor, whose first fix lay 25 to 40 m from their echo. Six ships within 200 m forbid the merge, and elsewhere it waits for twelve scans. In [a patch](hull-likelihood.at-anchor.patch), a crowd forbids only an echo over 45 m off, and eight scans will do if none saw both. It passes the tracker's tests, and still needs a full run of the seeded cluster simulations.
+In two runs of 12,000 objects, which were tuned on, the first change cut such spells from 33 to 31 and their seconds from 765 to 625. The second cut them to 26 and 563. Wrong names and id switches stayed the same.

@@ -2,38 +2,21 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.tracking.Tuning;
-import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Hull;
-import harborwatch.tracking.evidence.Identities;
-import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.evidence.Score;
-import harborwatch.tracking.filtering.Filters;
-import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Account;
-import harborwatch.tracking.pairs.Antennas;
-import harborwatch.tracking.pairs.Claim;
-import harborwatch.tracking.pairs.EchoSearch;
 import harborwatch.tracking.pairs.Pair;
-import harborwatch.tracking.pairs.Passages;
 import harborwatch.tracking.pairs.Pasts;
 import harborwatch.tracking.pairs.Pool;
 import harborwatch.tracking.pairs.Pool.Scan;
 import harborwatch.tracking.pairs.Room;
-import harborwatch.tracking.pairs.Trial;
-import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
-import harborwatch.tracking.track.Course;
-import harborwatch.tracking.track.Ends;
-import harborwatch.tracking.track.Looks;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the pairs of tracks that are worth a trial by {@link Twins}, and their plots. See journal/cost-of-judging.md. */
 final class TwinSearch {

@@ -8,10 +8,8 @@ import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Pace;
-import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Account;
 import harborwatch.tracking.pairs.Antennas;
@@ -19,10 +17,7 @@ import harborwatch.tracking.pairs.Claim;
 import harborwatch.tracking.pairs.EchoSearch;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Passages;
-import harborwatch.tracking.pairs.Pasts;
-import harborwatch.tracking.pairs.Pool;
 import harborwatch.tracking.pairs.Pool.Scan;
-import harborwatch.tracking.pairs.Room;
 import harborwatch.tracking.pairs.Trial;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
@@ -30,8 +25,6 @@ import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Ends;
 import harborwatch.tracking.track.Looks;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +106,10 @@ final class Twins {
         for (Track other : search.near) {
             Track ship = track.hasIdentity() || (!other.hasIdentity() && track.outranks(other)) ? track : other;
             Track nameless = ship == track ? other : track;
-            if (other.isOnScreen() && TwinSearch.mayBeOnHull(other) && search.mayShareAHull(ship, nameless) && judge(ship, nameless)) {
+            if (other.isOnScreen()
+                    && TwinSearch.mayBeOnHull(other)
+                    && search.mayShareAHull(ship, nameless)
+                    && judge(ship, nameless)) {
                 return true;
             }
         }
@@ -201,7 +197,9 @@ final class Twins {
         Account hull = one.account();
         boolean isAlone = search.near.size() <= TwinSearch.CLEAR_WATER;
         if (hull.turns == 0 || (!isAlone && mayBeStillThings(ship, hull))) {
-            return isAlone && hull.splits > 0 && hull.hits < TwinSearch.SPLITS_IN_A_ROW ? Verdict.OPEN : Verdict.LIKELY_TWO;
+            return isAlone && hull.splits > 0 && hull.hits < TwinSearch.SPLITS_IN_A_ROW
+                    ? Verdict.OPEN
+                    : Verdict.LIKELY_TWO;
         }
         double ifOftenSplit = logOdds + Ends.favourOftenSplit(hull.splits, hull.hits - hull.splits);
         double bar = (isAlone ? TO_DOUBT_ALONE : TO_DOUBT) - (wasDoubted ? DOUBT_MARGIN : 0);
@@ -215,7 +213,9 @@ final class Twins {
 
     /** So it goes for two boats that are blurred, too, which the odds may favour if the hull turns or its plots are rough. */
     private static boolean isOftenWhole(Account hull) {
-        return hull.turns >= TwinSearch.LEAST_SCANS && hull.splits <= TwinSearch.OFTEN_SPLIT * hull.hits && hull.ends.lieAlong(hull.keel());
+        return hull.turns >= TwinSearch.LEAST_SCANS
+                && hull.splits <= TwinSearch.OFTEN_SPLIT * hull.hits
+                && hull.ends.lieAlong(hull.keel());
     }
 
     /** Any three things that lie still can be in line, and blink by turns, as echoes of the shore do. */
@@ -228,7 +228,9 @@ final class Twins {
         if (mayBeStillThings(ship, hull)) {
             return Double.MAX_VALUE;
         }
-        if (hull.doubt > 1 && !Hull.isStatedLong(ship) && !(hull.ends.areWellApart() && middles >= TwinSearch.LEAST_SCANS)) {
+        if (hull.doubt > 1
+                && !Hull.isStatedLong(ship)
+                && !(hull.ends.areWellApart() && middles >= TwinSearch.LEAST_SCANS)) {
             return search.shown <= TwinSearch.CLEAR_WATER && middles > 1 ? TO_MERGE_DOUBTED : Double.MAX_VALUE;
         }
         if (ship.wasEverLive && other.wasEverLive && Math.min(ship.spanMs(), other.spanMs()) > TwinSearch.OLD_MS) {
