@@ -21,6 +21,9 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
     private static final int PLOTS_TO_PROVE = 4;
     private static final int MOST_PLOTS = 16;
 
+    /** Of its longest gap. A sooner repeat tests no course, and some course joins any two ships. */
+    private static final double LEAST_REPEAT_SHARE = 0.05;
+
     private static final double SPEED_SPREAD_MPS = 400;
 
     /** Speeds are spread evenly over about this many e-folds. */
@@ -79,11 +82,16 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
 
     /** Several sensors' first plots of several ships can line up, so one must have seen it again. */
     boolean isProven() {
-        return plots >= PLOTS_TO_PROVE && score >= Score.TO_SHOW && hasRepeat();
+        return plots >= PLOTS_TO_PROVE && score >= Score.TO_SHOW && hasRepeat(LEAST_REPEAT_SHARE * longestGapMs());
     }
 
-    private boolean hasRepeat() {
-        return before != null && (periodMs() > 0 || before.hasRepeat());
+    private boolean hasRepeat(double afterMs) {
+        for (Run run = before; run != null; run = run.before) {
+            if (run.last.sensor == last.sensor && last.timeMs - run.last.timeMs > afterMs) {
+                return true;
+            }
+        }
+        return before != null && before.hasRepeat(afterMs);
     }
 
     /** One of a flight's plots may go to a ship by chance, but not many. */
