@@ -8,6 +8,7 @@ The aims were 40, 2, 0.1 and 3 s. **None of them has been shown to be met**: all
 - A segment lists the squares of 3 km that it touches, in its last index lane, and a small box passes over the others. Each entry has a lane number above 127, which makes 0.10.0 read at worst one lane too many.
   Working the squares out at the first read needed no format, but leaves that read as slow as before.
 - `export` reads slices of time side by side, up to twelve, through up to four nodes. A slice's length follows from an earlier slice's size.
+  It begins with one, and halves their number when a page takes over 3 s, since a laptop can have more cores than the nodes have to spare.
 - A small box lets each shard fill a whole page, since only one or two have anything.
 - Lines are written with `JsonBytes`, to the same bytes.
 - A shard that cuts a playback short sends no tracks, since it is asked again anyway.
@@ -43,6 +44,18 @@ A minute of everything, 8.8 million lines, from a folder:
 
 The first two ran under the profiler. The second step took a fifth off its samples in Java, and nothing off the time: half of that went on page faults and collections, which the profile does not show. The launcher now sets the last row.
 That is 2.5 µs a line, so 92 million in 40 s would take six such cores, if it scales.
+
+## A month in the archive
+
+`month.py` writes 30 days of made-up trails through the product's own uploads, into a folder, and reads them through one of three nodes. The second row ran beside other tests.
+
+| ships | archive | one ship's month by the minute, s | a corridor's week under 3 knots, s |
+| --- | --- | --- | --- |
+| 60 | 0.11 GB | 2.8 (the first read), 1.1, 1.1, 1.3 | 0.7, 0.3, 0.3 |
+| 600 | 0.97 GB | 5.6 (the first read), 2.1, 2.2, 1.4 | 3.1, 1.7, 2.1 |
+
+Every month had all its 43,195 minutes. The corridors' answers were not checked. The full load has a hundred times as many ships. A ship's month reads about as many blocks at any rate, but larger ones.
+The corridor grows with the ships near it, and goes page by page on one thread, so expect a minute or more there, against an aim of 10 s. Reading its days side by side is the next step.
 
 ## What the archive costs
 

@@ -1,5 +1,6 @@
 package harborwatch.cli.feed;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import harborwatch.history.gaps.Period;
 import java.io.IOException;
@@ -25,6 +26,9 @@ final class SlicedExport {
     private static final long FIRST_MS = 2_000;
     private static final long LONGEST_MS = 3_600_000;
     private static final int MOST_GROWTH = 64;
+    /** Nodes with little CPU to spare queue their reads, give each up after 10 s, and have officers to serve too. */
+    private static final long SLOW_MS = 3_000;
+
     private static final byte[] END = {};
 
     interface Source {
@@ -37,13 +41,17 @@ final class SlicedExport {
         private final BlockingQueue<ByteBuffer> pieces = new LinkedBlockingQueue<>();
         private final Semaphore room = new Semaphore(BUFFERED_BYTES);
         private final Future<?> reading;
+        private final Stopwatch sinceLastPiece = Stopwatch.createStarted();
+        private volatile boolean wasSlow;
 
         Slice(Period period, Source source, ExecutorService threads) {
             this.period = period;
             reading = threads.submit(() -> {
                 try {
                     source.read(period, (lines, length) -> {
-                        room.acquireUninterruptibly(Math.min(length, BUFFERED_BYTES));
+                        if (sinceLastPiece.elapsed().toMillis() > SLOW_MS) { wasSlow = true; }
+ room.acquireUninterruptibly(Math.min(length, BUFFERED_BYTES));
+ sinceLastPiece.reset().start();
                         if (length > 0) {
                             pieces.add(ByteBuffer.wrap(lines, 0, length));
                         }
@@ -81,20 +89,22 @@ final class SlicedExport {
     static void copy(Period span, Source source, ObjIntConsumer<byte[]> output)
             throws IOException, InterruptedException {
         Runtime runtime = Runtime.getRuntime();
-        int atOnce = Math.clamp(
+        int most = Math.clamp(
                 Math.min(runtime.availableProcessors(), runtime.maxMemory() / (3L * BUFFERED_BYTES)), 1, MOST_AT_ONCE);
-        long longestMs = Math.clamp((span.to() - span.from()) / atOnce, FIRST_MS, LONGEST_MS);
+        long longestMs = Math.clamp((span.to() - span.from()) / most, FIRST_MS, LONGEST_MS);
         ExecutorService threads =
                 Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
         try {
             var slices = new ArrayDeque<Slice>();
             long lengthMs = FIRST_MS;
+ int atOnce = 1;
             for (long next = span.from(); next <= span.to() || !slices.isEmpty(); ) {
                 for (; next <= span.to() && slices.size() < atOnce; next += lengthMs) {
                     slices.add(new Slice(new Period(next, Math.min(span.to(), next + lengthMs - 1)), source, threads));
                 }
                 Slice first = slices.remove();
                 double growth = Math.min(MOST_GROWTH, (double) SLICE_BYTES / first.writeTo(output));
+                atOnce = first.wasSlow ? Math.max(1, atOnce / 2) : Math.min(most, atOnce + 1);
                 lengthMs = Math.clamp(
                         (long) (growth * (first.period.to() + 1 - first.period.from())), FIRST_MS / 4, longestMs);
             }
