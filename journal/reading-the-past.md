@@ -57,6 +57,12 @@ That is 2.5 µs a line, so 92 million in 40 s would take six such cores, if it s
 Every month had all its 43,195 minutes. The corridors' answers were not checked. The full load has a hundred times as many ships. A ship's month reads about as many blocks at any rate, but larger ones.
 The corridor grows with the ships near it, and goes page by page on one thread, so expect a minute or more there, against an aim of 10 s. Reading its days side by side is the next step.
 
+## Beside the live picture
+
+`past.py` has completed once, with 2,000 objects and 15,000 observations a second, at low priority on three cores. The median second's p99 was 64 to 100 ms beside each read, and 301 ms in the worst second.
+The minute with no read, at 194 ms, included the cluster's start, so it is no fair comparison. The load lasted 135 s, and the exports with no cluster were empty: probably no segment had ended by the last upload, but that was not checked.
+Run it at its default size for the real figures.
+
 ## What the archive costs
 
 Uploading 1.3 GB of observations took 112 s of CPU, about 1.1 µs each. At 150,000 a second that is a sixth of a core for the whole cluster, on threads of its own. Copying by columns took a benchmark from 1.06 to 1.30 µs down to 1.0.

@@ -6,6 +6,7 @@ Further options go to `harbor-watch check`.
 """
 
 import argparse
+import contextlib
 import functools
 import json
 import statistics
@@ -20,6 +21,7 @@ from cpu import CHECKER_OPTIONS
 from local import LAUNCHER, Cluster, fresh_cluster, running
 from reads import HARBOR_MOUTH
 
+LEAD_S = 45
 EMPTY = "10,10,10.1,10.1"
 BOXES = {"the harbor mouth's export": HARBOR_MOUTH, "the whole export": "-180,-90,180,90"}
 
@@ -77,7 +79,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as archive:
         with fresh_cluster([launcher], options.base_port, [f"archive=file://{archive}", *options.set]) as cluster:
             log, timeline = cluster.folder / "check.log", cluster.folder / "timeline.csv"
-            began = int(time.time()) + 8
+            began = int(time.time()) + LEAD_S
             start, end = 1000 * began, 1000 * (began + options.seconds)
             check = [launcher, "check", f"--data={cluster.folder}", "--scrutiny=stream", "--no-score", f"--timeline={timeline}"]
             check += [f"--seconds={options.seconds + options.longer}", time.strftime("--start-at=%FT%TZ", time.gmtime(began))]
@@ -86,7 +88,9 @@ def main() -> None:
                 "playback of the coast": lambda: play_back(cluster, start, end),
             }
             with running(check + for_checker, log, CHECKER_OPTIONS) as checker:
-                time.sleep(options.seconds + 40)
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    checker.wait(LEAD_S + options.seconds + 35)
+                    raise SystemExit(log.read_text())
                 spans = {"no read": (time.time() - 65, time.time() - 5)}
                 for name, read in (reads | exports(launcher, f"--data={cluster.folder}", start, end)).items():
                     spans[name] = timed(name, read)

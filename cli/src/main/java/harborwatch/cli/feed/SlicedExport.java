@@ -49,9 +49,11 @@ final class SlicedExport {
             reading = threads.submit(() -> {
                 try {
                     source.read(period, (lines, length) -> {
-                        if (sinceLastPiece.elapsed().toMillis() > SLOW_MS) { wasSlow = true; }
- room.acquireUninterruptibly(Math.min(length, BUFFERED_BYTES));
- sinceLastPiece.reset().start();
+                        if (sinceLastPiece.elapsed().toMillis() > SLOW_MS) {
+                            wasSlow = true;
+                        }
+                        room.acquireUninterruptibly(Math.min(length, BUFFERED_BYTES));
+                        sinceLastPiece.reset().start();
                         if (length > 0) {
                             pieces.add(ByteBuffer.wrap(lines, 0, length));
                         }
@@ -97,7 +99,7 @@ final class SlicedExport {
         try {
             var slices = new ArrayDeque<Slice>();
             long lengthMs = FIRST_MS;
- int atOnce = 1;
+            int atOnce = 1;
             for (long next = span.from(); next <= span.to() || !slices.isEmpty(); ) {
                 for (; next <= span.to() && slices.size() < atOnce; next += lengthMs) {
                     slices.add(new Slice(new Period(next, Math.min(span.to(), next + lengthMs - 1)), source, threads));
