@@ -317,6 +317,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [takeover-taken-for-an-outage](takeover-taken-for-an-outage.md) | On a quiet shard a takeover is taken for a long outage, and ships at anchor become unconfirmed | fixed |
 | [track-on-two-shards-after-vouch](track-on-two-shards-after-vouch.md) | After a vouch, a track stays on two shards, and its steadily reported ship leaves every screen | fixed |
 | [trails-jump-after-outage](trails-jump-after-outage.md) | After an outage, a lost ship's track could be merged with a neighbour's, and its trail jumped by hundreds of metres | fixed |
+| [two-quick-looks-prove-a-flight](two-quick-looks-prove-a-flight.md) | Two quick looks at each of two objects can prove a flight between them | fixed |
 | [undo-loses-identity](undo-loses-identity.md) | A track that a supervisor had identified and then ended or merged came back from an undo without that identity | fixed |
 | [vouch-undoes-merge](vouch-undoes-merge.md) | A vouch undoes a merge across a shard edge | fixed |
 | [wild-first-fix-shown](wild-first-fix-shown.md) | A ship whose very first fix is wild is also shown at that place, unconfirmed, until its next fix | unavoidable |
