@@ -335,7 +335,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | fixed |
 | [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | fixed |
 | [e2-flood-goes-unanswered](e2-flood-goes-unanswered.md) | In a plain JSON flood on small nodes, some requests get no verdict within 3 s | fixed |
-| [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers | fixed |
+| [e3-accepted-reports-late-in-flood](e3-accepted-reports-late-in-flood.md) | In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers | **open** |
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | fixed |

@@ -1,9 +1,9 @@
 # In a large flood on nodes that share one core, accepted reports take over 3 s to reach readers
 
-- State: fixed
+- State: open
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: `FullCoreFloodTest`
+- Test: none but `harbor-watch flood`, since its model passes
 
 Most of the time went to [cold code](e7-cold-cluster-is-late.md), and to [long steps and elections](e2-flood-goes-unanswered.md). Admission also heeds more now:
 
@@ -23,3 +23,5 @@ Since the [gateway takes turns](c4-json-swamps-event-loops.md), five floods on o
 Requests then time out, and a node cannot tell a plain client's retry from a report that its sensor held back for 5 s, which it must take. A client that names a [deadline](../deadlines.md) bounds that.
 
 **[Mended for such a core](../refusing-on-a-full-core.md#when-the-usual-load-must-give-way-too).** With 15,000 objects on one quiet core, the p99 was 1.5 and 1.6 s on the stream, and 1.6 and 2.6 s in views. `--objects 3000 --times 95` had 2.0 to 2.2 s in both, on new nodes. A flood that the nodes [cannot receive](flood-beyond-what-nodes-receive.md) is still open.
+
+This stays open too: of two later runs of that flood on a busy machine, one had a p99 of 16 s, probably after a collection had started elections. The model has no sockets, readers or cold code.

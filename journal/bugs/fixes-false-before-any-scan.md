@@ -11,4 +11,4 @@ A position that stands still with a speed beside it does not tell the two apart,
 Flights differ: one with no echo does not fly in formation with one that has no transponder, so its track is unconfirmed.
 
 So it is if a companion alongside vanishes as the fixes turn false, and its track goes on with the ship's echo (worlds 7710174 and 7710047). A ship with true fixes, whose echo fades as the two part,
-gives the same reports, and is two craft. `TransponderTest.aBoatWhoseEchoFadesAsItPartsFromACompanionIsStillShown` holds that side.
+gives the same reports, and is two craft. `TransponderTest.aBoatWhoseEchoFadesAsItPartsFromACompanionIsStillShown` holds that side. But it lets one of the two be unconfirmed, which would cure the double too, so 7710174 stays a known bug.

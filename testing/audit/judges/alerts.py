@@ -73,7 +73,10 @@ def _judge_stream(stream: AlertStream, seen: Sightings) -> Iterator[Breach]:
 
 def _judge_lists(record: Record, seen: Sightings) -> Iterator[Breach]:
     closing: dict[str, float] = defaultdict(lambda: math.inf)
+    acting: dict[str, float] = defaultdict(lambda: math.inf)
     for action in record.alert_actions:
+        for id in {action.alert, action.after["alert"] if action.after else action.alert}:
+            acting[id] = min(acting[id], action.asked)
         if action.closes(action.alert):
             closing[action.alert] = min(closing[action.alert], action.asked)
     for listing in record.alert_lists:
@@ -86,7 +89,8 @@ def _judge_lists(record: Record, seen: Sightings) -> Iterator[Breach]:
                 if alerts[id]["version"] < newest:
                     yield Breach("stale alert read", f"{alerts[id]} at {listing.asked:.3f}, after {newest}")
             elif newest and not listing.reply["missing_shards"]:
-                may_be_closed = closing[id] < listing.answered or _closes_itself(seen.history(id)[-1])
+                last = seen.history(id)[-1]
+                may_be_closed = "into" in last or (acting if _closes_itself(last) else closing)[id] < listing.answered
                 if listing.closed_too or not may_be_closed:
                     yield Breach("alert vanished", f"{id} at {listing.asked:.3f}")
 
@@ -166,7 +170,8 @@ def _judge_casualties(evidence: Evidence, seen: Sightings, casualties: dict[str,
         by_identity[last.get("identity")].append(last)
         expected = last.get("identity") in callers or last.get("zone", last.get("list")) in planted
         if last.get("on") == "sensor":
-            expected = not any(began < last["raised"] / 1000 < ended for began, ended in heard[last["sensor"]])
+            spans = heard[last["sensor"]]
+            expected = bool(spans) and not any(began < last["raised"] / 1000 < ended for began, ended in spans)
         if not expected and not STORM_LATITUDES[0] < last.get("lat", 0) < STORM_LATITUDES[1]:
             yield Breach("false alert", str(last))
     began = min(listing.answered for listing in record.alert_lists)

@@ -88,7 +88,7 @@ class FullCoreFloodTest {
         assertThat(agesMs[agesMs.length * 99 / 100]).as("p99").isLessThanOrEqualTo(1_500);
         assertThat(rig.longestWaitMs()).as("the slowest answer").isLessThanOrEqualTo(2_000);
         assertThat(feeds).allMatch(feed -> feed.oldestUnansweredMs() <= 2_000);
-        assertThat(feeds.getLast().saved).isPositive();
+        assertThat(feeds.getLast().saved).isGreaterThan(60);
         assertThat(feeds.getLast().refused()).isZero();
     }
 }

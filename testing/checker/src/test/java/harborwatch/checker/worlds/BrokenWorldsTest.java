@@ -252,6 +252,7 @@ class BrokenWorldsTest {
     @KnownBug("false-fixes-still-double-some-craft")
     @ParameterizedTest
     @CsvSource({
+        "7710174,comes-and-goes company craft-16 craft-16b frozen-fixes radar-0 receiver-1 round-errors speed-changes",
         "7720109,craft-0 radar-0 receiver-0 shadow spoofed-fixes",
         "7720192,craft-0 misses radar-0 receiver-0 spoofed-fixes"
     })
