@@ -137,6 +137,8 @@ class ReplicationTest extends LogFixture {
     @Test
     void anExceptionFromAMachineIsFatalAndTheOthersCarryOn() throws Exception {
         start(1, 2, 3);
+        // One with a new disk may not vote until it has heard from all the others.
+        awaitComplete(1, 2, 3);
         int broken = leader();
         RuntimeException failure = new IllegalStateException("a broken invariant");
         replica(broken).post(_ -> {
