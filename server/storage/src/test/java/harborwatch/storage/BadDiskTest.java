@@ -625,6 +625,7 @@ class BadDiskTest extends LogFixture {
     void aReplicaThatCannotWriteStepsAsideAndReturnsWhenItCan() throws Exception {
         start(1, 2, 3);
         write(1, 100);
+        awaitComplete(1, 2, 3);
         int node = leader();
         Path folder = lastLogFile(node).resolveSibling(".");
         long next = replica(node).status().commitIndex() + 1;

@@ -14,6 +14,7 @@ class ReplicationTest extends LogFixture {
     void everyReplicaGetsEveryEntryOnceThroughRestarts() throws Exception {
         start(1, 2, 3);
         write(20, 1000);
+        awaitComplete(1, 2, 3);
         int first = leader();
         stop(first);
         write(20, 100_000);
@@ -54,6 +55,7 @@ class ReplicationTest extends LogFixture {
     void theLogIsCutBesideADeadPeerWhichThenCopiesACheckpoint() throws Exception {
         start(1, 2, 3);
         write(3, 100);
+        awaitComplete(1, 2, 3);
         stop(3);
         writeUntilCut();
         start(3);
@@ -107,6 +109,7 @@ class ReplicationTest extends LogFixture {
     void aNewcomerReplacesADeadMember() throws Exception {
         start(1, 2, 3);
         write(1, 100);
+        awaitComplete(1, 2, 3);
         stop(3);
         writeUntilCut();
         start(4, THREE);

@@ -128,6 +128,7 @@ class ReturningDiskTest extends LogFixture {
         }
         start(1, 2, 3);
         for (int takeover = 0; takeover < takeovers; takeover++) {
+            awaitComplete(1, 2, 3);
             int leader = leader();
             stop(leader);
             write(1, 100);
