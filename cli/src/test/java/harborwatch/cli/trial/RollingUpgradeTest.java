@@ -6,14 +6,18 @@ import harborwatch.checker.fault.FaultCase;
 import harborwatch.client.Format;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingUpgradeTest {
-    @Test
-    void nodesOfTheReleaseBeforeAreReplacedUnderLoadAndNoAnswerIsWrong(@TempDir Path folder) throws Exception {
+    /** The release before this one has the same level. The one before that makes the level rise. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.10.0", "0.11.0"})
+    void nodesOfAnEarlierReleaseAreReplacedUnderLoadAndNoAnswerIsWrong(String release, @TempDir Path folder)
+            throws Exception {
         var command = new FaultsCommand();
-        command.earlier = Path.of("../target/earlier-release/harbor-watch");
+        command.earlier = Path.of("../target/release-" + release, "harbor-watch");
         assumeTrue(Files.exists(command.earlier), "run-tests builds that release");
 
         FaultSuiteTest.playSmall(command, FaultCase.UPGRADE_AMID_KILLS, Format.BINARY, folder);
