@@ -34,4 +34,7 @@ Playback, trails, alerts and the stream of updates are refused, not cut. A trail
 
 Deeds could have travelled as observations, as corrections do, and been stored and archived for nothing. But every officer could then read them, and they would be in the lineage that outside checkers hold against what they sent.
 
-They go through the controller instead. Writing the deed first would lose none, but an acknowledgement would then wait for a second log. So a kill can lose the deeds of that moment, though the alert itself still says who acknowledged it.
+They go through the controller instead. In 0.11.0 no request waited for that, so a kill could lose the deeds of that moment: an export or a new token could have no author.
+
+Now the deed is written first, which costs a request one more commit. Refusing the request when that fails would have been simplest, but `vouch` is needed just when the controller is down, and so may an acknowledgement be.
+So after 1 s the deed goes to the node's own log, and the request goes ahead; those behind it do not wait again. A kill can still lose a deed's `status`.

@@ -28,6 +28,9 @@ public final class FakeNode implements Registry, Freshness {
     /** What the controller has committed, and this node learns only by asking. */
     public final Map<String, Map<String, String>> unheard = new ConcurrentHashMap<>();
 
+    /** No change is committed before this is done. */
+    public volatile CompletableFuture<Void> commit = CompletableFuture.allOf();
+
     public volatile Confirmation confirmation = Confirmation.BY_ALL;
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
@@ -39,6 +42,11 @@ public final class FakeNode implements Registry, Freshness {
 
     @Override
     public CompletableFuture<Void> update(
+            String table, Map<String, String> puts, Set<String> removals, List<Expected> expected) {
+        return commit.thenCompose(_ -> apply(table, puts, removals, expected));
+    }
+
+    private CompletableFuture<Void> apply(
             String table, Map<String, String> puts, Set<String> removals, List<Expected> expected) {
         if (!expected.stream().allMatch(one -> Objects.equals(table(one.table()).get(one.key()), one.value()))) {
             return CompletableFuture.failedFuture(new Refusal("it changed meanwhile"));

@@ -54,9 +54,4 @@ public final class Outline {
     public static double centreAheadM(int outline) {
         return placesAntenna(outline) ? (toBowM(outline) - toSternM(outline)) / 2.0 : 0;
     }
-
-    /** How far the hull's middle is to starboard of the antenna; 0 if that is not known. */
-    public static double centreToStarboardM(int outline) {
-        return toPortM(outline) > 0 ? (toStarboardM(outline) - toPortM(outline)) / 2.0 : 0;
-    }
 }

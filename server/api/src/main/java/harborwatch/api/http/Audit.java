@@ -9,8 +9,9 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,15 +36,16 @@ final class Audit {
             .<String, Boolean>build()
             .asMap();
 
-    private volatile Consumer<Deed> deeds = _ -> {};
+    private volatile Function<Deed, CompletableFuture<Void>> deeds = _ -> CompletableFuture.allOf();
     private volatile InstantSource clock = InstantSource.system();
 
-    void tell(Consumer<Deed> listener, InstantSource clusterClock) {
+    void tell(Function<Deed, CompletableFuture<Void>> listener, InstantSource clusterClock) {
         clock = clusterClock;
         deeds = listener;
     }
 
-    void noteDeed(RoutingContext context, Grant doer) {
+    /** The deed is on record before it is done, so a kill cannot leave a change or an export that nobody made. */
+    void noteDeed(RoutingContext context, Grant doer, Runnable doIt) {
         HttpServerRequest request = context.request();
         long nowMs = clock.millis();
         var deed = new Deed(
@@ -56,9 +58,16 @@ final class Audit {
                 shortened(request.method() + " " + request.uri()),
                 bodyOf(context),
                 null);
-        deeds.accept(deed);
-        context.addHeadersEndHandler(
-                _ -> deeds.accept(deed.answered(context.response().getStatusCode())));
+        CompletableFuture<Void> recorded = deeds.apply(deed);
+        context.addHeadersEndHandler(_ -> {
+            var _ = deeds.apply(deed.answered(context.response().getStatusCode()));
+        });
+        Replies.when(context, recorded, _ -> {
+            // A handler gives back what it holds when the request ends, which must still be to come.
+            if (!context.response().closed()) {
+                doIt.run();
+            }
+        });
     }
 
     void recordRead(RoutingContext context) {
@@ -79,7 +88,8 @@ final class Audit {
             // An export is one deed, however many pages or parts it has.
             String whole = caller.id() + route + String.valueOf(request.query()).replaceAll("(^|&)after=[^&]*", "");
             if (recent.putIfAbsent(whole, true) == null) {
-                noteDeed(context, caller);
+                noteDeed(context, caller, context::next);
+                return;
             }
         }
         context.next();

@@ -13,10 +13,11 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -117,20 +118,17 @@ public final class Routes {
     private Route noteDeeds(Route route, Access access) {
         return !access.isForDeeds()
                 ? route
-                : route.handler(request -> {
-                    noteDeed(request, caller(request));
-                    request.next();
-                });
+                : route.handler(request -> noteDeed(request, caller(request), request::next));
     }
 
-    /** Tells the listener of each deed as it begins, and again once it is answered. It must not block. */
-    public void onDeed(Consumer<Deed> listener, InstantSource clock) {
+    /** Tells the listener of each deed before it is done, and again once it is answered. It must not block or fail. */
+    public void onDeed(Function<Deed, CompletableFuture<Void>> listener, InstantSource clock) {
         audit.tell(listener, clock);
     }
 
     /** For an endpoint that takes no token, and finds out for itself who asks. */
-    public void noteDeed(RoutingContext request, Grant doer) {
-        audit.noteDeed(request, doer);
+    public void noteDeed(RoutingContext request, Grant doer, Runnable doIt) {
+        audit.noteDeed(request, doer, doIt);
     }
 
     /** Tells of every reply to a POST, also of those that its handler never sees. Call it before adding that. */

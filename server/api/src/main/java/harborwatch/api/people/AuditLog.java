@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
@@ -37,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Who changed or exported what, on any node. Deeds go to the controller's registry, which no request waits for, and from there to
+ * Who changed or exported what, on any node. Deeds go to the controller's registry before they are done, and from there to
  * the archive. With no archive, or none that answers, the oldest are dropped once the registry's share is full. Thread-safe.
  */
 public final class AuditLog implements Endpoints {
@@ -50,6 +51,9 @@ public final class AuditLog implements Endpoints {
 
     /** Its one row has the time of the newest deed that was dropped. */
     private static final String DROPPED = "audit-dropped";
+
+    /** Officers must be able to acknowledge, and operators to repair, while the controller is down. */
+    private static final long PATIENCE_MS = 1_000;
 
     private static final int MOST_WAITING = 10_000;
     private static final int MOST_IN_A_CHANGE = 50;
@@ -69,10 +73,12 @@ public final class AuditLog implements Endpoints {
     record Page(
             List<Deed> deeds, @Nullable Long next, @Nullable Long droppedUntil) {}
 
+    private record Unsaved(String row, CompletableFuture<Boolean> isSavedInTime) {}
+
     private final Registry registry;
     private final Optional<Shelf> archive;
     private final InstantSource clock;
-    private final Map<String, String> waiting = new LinkedHashMap<>();
+    private final Map<String, Unsaved> waiting = new LinkedHashMap<>();
     private boolean isWriting;
     private CompletableFuture<Void> lastTidying = CompletableFuture.allOf();
     private long expiredOnDay;
@@ -99,14 +105,24 @@ public final class AuditLog implements Endpoints {
         });
     }
 
-    synchronized void add(Deed deed) {
-        String row = Replies.JSON.writeValueAsString(deed);
-        if (waiting.size() < MOST_WAITING) {
-            waiting.put(deed.id(), row);
-            writeSome();
-        } else {
-            LOG.warn("deed-unsaved deed={}", row);
+    /** Completes once the deed is in the registry, or else in this node's log. It is then still saved if that becomes possible. */
+    synchronized CompletableFuture<Void> add(Deed deed) {
+        var unsaved = new Unsaved(Replies.JSON.writeValueAsString(deed), new CompletableFuture<>());
+        boolean isStuck = waiting.values().stream().limit(1).anyMatch(oldest -> oldest.isSavedInTime.isDone());
+        if (isStuck) {
+            unsaved.isSavedInTime.complete(false);
         }
+        if (waiting.size() < MOST_WAITING) {
+            waiting.put(deed.id(), unsaved);
+            writeSome();
+        }
+        return unsaved.isSavedInTime
+                .completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS)
+                .thenAccept(isSaved -> {
+                    if (!isSaved) {
+                        LOG.warn("deed-unsaved deed={}", unsaved.row);
+                    }
+                });
     }
 
     /** The registry is read first, since deeds leave it only once they are in the archive. */
@@ -145,20 +161,22 @@ public final class AuditLog implements Endpoints {
             return;
         }
         isWriting = true;
-        Map<String, String> rows = ImmutableMap.copyOf(Iterables.limit(waiting.entrySet(), MOST_IN_A_CHANGE));
+        Map<String, Unsaved> some = ImmutableMap.copyOf(Iterables.limit(waiting.entrySet(), MOST_IN_A_CHANGE));
+        Map<String, String> rows = ImmutableMap.copyOf(Maps.transformValues(some, Unsaved::row));
         var _ = makeRoom()
                 .thenCompose(_ -> registry.update(TABLE, rows, Set.of()))
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
-                        goOnAfter(rows);
+                        goOnAfter(some);
                     } else {
                         IN_A_SECOND.execute(() -> goOnAfter(Map.of()));
                     }
                 });
     }
 
-    private synchronized void goOnAfter(Map<String, String> saved) {
+    private synchronized void goOnAfter(Map<String, Unsaved> saved) {
         saved.forEach(waiting::remove);
+        saved.values().forEach(deed -> deed.isSavedInTime.complete(true));
         isWriting = false;
         writeSome();
     }

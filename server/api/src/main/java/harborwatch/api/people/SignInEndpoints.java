@@ -123,10 +123,11 @@ public final class SignInEndpoints implements Endpoints {
         CompletableFuture<Sessions.Opened> opened = CompletableFuture.completedFuture(page)
                 .thenCompose(address -> sessions.open(code, verifier, URI.create(address)))
                 .whenComplete((_, _) -> signIns.release());
-        Replies.when(request, opened, session -> {
-            routes.noteDeed(request, session.grant());
-            Replies.json(request, Map.of("token", session.token()));
-        });
+        Replies.when(
+                request,
+                opened,
+                session -> routes.noteDeed(
+                        request, session.grant(), () -> Replies.json(request, Map.of("token", session.token()))));
     }
 
     /** A token that an admin issued is not its holder's to end. */

@@ -31,8 +31,8 @@ final class AuditLogTest {
                 new AuditLog.Shelf(ObjectStore.at(folder.toUri().toString(), Map.of()), "audit/", Duration.ofDays(5));
         var log = new AuditLog(node, Optional.of(shelf), clock);
         Runnable aDay = () -> {
-            log.add(deed(null));
-            log.add(deed(200));
+            log.add(deed(null)).join();
+            log.add(deed(200)).join();
             nowMs.addAndGet(DAY_MS);
             log.tidy().join();
         };
@@ -54,7 +54,7 @@ final class AuditLogTest {
         var log = new AuditLog(node, Optional.empty(), clock);
         for (int each = 0; each < 1_000; each++) {
             nowMs.incrementAndGet();
-            log.add(deed(200));
+            log.add(deed(200)).join();
         }
         AuditLog.Page page = log.read(START_MS, nowMs.get());
 

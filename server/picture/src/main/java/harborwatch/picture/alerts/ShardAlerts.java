@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one shard's alerts, which all its readers share: the table first, then every change. */
@@ -74,11 +73,6 @@ final class ShardAlerts {
     boolean holdsAtLeast(Alert version) {
         Alert own = held.get(version.id());
         return own != null && own.version() >= version.version();
-    }
-
-    boolean knowsNewer(Alert version) {
-        return Stream.of(held.get(version.id()), leaving.get(version.id()))
-                .anyMatch(own -> own != null && own.version() > version.version());
     }
 
     /** Its log has not grown for a while, as far as this node can tell. */
