@@ -58,6 +58,8 @@ paths:
       description: >-
         A cursor line comes first, after each batch, and at least every second. Act on a batch when its cursor arrives.
         When the stream ends, resume from the last cursor, on any node.
+        No version goes back or comes twice, but a missing shard's can be left out in favour of a later one. If about
+        1,000 alerts wait to move to a missing shard, the stream gets 410.
       parameters:
         - {name: after, in: query, description: A cursor of the list or of this stream., schema: {type: string}}
       responses:
@@ -147,6 +149,8 @@ paths:
     post:
       operationId: addNote
       summary: Adds a note that all officers see
+      description: >-
+        The cluster keeps up to 500 notes.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       requestBody:

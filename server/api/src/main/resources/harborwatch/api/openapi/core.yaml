@@ -5,12 +5,16 @@ info:
   description: >-
     Any node answers any request. Times are milliseconds since 1970 UTC, and positions are WGS 84 degrees. Clients
     must ignore fields that they do not know.
+    A request that orders something, such as a token, a correction or a drain, gets 400 for any unknown key or parameter.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 paths:
   /v1/observations:
     get:
       operationId: listObservations
       summary: The saved observations, each once and oldest first, with the track that each was applied to
+      description: >-
+        `track` and `identity` use an index, and a small `bbox` passes over the shards that had nothing there. Any other
+        query decodes its whole span. An observation on its way to another shard can lack `track` for a moment.
       parameters:
         - {name: from, in: query, description: 'Default: the oldest.', schema: {$ref: '#/components/schemas/Time'}}
         - {name: to, in: query, description: 'Included. Default: the newest.', schema: {$ref: '#/components/schemas/Time'}}
@@ -42,7 +46,7 @@ paths:
       summary: Saves up to 10,000 observations
       parameters:
         - {name: Harbor-Resent, in: header, schema: {type: string}, description: An earlier attempt may have saved these.}
-        - {name: Harbor-Deadline, in: header, schema: {type: integer, format: int64}, description: 'After this time by the cluster''s clock, only distress is saved, and other new reports are `expired`.'}
+        - {name: Harbor-Deadline, in: header, schema: {type: integer, format: int64}, description: 'After this time by the cluster''s clock, only distress is saved, and other new reports are `expired`. At level 1 they get `overload`, and `/v1/routes` has no `now`.'}
       requestBody:
         required: true
         content:
@@ -93,6 +97,10 @@ paths:
     get:
       operationId: getTrack
       summary: A track's newest update, with its trail across cells and merges
+      description: >-
+        A trail gets a point when the track has moved about 25 m, at most every 2 s, or at the first report after 20 s,
+        so it can end just short of the newest update. Late reports can correct its last minute. The status is 404 for a
+        track that changed shard while hidden, and ended so, under 0.4.0 or earlier.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: from, in: query, description: 'Default: an hour before `to`.', schema: {$ref: '#/components/schemas/Time'}}
@@ -125,6 +133,12 @@ paths:
     get:
       operationId: playBack
       summary: The tracks that were in a box during a span of time
+      description: >-
+        Each track is as it was at the reply's `to`, but may have a later `version`, and a first name that was heard
+        later. A track that passed through the box between two points is listed if they are at most 200 s apart, but can
+        be missed if they are over 3 km apart. `frozen` has the last 500 such times, from 0.10.0 on. An identity keeps
+        about twenty former names. A gap lasts up to 32 minutes longer here than among the observations, since a silent
+        track is played back from an earlier minute.
       parameters:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
         - {name: identity, in: query, description: Only the points that had it. May be repeated., schema: {type: string}}
@@ -346,7 +360,7 @@ components:
     Gaps:
       description: >-
         The periods that may lack something, if there are several, as after a restore. The first is all
-        before what is kept, and the times between them are whole.
+        before what is kept, and the times between them are whole. The time from 35 s before a backup to its restore is listed too.
       type: array
       items: {$ref: '#/components/schemas/Period'}
     Period:

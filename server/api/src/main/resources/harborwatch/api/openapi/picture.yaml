@@ -6,6 +6,9 @@ paths:
       description: >-
         A cursor line comes at once, after each batch, and at least every second. Act on a batch when its cursor
         arrives. When the stream ends, resume from the last cursor, on any node.
+        Several clients can share the stream by `shards`; a cursor can be narrowed, but not widened. A cursor that the
+        logs no longer reach gets 410, or 503 for up to 15 minutes while a replica that may have it is away. At level 1,
+        over 200 tracks that wait for a lost shard hold back the whole stream.
       parameters:
         - {name: after, in: query, description: A cursor to resume from., schema: {type: string}}
         - {name: version, in: query, description: 'Of the binary form. 2 is about a quarter of the size, and 3 adds `heard`, `seen` and `parted`.', schema: {type: integer, minimum: 1, maximum: 3, default: 1}}
@@ -97,6 +100,9 @@ paths:
         that was ended or merged away, works for 10 minutes, and shows the object again under a new id. The status is 409
         if the track signals distress, or has meanwhile ended or been merged in some other way. It is also 409 if `into` is in
         distress and has fallen silent.
+        After a gap, a corrected object with no name is known again by its course and speed, by its place beside the
+        other track of a merge, or once up to 12 ships around it have been found. A call finds a corrected track by the
+        identity that it sends, and within about a mile by the one that it was given.
       requestBody:
         required: true
         content:
@@ -158,6 +164,10 @@ paths:
     get:
       operationId: searchTracks
       summary: Tracks, live or ended, by name, callsign, identity or id
+      description: >-
+        Ended tracks come last. A part of a name, identity or id is matched against about the last 20,000 tracks that
+        left the screen on each shard. Earlier and archived ones, and those that ended before 0.7.0, are found by a
+        whole id or identity, or by the ten best names. Those that ended before 0.5.0 are only in playback.
       parameters:
         - {name: q, in: query, required: true, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
@@ -205,7 +215,7 @@ components:
         heard: {type: integer, format: int64, description: 'When its transponder last reported, to the second, if within 36 hours of `time`.'}
         seen: {type: integer, format: int64, description: 'When a plot last saw it, to the second, if within 4 hours of `time`.'}
         parted: {type: boolean, description: Scans hold it here while its transponder says that it is elsewhere.}
-        formerly: {type: string, description: The identity or the track that it probably continues.}
+        formerly: {type: string, description: 'The identity, or for about five minutes the track, that it probably continues. It is withdrawn if that is found elsewhere, and is not in the binary stream or history.'}
         coasting: {type: boolean}
         identity_conflict: {type: boolean}
         emergency: {type: string}

@@ -136,7 +136,7 @@ components:
           properties:
             name: {type: string}
             radius_m: {type: number, description: A Point needs it. A LineString without it can only be crossed.}
-            min_alt_m: {type: number}
+            min_alt_m: {type: number, description: 'A vessel is at 0 m, and anything else of unknown altitude counts as within. A track has clearly left by 30 m.'}
             max_alt_m: {type: number}
             schedule: {$ref: '#/components/schemas/ZoneSchedule'}
             rules: {type: array, maxItems: 100, items: {$ref: '#/components/schemas/ZoneRule'}}
@@ -156,14 +156,19 @@ components:
       additionalProperties: false
       properties:
         'on': {type: string, enum: [enter, exit, cross, dwell, drag, collision, dark, spoof, meet, loiter]}
-        kinds: {type: array, items: {type: string, enum: [vessel, aircraft, drone]}}
+        kinds: {type: array, description: 'A track of unknown kind counts as any that its speed, altitude and identity allow.', items: {type: string, enum: [vessel, aircraft, drone]}}
         except: {type: array, description: Identities., items: {type: string}}
         priority: {type: string, enum: [emergency, alarm, warning, caution]}
         after_s: {type: number, description: How long the condition must last first.}
         under_mps: {type: number, description: For dwell and meet.}
         over_mps: {type: number, description: For dwell.}
         swing_m: {type: number, description: For drag.}
-        cpa_m: {type: number, description: For collision.}
+        cpa_m:
+          type: number
+          description: >-
+            For collision, which needs a closing speed above 0.5 m/s and the tracks' noise, and altitudes within 30 m near
+            the surface or 150 m from 600 m up. Without it, the limit is 30 m, half the longer hull, and what the slower
+            ship sails in 10 s; the danger must last 10 s; and a tug or pilot may come alongside at 3 m/s.
         tcpa_s: {type: number, description: For collision.}
         within_m: {type: number, description: For meet and loiter.}
     WatchList:
