@@ -46,7 +46,7 @@ final class TestServer implements AutoCloseable {
     final BlockingQueue<Observations> submitted = new LinkedBlockingQueue<>();
     final Set<Integer> senders = ConcurrentHashMap.newKeySet();
     final HttpClient http = HttpClient.newHttpClient();
-    final FakeNode node = new FakeNode();
+    final FakeNode node;
     final int port;
     volatile long lastDeadline;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
@@ -63,6 +63,11 @@ final class TestServer implements AutoCloseable {
     }
 
     TestServer(String host, Limits limits, Endpoints... more) throws IOException {
+        this(new FakeNode(), host, limits, more);
+    }
+
+    TestServer(FakeNode node, String host, Limits limits, Endpoints... more) throws IOException {
+        this.node = node;
         var tokens = new Tokens(Tokens.hash(ADMIN), node, node);
         IngestEndpoints.Workers recorded = (sender, batch, _, _, deadline) -> {
             lastDeadline = deadline;

@@ -58,6 +58,10 @@ public final class Tokens {
         this(new FoundingToken(1, foundingAdminHash, true, registry), freshness, InstantSource.system());
     }
 
+    public Registry registry() {
+        return registry;
+    }
+
     public static String mint() {
         byte[] secret = new byte[TOKEN_BYTES];
         RANDOM.nextBytes(secret);

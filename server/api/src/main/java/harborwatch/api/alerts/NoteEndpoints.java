@@ -48,7 +48,7 @@ public record NoteEndpoints(
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/tracks/:id/notes", Access.READ, this::list);
+        routes.getRegistered("/v1/tracks/:id/notes", Access.READ, this::list);
         routes.post("/v1/tracks/:id/notes", Access.ACKNOWLEDGE, this::add);
         routes.delete(
                 "/v1/notes/:id",

@@ -37,7 +37,7 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/sectors", Access.READ, this::list);
+        routes.getRegistered("/v1/sectors", Access.READ, this::list);
         routes.post("/v1/sectors/:name", Access.CORRECT, this::draw);
         routes.delete("/v1/sectors/:name", Access.CORRECT, this::delete);
         routes.post("/v1/sectors/:name/holder", Access.ACKNOWLEDGE, this::hold);

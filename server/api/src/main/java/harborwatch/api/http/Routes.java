@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
+import harborwatch.control.registry.Registry;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
@@ -38,6 +39,7 @@ public final class Routes {
 
     private final Router router;
     private final TokenCheck check;
+    private final Registry registry;
     private final Connections connections;
     private final Subscriptions subscriptions;
     private final ClientMemory memory;
@@ -48,6 +50,7 @@ public final class Routes {
     Routes(Router router, Tokens tokens, Connections connections, Subscriptions subscriptions, ClientMemory memory) {
         this.router = router;
         check = new TokenCheck(tokens);
+        registry = tokens.registry();
         this.connections = connections;
         this.subscriptions = subscriptions;
         this.memory = memory;
@@ -77,6 +80,11 @@ public final class Routes {
     /** A path names its parameters as in {@code /v1/tracks/:id}. */
     public void get(String path, Access access, Handler<RoutingContext> handler) {
         add(HttpMethod.GET, path, access).handler(handler);
+    }
+
+    /** A GET of what the controller's registry holds. The handler sees every change that any node has confirmed. */
+    public void getRegistered(String path, Access access, Handler<RoutingContext> handler) {
+        get(path, access, request -> Replies.when(request, registry.sync(), _ -> handler.handle(request)));
     }
 
     /** A GET with a finite reply, which can also be asked for its headers alone. */

@@ -73,7 +73,7 @@ public final class SignInEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get(PROVIDER, Access.MANAGE, this::showProvider);
+        routes.getRegistered(PROVIDER, Access.MANAGE, this::showProvider);
         routes.put(PROVIDER, Access.MANAGE, Limits.MAX_OTHER_BODY_BYTES, this::setProvider);
         routes.delete(PROVIDER, Access.MANAGE, request -> replyAfter(request, sessions.removeProvider()));
         routes.get(

@@ -74,7 +74,7 @@ public final class TokenEndpoints implements Endpoints {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/whoami", Access.ANY_TOKEN, this::whoAmI);
-        routes.get("/v1/tokens", Access.MANAGE, this::list);
+        routes.getRegistered("/v1/tokens", Access.MANAGE, this::list);
         routes.post("/v1/tokens", Access.MANAGE, this::issue);
         routes.delete("/v1/tokens/:id", Access.MANAGE, this::revoke);
     }

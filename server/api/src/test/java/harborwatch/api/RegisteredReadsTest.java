@@ -1,0 +1,24 @@
+package harborwatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.alerts.SectorEndpoints;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class RegisteredReadsTest {
+    @Test
+    void aListHasWhatAnotherNodeHasJustConfirmed() throws IOException {
+        var node = new FakeNode();
+        try (var server = new TestServer(
+                node, "127.0.0.1", TestServer.ROOMY, new SectorEndpoints(node, InstantSource.system()))) {
+            node.unheard.put(SectorEndpoints.TABLE, Map.of("North", "[[0,0],[0,1],[1,1]]"));
+
+            assertThat(server.send(server.request("/v1/sectors", TestServer.ADMIN))
+                            .body())
+                    .contains("North");
+        }
+    }
+}
