@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from audit import links, record, verdict
+from audit import archive, links, record, verdict
 from audit.api import Api
 from audit.clients.flood import flood
 from audit.faults import FAULTS, SUITES, Faults
@@ -29,6 +29,9 @@ def parse() -> Namespace:
     local.add_argument("--faults", nargs="+", choices=[*SUITES, *FAULTS], default=["crashes"])
     local.add_argument("--upgrade-from", metavar="PROGRAM", help="begin with this older harbor-watch")
     local.add_argument("--node-cores", metavar="LIST", help="hold the nodes to these cores, as in 0-3")
+    local.add_argument("--sites", nargs="+", default=[], help="given to the nodes in turn; each fault then hits a whole site")
+    local.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node's file")
+    local.add_argument("--archive", action="store_true", help="keep an archive, and read it back at the end")
     remote = modes.add_parser("remote", help="watch a running cluster, which you hurt yourself")
     remote.set_defaults(run=audit_remote)
     remote.add_argument("--url", required=True, help="every node, with commas between")
@@ -56,6 +59,8 @@ def parse() -> Namespace:
     options.faults = [name for given in options.faults for name in SUITES.get(given, [given])]
     if options.upgrade_from and "upgrade" not in options.faults:
         options.faults.insert(0, "upgrade")
+    if "lose-archive" in options.faults:
+        options.archive = True
     return options
 
 
@@ -81,12 +86,16 @@ def audit_local(options: Namespace) -> None:
     release = Release(options.upgrade_from)
     cluster = LocalCluster(options.folder, options.nodes, options.base_port, release.program, options.node_cores)
     access = ["--data", str(cluster.data)]
+    cluster.sites = options.sites
+    cluster.settings = options.set + ([f"archive={archive.url(cluster)}"] if options.archive else [])
     try:
         cluster.start()
         faults = Faults(cluster, Log(options.folder, "faults"), options.seed, release, options.flood_rate)
         clients = recording(cluster.api(), options.folder, options.seed, release, access, options.move_replicas)
         with clients, storm(options, *access):
             faults.run(options.faults)
+        if options.archive:
+            faults.read_archive()
         faults.restore()
     finally:
         cluster.stop()

@@ -1,4 +1,4 @@
-"""What is done to a local cluster. Most faults hit the largest minority: one node of three, or two of five."""
+"""What is done to a local cluster. Most faults hit the largest minority: one node of three, two of five, or a site."""
 
 import shutil
 import time
@@ -9,7 +9,7 @@ from dataclasses import replace
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 
-from audit import links
+from audit import archive, links
 from audit.clients.archivist import Archivist
 from audit.clients.flood import flood
 from audit.clients.lookout import Lookout
@@ -44,8 +44,7 @@ class Faults:
     def run(self, names: list[str]) -> None:
         for name in names:
             time.sleep(CALM_S)
-            nodes = self._cluster.nodes
-            victims = self._random.sample(nodes, (len(nodes) - 1) // 2)
+            victims = self._choose_victims()
             print(f"{time.strftime('%T')} {name} {victims}", flush=True)
             self._log.write("fault", name=name, nodes=victims)
             FAULTS[name](self, victims)
@@ -179,6 +178,8 @@ class Faults:
             time.sleep(2 * CALM_S)
 
     def upgrade(self, _: list[int]) -> None:
+        if self._release.rolls:
+            return self._roll(COMMAND)
         self._note_trails()
         with self._outage():
             self._cluster.stop()
@@ -190,8 +191,15 @@ class Faults:
             self._cluster.start()
         self._archivist.trails(self._cluster.api())
 
+    def half_upgrade(self, victims: list[int]) -> None:
+        """Leaves two releases side by side for the faults that follow."""
+        for node in victims:
+            self._cluster.replace_release(node, COMMAND)
+
     def go_back(self, _: list[int]) -> None:
-        """Starts the older release on the upgraded folders, which it must refuse and leave as they are."""
+        """Starts the older release on the upgraded folders. One with older formats must refuse them, and change nothing."""
+        if self._release.rolls:
+            return self._roll(self._release.program)
         cluster = self._cluster
         with self._outage():
             cluster.stop()
@@ -203,6 +211,16 @@ class Faults:
                 self._log.write("failure", what=f"the older release changed {changed}")
             cluster.start()
         self._archivist.trails(cluster.api())
+
+    def lose_archive(self, victims: list[int]) -> None:
+        """Kills the victims meanwhile, so that other workers inherit what is still to be uploaded."""
+        with archive.missing(self._cluster, self._log):
+            time.sleep(archive.UPLOAD_PERIOD_S)
+            self.kill(victims)
+            time.sleep(archive.UPLOAD_PERIOD_S)
+
+    def read_archive(self) -> None:
+        archive.read_back(self._cluster, self._log)
 
     def flood(self, _: list[int]) -> None:
         flood(self._cluster.api(), self._log, self._flood_rate)
@@ -219,6 +237,7 @@ class Faults:
             return
         old = self._cluster
         self._archivist.trails(old.api())
+        self._archivist.forget_trails(chosen_after=self._backed_up)
         old.stop()
         (old.folder / "restored").mkdir()
         new = LocalCluster(old.folder / "restored", len(old.nodes) + 1, old.base_port)
@@ -234,6 +253,16 @@ class Faults:
             Watchkeeper(api, self._log, 0).last_look(as_of=self._backed_up)
         finally:
             new.stop()
+
+    def _choose_victims(self) -> list[int]:
+        nodes, sites = self._cluster.nodes, len(self._cluster.sites)
+        return list(nodes[self._random.randrange(sites) :: sites]) if sites else self._random.sample(nodes, (len(nodes) - 1) // 2)
+
+    def _roll(self, program: str) -> None:
+        self._note_trails()
+        for node in self._cluster.nodes:
+            self._cluster.replace_release(node, program)
+        self._archivist.trails(self._cluster.api())
 
     def _note_trails(self) -> None:
         time.sleep(max(0, self._began + FINAL_MINUTE_S - time.time()))
@@ -307,6 +336,8 @@ FAULTS |= {
     "wrong-clock": Faults.wrong_clock,
     "most-clocks": Faults.most_clocks,
     "upgrade": Faults.upgrade,
+    "half-upgrade": Faults.half_upgrade,
+    "lose-archive": Faults.lose_archive,
     "go-back": Faults.go_back,
     "flood": Faults.flood,
 }

@@ -31,6 +31,9 @@ class LocalCluster:
         self.data = folder / "cluster"
         self.nodes = range(1, size + 1)
         self.folder, self.base_port, self.program = folder, base_port, program
+        self.sites: list[str] = []
+        self.settings: list[str] = []
+        self._programs: dict[int, str] = {}
         self._processes: list[subprocess.Popen[bytes]] = []
         self._log = Log(folder, "processes")
 
@@ -39,11 +42,24 @@ class LocalCluster:
         return Api(urls, (self.data / "admin.token").read_text().strip())
 
     def start(self) -> None:
-        log = self._spawn("cluster", "--nodes", len(self.nodes), "--data", self.data, "--base-port", self.base_port)
+        options = [f"--nodes={len(self.nodes)}", f"--data={self.data}", f"--base-port={self.base_port}"]
+        if not self.data.exists():
+            options += [f"--sites={site}" for site in self.sites] + [f"--set={setting}" for setting in self.settings]
+        self._programs = dict.fromkeys(self.nodes, self.program)
+        log = self._spawn(self.program, "cluster", *options)
         wait_until(f"'ready' in {log}", lambda: "ready" in log.read_text().splitlines())
 
     def restart(self, node: int, environment: dict[str, str] | None = None, group: int | None = None) -> None:
-        self._spawn("node", self.data / f"node-{node}.yaml", environment=environment, group=group)
+        self._spawn(self._programs[node], "node", self.data / f"node-{node}.yaml", environment=environment, group=group)
+
+    def replace_release(self, node: int, program: str) -> None:
+        """One step of the manual's upgrade."""
+        self.kill(node, signal.SIGTERM)
+        self._programs[node] = program
+        self.restart(node)
+        self.wait_until_whole("standing_by")
+        if set(self._programs.values()) == {program}:
+            self.program = program
 
     def send(self, node: int, number: signal.Signals) -> None:
         pid = self._pid(node)
@@ -90,13 +106,13 @@ class LocalCluster:
         """Of every file and folder in the nodes' data folders."""
         return {path: sha256(path.read_bytes() if path.is_file() else b"").digest() for path in self.data.glob("node-*/**/*")}
 
-    def wait_until_whole(self) -> None:
-        api = self.api()
+    def wait_until_whole(self, *without: str) -> None:
+        api, flaws = self.api(), ("waiting", *without)
 
         def is_whole(node: int) -> bool:
             status, reply = api.ask(node - 1, "/v1/cluster", 2)
             members = json.loads(reply)["nodes"] if status == 200 else []
-            sound = bool(members) and all(member["up"] and not member.get("waiting") for member in members)
+            sound = bool(members) and all(member["up"] and not any(map(member.get, flaws)) for member in members)
             return sound and api.ask(node - 1, "/readyz", 2)[0] == 200
 
         wait_until("every node to be up, ready and not waiting", lambda: all(map(is_whole, self.nodes)))
@@ -110,10 +126,12 @@ class LocalCluster:
             self._processes.remove(process)
             self._log.write("exit", pid=process.pid, status=process.returncode)
 
-    def _spawn(self, *arguments: object, environment: dict[str, str] | None = None, group: int | None = None) -> Path:
+    def _spawn(
+        self, program: str, *arguments: object, environment: dict[str, str] | None = None, group: int | None = None
+    ) -> Path:
         log = self.folder / f"{arguments[0]}-{time.time_ns()}.log"
         with log.open("wb") as output:
-            command, variables = [*self._pinning, self.program, *map(str, arguments)], os.environ | (environment or {})
+            command, variables = [*self._pinning, program, *map(str, arguments)], os.environ | (environment or {})
             self._processes.append(subprocess.Popen(command, stdout=output, stderr=output, env=variables, group=group))
         self._log.write("spawn", pid=self._processes[-1].pid, command=[*map(str, arguments)], log=log.name)
         return log

@@ -277,6 +277,9 @@ class Record:
     alert_lists: list[AlertList] = field(default_factory=list)
     alert_streams: list[AlertStream] = field(default_factory=list)
     alert_actions: list[AlertAction] = field(default_factory=list)
+    silences: set[str] = field(default_factory=set)
+    """The alerts of silent sensors that the stored reports bear out."""
+    archive_outages: list[tuple[float, float]] = field(default_factory=list)
     drills: list[Drill] = field(default_factory=list)
     passages: list[Planted] = field(default_factory=list)
     sector_facts: dict[str, float] = field(default_factory=dict)
@@ -348,6 +351,10 @@ def load(folder: Path) -> Record:
             case "alert-action":
                 result = event["at"], event["status"], next(iter(event["lines"]), None)
                 record.alert_actions.append(AlertAction(event["alert"], event["order"], event["asked"], *result))
+            case "silence":
+                record.silences.add(event["alert"])
+            case "archive-missing":
+                record.archive_outages.append((event["began"], event["at"]))
             case "drill":
                 record.drills.append(Drill(*map(event.__getitem__, Drill._fields)))
             case "passage":

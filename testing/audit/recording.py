@@ -97,3 +97,4 @@ def recording(api: Api, folder: Path, seed: int, release: Release, access: list[
             raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")
     archivist.everything(began)
     archivist.by_index(began)
+    archivist.silences(began)

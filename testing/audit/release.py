@@ -14,9 +14,11 @@ class Release:
         self.program = older or COMMAND
         name = subprocess.run([self.program, "--version"], check=True, capture_output=True, text=True).stdout
         self.version = tuple(map(int, name.split()[-1].split(".")))
+        self.rolls = self.version >= (0, 11)
+        """Whether it has this release's formats and features, so that either can replace the other node by node."""
         self.current = FORK.Event()
-        """Set once no node of an older release runs any more."""
-        if not older:
+        """Set once no node runs a release that lacks what the clients use."""
+        if not older or self.rolls:
             self.current.set()
 
     def await_current(self, stop: Event) -> None:

@@ -18,6 +18,7 @@ SECONDS = 30
 HERE = Box(-1, -1, 1, 1)
 SHIP = "mmsi:240000001"
 SILENT_RADAR = {"on": "sensor", "sensor": "radar", "raised": 40_000}
+UNHEARD = SILENT_RADAR | {"sensor": "sonar"}
 
 
 def update(second: int) -> Update:
@@ -362,6 +363,9 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "alert inactive with no cancellation": lambda r: alerted(r, alert(1), alert(2), alert(3, active=False)),
     "false alert": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y", identity="mmsi:240000002")]),
     "false alert, of a sensor": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y", **SILENT_RADAR)]),
+    "false alert, of a sensor never heard": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y", **UNHEARD)]),
+    "false alert, of the archive": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y", on="archive", raised=1)]),
+    "no alert for a missing archive": lambda r: r.archive_outages.append((1, 20)),
     "two alerts for one call": lambda r: alerted(r, listed=[alert(3), alert(1, alert="y")]),
     "call with no alert": lose_a_call,
     "alert late": lambda r: alerted(r, delay_s=3),

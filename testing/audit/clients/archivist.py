@@ -18,12 +18,16 @@ FUTURE_S = 7200
 FINAL_AFTER_S = 40
 """By then the watermark has passed a minute."""
 TRAILS_A_SCENE = 10
+SILENT_MS = 45_000
+SURELY_HEARD_MS = 40_000
+"""A stored report that is so old has arrived, however late, and every node knows of it."""
 
 
 class Archivist:
     def __init__(self, api: Api, log: Log) -> None:
         self._api, self._log = api, log
-        self._trail_paths: list[str] = []
+        self._trail_paths: dict[str, float] = {}
+        """When each was chosen."""
 
     def run(self, stop: Event) -> None:
         """Asks each node in turn for a short span, mostly one that is still being written."""
@@ -62,12 +66,27 @@ class Archivist:
         query = {"from": round(began * 1000), "to": round(time.time() * 1000) + 1, "identity": identity}
         return self._pages(node, f"/v1/observations?{urlencode(query)}", tries)
 
+    def silences(self, began: float) -> None:
+        """Reads whether each sensor that was called silent had been heard, since the storm's reports are not in the record."""
+        span = f"from={round(began * 1000)}&to={round(time.time() * 1000)}"
+        for node, alert in enumerate(json.loads(self._demand(0, f"/v1/alerts?{span}") or "{}").get("alerts", [])):
+            if alert["on"] == "sensor":
+                since_ms = alert["raised"] - SILENT_MS
+                before = self._has_reports(node, alert["sensor"], 0, since_ms)
+                during = self._has_reports(node, alert["sensor"], since_ms + 1, alert["raised"] - SURELY_HEARD_MS)
+                if before and not during:
+                    self._log.write("silence", alert=alert["alert"])
+
     def choose_trails(self, began: float) -> None:
         """Picks tracks of each scene, and the minutes that are final by now."""
         span = f"from={round(began * 1000)}&to={int((time.time() - FINAL_AFTER_S) // 60) * 60_000 - 1}"
         for node, scene in enumerate(SCENES):
             features = json.loads(self._demand(node, f"/v1/tracks?{scene.box().query()}") or "{}").get("features", [])
-            self._trail_paths += [f"/v1/tracks/{f['properties']['track']}?{span}" for f in features[:TRAILS_A_SCENE]]
+            for feature in features[:TRAILS_A_SCENE]:
+                self._trail_paths.setdefault(f"/v1/tracks/{feature['properties']['track']}?{span}", time.time())
+
+    def forget_trails(self, chosen_after: float) -> None:
+        self._trail_paths = {path: at for path, at in self._trail_paths.items() if at <= chosen_after}
 
     def trails(self, api: Api) -> None:
         """Reads the chosen trails, from this cluster or another."""
@@ -94,6 +113,15 @@ class Archivist:
         if lines is not None:
             self._log.write("observations", lines, saved_by=saved_by or asked, box=box, span=(start_ms, end_ms), only=only or {})
         return lines is not None
+
+    def _has_reports(self, node: int, sensor: str, start_ms: int, end_ms: int) -> bool:
+        path = "/v1/observations?" + urlencode({"sensor": sensor, "from": start_ms, "to": end_ms, "limit": 1})
+        after = ""
+        while True:
+            *page, last = self._demand(node, path + after).splitlines() or [b"{}"]
+            if page or "next" not in json.loads(last):
+                return bool(page)
+            after = "&after=" + quote(json.loads(last)["next"], safe="")
 
     def _pages(self, node: int, path: str, tries: int) -> list[bytes] | None:
         lines: list[bytes] = []

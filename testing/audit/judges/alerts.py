@@ -54,6 +54,14 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
     yield from _judge_lives(record, seen, casualties)
     if record.alert_lists:
         yield from _judge_casualties(evidence, seen, casualties)
+    of_archive = [alert for id in seen.versions if (alert := seen.history(id)[0]).get("on") == "archive"]
+    for outage in record.archive_outages:
+        if not any(_raised_in(alert, [outage]) for alert in of_archive):
+            yield Breach("no alert for a missing archive", f"from {outage[0]:.3f} to {outage[1]:.3f}")
+
+
+def _raised_in(alert: Json, spans: list[tuple[float, float]]) -> bool:
+    return any(began < alert["raised"] / 1000 < ended for began, ended in spans)
 
 
 def _judge_stream(stream: AlertStream, seen: Sightings) -> Iterator[Breach]:
@@ -171,7 +179,9 @@ def _judge_casualties(evidence: Evidence, seen: Sightings, casualties: dict[str,
         expected = last.get("identity") in callers or last.get("zone", last.get("list")) in planted
         if last.get("on") == "sensor":
             spans = heard[last["sensor"]]
-            expected = bool(spans) and not any(began < last["raised"] / 1000 < ended for began, ended in spans)
+            expected = not _raised_in(last, spans) if spans else id in record.silences
+        elif last.get("on") == "archive":
+            expected = _raised_in(last, record.archive_outages)
         if not expected and not STORM_LATITUDES[0] < last.get("lat", 0) < STORM_LATITUDES[1]:
             yield Breach("false alert", str(last))
     began = min(listing.answered for listing in record.alert_lists)
