@@ -8,11 +8,14 @@ public record Levels(int lowest, int highest) {
     /** That of 0.10.0, and of a cluster that has never been raised. */
     public static final int FIRST = 1;
 
-    /** That of 0.11.0. */
+    /** That of 0.11.0 and 0.12.0. */
     public static final int SECOND = 2;
 
+    /** That of 0.13.0. */
+    public static final int THIRD = 3;
+
     /** Raise the highest in a release that writes anything which the one before cannot read, and keep that one's in the range. */
-    public static final Levels OWN = new Levels(FIRST, SECOND);
+    public static final Levels OWN = new Levels(FIRST, THIRD);
 
     public boolean includes(int level) {
         return level >= lowest && level <= highest;
