@@ -60,6 +60,7 @@ final class Raiser {
         raised.witnesses.add(signal);
         long lateMinutes = (nowMs - signal.saidMs()) / MINUTE_MS;
         if (lateMinutes > 0) {
+            raised.alert.calledMs = signal.saidMs();
             String made = Instant.ofEpochMilli(signal.saidMs())
                     .truncatedTo(ChronoUnit.SECONDS)
                     .toString();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone the zone or the watch list whose rule raised it
  * @param otherTrack of a pair, or 0
  * @param sensor the one whose report raised it
+ * @param calledMs when the call that raised it was made, if that came late; else {@code raisedMs}
  * @param place where it was raised, or where its craft was first found
  * @param isActive its condition still holds, for all that is known
  * @param isStale nothing has confirmed its condition for a long time
@@ -40,6 +41,7 @@ public record Alert(
         @Nullable String otherIdentity,
         @Nullable String sensor,
         long raisedMs,
+        long calledMs,
         @Nullable Place place,
         boolean isActive,
         boolean isStale,

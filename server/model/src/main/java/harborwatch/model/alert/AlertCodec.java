@@ -27,6 +27,8 @@ public final class AlertCodec {
     private static final int ZONE = 13;
     private static final int OTHER_TRACK = 14;
     private static final int OTHER_IDENTITY = 15;
+    /** Optional. */
+    private static final int CALLED = 80;
 
     private AlertCodec() {}
 
@@ -41,6 +43,9 @@ public final class AlertCodec {
         }
         putText(out, OTHER_IDENTITY, alert.otherIdentity());
         putText(out, SENSOR, alert.sensor());
+        if (alert.calledMs() != alert.raisedMs()) {
+            out.putSection(CALLED, body -> body.putLong(alert.calledMs()));
+        }
         putPlace(out, PLACE, alert.place());
         putText(out, DOUBT, alert.doubt());
         putText(out, TEXT, alert.text());
@@ -69,6 +74,7 @@ public final class AlertCodec {
                 sections.has(OTHER_TRACK) ? sections.reader(OTHER_TRACK).getVarint() : 0;
         alert.otherIdentity = text(sections, OTHER_IDENTITY);
         alert.sensor = text(sections, SENSOR);
+        alert.calledMs = sections.has(CALLED) ? sections.reader(CALLED).getLong() : alert.raisedMs;
         alert.place = place(sections, PLACE);
         alert.doubt = text(sections, DOUBT);
         alert.text = text(sections, TEXT);

@@ -16,6 +16,7 @@ public final class AlertDraft {
     public final List<Note> notes = new ArrayList<>();
 
     public long version = 1;
+    public long calledMs;
     public Origin origin;
     public @Nullable Origin previous;
     public Priority priority;
@@ -44,12 +45,14 @@ public final class AlertDraft {
         this.on = on;
         this.priority = priority;
         this.raisedMs = raisedMs;
+        calledMs = raisedMs;
         this.origin = origin;
     }
 
     AlertDraft(Alert alert) {
         this(alert.id(), alert.on(), alert.priority(), alert.raisedMs(), alert.origin());
         version = alert.version();
+        calledMs = alert.calledMs();
         previous = alert.previous();
         emergency = alert.emergency();
         track = alert.track();
@@ -89,6 +92,7 @@ public final class AlertDraft {
                 otherIdentity,
                 sensor,
                 raisedMs,
+                calledMs,
                 place,
                 isActive,
                 isStale,
