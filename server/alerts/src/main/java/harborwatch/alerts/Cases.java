@@ -10,6 +10,7 @@ import harborwatch.model.alert.Alert.Origin;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertRows;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * its alert gets at most one new version.
  */
 final class Cases {
+    /** In one record, of what can wait. An alert is written whole, with all its notes. */
+    private static final int BYTES_A_STEP = 2 << 20;
+
     private final int shard;
     private final Tables tables;
     private final int table;
@@ -36,6 +40,13 @@ final class Cases {
     private final SetMultimap<Long, Case> byTrack = LinkedHashMultimap.create();
 
     private final SequencedSet<Case> changed = new LinkedHashSet<>();
+    /** Those of the changed that this step's record must have, and what their alerts took before. */
+    private final Set<Case> pressing = new HashSet<>();
+
+    private long pressingBytes;
+    /** Those that are ahead of their rows, the longest waiting first. */
+    private final SequencedSet<Case> unsaved = new LinkedHashSet<>();
+
     private final Map<Case, Integer> leaving = new LinkedHashMap<>();
 
     Cases(int shard, Tables tables, int table) {
@@ -64,6 +75,10 @@ final class Cases {
         TableRow row = Objects.requireNonNull(tables.get(key));
         TableRow alert = tables.get(AlertRows.keyOf(key.id()));
         Case loaded = Case.decode(row.payload(), alert == null ? null : AlertRows.decode(alert));
+        Case known = byId.get(key.id());
+        if (known != null && unsaved.contains(known) && Objects.equals(known.published, loaded.published)) {
+            loaded = known;
+        }
         loaded.track = row.track();
         byId.put(key.id(), loaded);
         index(loaded);
@@ -77,8 +92,28 @@ final class Cases {
 
     /** Call it after each change. */
     void touch(Case which) {
+        touchLazily(which);
+        if (pressing.add(which)) {
+            pressingBytes += bytesOf(which);
+        }
+    }
+
+    /**
+     * The same for a change that may wait for a record with room, since it can befall any number of cases at once. It must be one
+     * that the next worker or shard would make again.
+     */
+    void touchLazily(Case which) {
         changed.add(which);
         index(which);
+    }
+
+    /** Whether whoever can ask again should be told to. */
+    boolean isStepFull() {
+        return pressingBytes >= BYTES_A_STEP;
+    }
+
+    boolean hasUnsaved() {
+        return !unsaved.isEmpty();
     }
 
     void send(Case which, int toShard) {
@@ -102,7 +137,7 @@ final class Cases {
 
     void trimClosed(int most, Consumer<Alert> onCrowdedOut) {
         List<Case> crowdedOut = all().stream()
-                .filter(one -> !one.isOpen())
+                .filter(one -> !one.isOpen() && !unsaved.contains(one))
                 .sorted(Comparator.comparingLong(Cases::closedMs).reversed())
                 .skip(most)
                 .toList();
@@ -120,7 +155,7 @@ final class Cases {
         for (Case one : some) {
             if (one.published != null && !one.published.isClosed()) {
                 one.alert.version += skip;
-                touch(one);
+                touchLazily(one);
             }
         }
     }
@@ -170,20 +205,42 @@ final class Cases {
     /** Ends the step. */
     void save(Origin origin) {
         for (Case one : changed) {
-            Alert published = one.published;
-            if (published == null ? origin.timeMs() >= one.heldUntilMs : !published.equals(one.alert.toAlert())) {
-                one.alert.version += published == null ? 0 : 1;
-                one.alert.previous = published == null ? null : published.origin();
-                one.alert.origin = origin;
-                one.published = one.alert.toAlert();
+            if (pressing.contains(one) || one.published == null) {
+                unsaved.remove(one);
+                save(one, origin);
+            } else {
+                unsaved.add(one);
             }
-            if (one.published != null) {
-                put(one, AlertRows.keyOf(one.alert.id), AlertCodec.encode(one.published));
-            }
-            put(one, keyOf(one), one.encode());
         }
         changed.clear();
+        unsaved.removeIf(one -> !isHere(one));
+        for (long bytes = 0; bytes < BYTES_A_STEP && !unsaved.isEmpty(); ) {
+            Case one = unsaved.removeFirst();
+            save(one, origin);
+            bytes += bytesOf(one);
+        }
+        pressing.clear();
+        pressingBytes = 0;
         leaving.clear();
+    }
+
+    private void save(Case one, Origin origin) {
+        Alert published = one.published;
+        if (published == null ? origin.timeMs() >= one.heldUntilMs : !published.equals(one.alert.toAlert())) {
+            one.alert.version += published == null ? 0 : 1;
+            one.alert.previous = published == null ? null : published.origin();
+            one.alert.origin = origin;
+            one.published = one.alert.toAlert();
+        }
+        if (one.published != null) {
+            put(one, AlertRows.keyOf(one.alert.id), AlertCodec.encode(one.published));
+        }
+        put(one, keyOf(one), one.encode());
+    }
+
+    private int bytesOf(Case one) {
+        TableRow row = tables.get(AlertRows.keyOf(one.alert.id));
+        return row == null ? 0 : row.bytes();
     }
 
     private void put(Case one, TableRow.Key key, byte[] payload) {

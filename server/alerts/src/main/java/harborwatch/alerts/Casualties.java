@@ -30,7 +30,7 @@ final class Casualties {
             one.alert.isActive = false;
             one.alert.isLost = true;
         }
-        cases.touch(one);
+        cases.touchLazily(one);
     }
 
     /** Of one craft's alerts, leaves one that stands, and one for each cancellation. */
@@ -79,7 +79,7 @@ final class Casualties {
             one.calledAs = one.calledAs == Identity.NONE ? one.sends : one.calledAs;
             one.given = craft.identity() == null ? Identity.NONE : Identity.keyOf(craft.identity());
         }
-        cases.touch(one);
+        cases.touchLazily(one);
     }
 
     /** Most calls are sent once, and not every sensor passes them on, so it takes calm reports over a long time to end one. */

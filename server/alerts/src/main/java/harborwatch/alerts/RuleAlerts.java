@@ -31,8 +31,6 @@ final class RuleAlerts implements Alerter {
     private static final int MOST_SHARED = 20_000;
     /** Beyond that, there is as much room again for rules that have hardly any. */
     private static final int FEW = 20;
-    /** With their cases, a few megabytes of one record. */
-    private static final int MOST_IN_A_STEP = 10_000;
 
     /** A track and its double pass an edge within this time. */
     private static final long SAME_PASSAGE_MS = 30_000;
@@ -51,7 +49,6 @@ final class RuleAlerts implements Alerter {
     private final Set<Long> unsettled = new LinkedHashSet<>();
     private long nowMs;
     private long reviewedMs;
-    private int raisedInStep;
 
     RuleAlerts(int shard, Tables tables, Beat beat, LongSupplier newIds) {
         this.shard = shard;
@@ -63,7 +60,6 @@ final class RuleAlerts implements Alerter {
     /** Returns the cases that have come, or have a new anchor. */
     List<Case> step(Turn turn, Fleet fleet) {
         nowMs = turn.nowMs();
-        raisedInStep = 0;
         var heirs = new Heirs(turn.changes(), turn.successions(), fleet);
         List<Case> arrivals = cases.takeArrivals();
         (reviewedMs == 0 ? cases.all() : arrivals).forEach(one -> place(one, heirs));
@@ -79,9 +75,7 @@ final class RuleAlerts implements Alerter {
     @Override
     public void raise(Rule rule, Pose subject, @Nullable Pose other) {
         int ofRule = open.count(rule.key());
-        if (ofRule >= MOST_OF_A_RULE
-                || open.size() >= (ofRule < FEW ? 2 : 1) * MOST_SHARED
-                || raisedInStep >= MOST_IN_A_STEP) {
+        if (ofRule >= MOST_OF_A_RULE || open.size() >= (ofRule < FEW ? 2 : 1) * MOST_SHARED) {
             countInStorm(rule);
             return;
         }
@@ -108,7 +102,7 @@ final class RuleAlerts implements Alerter {
         one.alert.isActive = false;
         one.alert.isLost = isLost;
         Actions.closeIfDone(one, nowMs);
-        cases.touch(one);
+        cases.touchLazily(one);
     }
 
     @Override
@@ -116,7 +110,7 @@ final class RuleAlerts implements Alerter {
         for (Case one : cases.onTrack(subject.track())) {
             if (one.isActive() && subject.identity() != null) {
                 one.alert.identity = subject.identity();
-                cases.touch(one);
+                cases.touchLazily(one);
             }
         }
     }
@@ -153,11 +147,19 @@ final class RuleAlerts implements Alerter {
 
     /** One with no anchor on a track has lost its own, or was sent here to be with the track that it names. */
     private void place(Case one, Heirs heirs) {
+        if (one.isActive()) {
+            // Its end may have been unsaved. With a hold again, it is judged again.
+            unsettled.add(one.track);
+        }
         if (!one.isOpen() || one.track == one.alert.track) {
             return;
         }
-        long heir = one.track != 0 ? one.track : heirs.of(one.alert.track);
-        if (one.track != 0 || heirs.isHere(heir)) {
+        long heir = heirs.of(one.alert.track);
+        if (one.track != 0) {
+            one.alert.track = one.track;
+            cases.touchLazily(one);
+            unsettled.add(one.track);
+        } else if (heirs.isHere(heir)) {
             move(one, heir, shard);
         } else if (one.isActive()) {
             heirs.shardOf(heir).ifPresentOrElse(owner -> move(one, heir, owner), () -> end(one, true));
@@ -223,7 +225,6 @@ final class RuleAlerts implements Alerter {
         opened.edition = patrol.edition();
         opened.alert.zone = rule.owner();
         open.add(rule.key());
-        raisedInStep++;
         return opened;
     }
 
@@ -251,7 +252,7 @@ final class RuleAlerts implements Alerter {
         for (Case past : cases.matching(
                 one -> one.track != 0 && !one.isActive() && nowMs - one.alert.raisedMs > 2 * SAME_PASSAGE_MS)) {
             past.track = 0;
-            cases.touch(past);
+            cases.touchLazily(past);
         }
         for (Case one : cases.matching(Case::isOpen)) {
             open.add(one.rule);
@@ -259,7 +260,7 @@ final class RuleAlerts implements Alerter {
                 storms.put(one.rule, one);
             }
             if (Actions.endShelvingIfDue(one, nowMs)) {
-                cases.touch(one);
+                cases.touchLazily(one);
             }
         }
     }

@@ -9,9 +9,11 @@ import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Origin;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Finding;
 import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Query;
 import harborwatch.model.alert.Signal;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +41,7 @@ public final class Watch {
     private static final long REVIEW_MS = 500;
     private static final long LEAP_MS = 60_000;
     private static final long TRIM_MS = 30_000;
+    private static final Finding ASK_AGAIN = new Finding(null, Finding.Holding.LEAVING, List.of());
 
     private final int shard;
     private final Tables tables;
@@ -99,6 +102,12 @@ public final class Watch {
     public void resume(TrackRows tracks) {
         noteCasualties(tracks);
         cases.all().forEach(one -> unsettled.add(one.track));
+        cases.matching(one -> one.track == 0 && one.isActive()).forEach(casualties::noteAnchor);
+    }
+
+    /** True while alerts have changes that no record has had room for. */
+    public boolean hasUnsaved() {
+        return cases.hasUnsaved() || rules.cases.hasUnsaved();
     }
 
     /** Call it once the tables have followed the step's tracks. Returns a finding for each query. */
@@ -119,7 +128,7 @@ public final class Watch {
         Set<Long> answered = hear(Heard.in(turn), fleet, nowMs);
         List<Case> arrivalsOfRules = rules.step(turn, fleet);
         List<Supplier<Finding>> findings = turn.queries().stream()
-                .map(query -> queries.answer(query, fleet, nowMs))
+                .map(query -> answer(query, fleet, nowMs))
                 .toList();
 
         noteCasualties(turn.changes());
@@ -139,6 +148,12 @@ public final class Watch {
         rules.cases.save(origin);
         mail.post();
         return findings.stream().map(Supplier::get).toList();
+    }
+
+    private Supplier<Finding> answer(Query query, Fleet fleet, long nowMs) {
+        boolean mustWait = query.command() instanceof AlertCommand.Act act
+                && (cases.withId(act.alert()) == null ? rules.cases : cases).isStepFull();
+        return mustWait ? () -> ASK_AGAIN : queries.answer(query, fleet, nowMs);
     }
 
     private boolean pledge(long edition) {
@@ -204,7 +219,7 @@ public final class Watch {
         for (Case one : open) {
             search.lookHere(one, fleet, nowMs);
             if (Actions.endShelvingIfDue(one, nowMs)) {
-                cases.touch(one);
+                cases.touchLazily(one);
             }
             if (one.stands() && Case.isAhead(Math.max(one.heardMs, one.heldUntilMs), nowMs)) {
                 one.heardMs = nowMs;
@@ -214,7 +229,7 @@ public final class Watch {
             boolean isStale = one.stands() && nowMs - one.heardMs >= Casualties.HOLD_MS;
             if (one.published == null || (one.stands() && isStale != one.alert.isStale)) {
                 one.alert.isStale = isStale;
-                cases.touch(one);
+                cases.touchLazily(one);
             }
         }
         search.ask(open, nowMs);

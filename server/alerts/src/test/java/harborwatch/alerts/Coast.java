@@ -56,6 +56,9 @@ final class Coast {
 
     long versionSkip;
 
+    /** The most that any record has had of rows. */
+    long mostBytes;
+
     /** Each shard's. */
     final Edition[] rules = {Edition.BLANK, Edition.BLANK, Edition.BLANK};
 
@@ -255,7 +258,11 @@ final class Coast {
                 tables.release(row.key());
                 shards.get(row.shard()).inbox.add(row);
             }
-            AlertRows.in(tables.takeChanges().puts()).forEach(this::check);
+            List<TableRow> puts = tables.takeChanges().puts();
+            mostBytes = Math.max(
+                    mostBytes,
+                    puts.stream().mapToLong(row -> row.payload().length).sum());
+            AlertRows.in(puts).forEach(this::check);
             watch.patrol()
                     .post((bulletin, receiver) -> shards.get(receiver).bulletins.put(number, bulletin));
             committed.apply(changes);

@@ -2,6 +2,7 @@ package harborwatch.alerts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import harborwatch.alerts.Coast.Ship;
 import harborwatch.alerts.rules.Figure;
 import harborwatch.alerts.rules.Globe;
@@ -224,6 +225,87 @@ final class RuleAlertsTest {
         coast.pass(3_000);
 
         assertThat(coast.active()).hasSize(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "moved", "ended", "renumbered", "takeover", "handoff"})
+    void heavyAlertsThatAllChangeAtOnceAreSavedInBoundedRecords(String how) {
+        order(zone(0, Cause.ENTER));
+        List<Ship> ships = fleet(400);
+        for (int note = 0; note < 10; note++) {
+            String text = note + "x".repeat(10_000);
+            for (List<Alert> some : Lists.partition(coast.active(), 20)) {
+                coast.tellAll(
+                        0,
+                        some.stream()
+                                .map(alert -> new Act(Action.ACKNOWLEDGE, alert.id(), alert.version(), "north", text))
+                                .toList());
+            }
+        }
+        switch (how) {
+            case "moved" -> {
+                order(zone(9_000, Cause.ENTER));
+                ships.forEach(ship -> ship.sailsTo(0));
+            }
+            case "ended" -> ships.forEach(Ship::ends);
+            case "renumbered" -> {
+                coast.versionSkip = 1_000;
+                ships.forEach(Ship::takesANewId);
+                coast.pass(3_000);
+                assertThat(coast.active()).hasSize(400).allMatch(alert -> alert.version() > 1_000);
+                order();
+            }
+            default -> order();
+        }
+        coast.forgets = how.equals("takeover");
+        if (how.equals("handoff")) {
+            ships.getLast().crossesTo(1);
+            ships.getFirst().crossesTo(1);
+        }
+        coast.pass(3_000);
+
+        assertThat(coast.mostBytes).isLessThan(8 << 20);
+        assertThat(coast.alerts.values().stream()
+                        .filter(alert -> alert.isClosed() && alert.notes().size() == 10)
+                        .count())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void occurrencesThatComeInOneStepAllHaveAlerts() {
+        order(zones(10, Cause.ENTER));
+        fleet(1_900);
+        coast.pass(3_000);
+
+        assertThat(coast.active().size()).isEqualTo(19_000).isEqualTo(coast.alerts.size());
+    }
+
+    private List<Ship> fleet(int size) {
+        List<Ship> ships = IntStream.range(0, size)
+                .mapToObj(boat -> coast.ship(0, "uas:" + boat, 0))
+                .toList();
+        ships.forEach(ship -> ship.sailsTo(0));
+        coast.step();
+        return ships;
+    }
+
+    /** In one place, each with its own rule. */
+    private static Zone[] zones(int count, Cause on) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> new Zone(
+                        "z" + n,
+                        zone(0).shape(),
+                        List.of(new Rule(
+                                100 + n,
+                                "z" + n,
+                                on,
+                                Priority.ALARM,
+                                Schedule.ALWAYS,
+                                Rule.ALL_KINDS,
+                                LongSet.of(),
+                                Map.of(),
+                                null))))
+                .toArray(Zone[]::new);
     }
 
     private Ship ramming(int shard) {

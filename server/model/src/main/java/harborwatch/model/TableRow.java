@@ -64,6 +64,11 @@ public record TableRow(Key key, long track, long leaf, int shard, byte[] payload
         return track != 0;
     }
 
+    /** About what it takes in a record. */
+    public int bytes() {
+        return payload.length + 4 * Long.BYTES;
+    }
+
     public TableRow with(byte[] newPayload) {
         return new TableRow(key, track, leaf, shard, newPayload);
     }

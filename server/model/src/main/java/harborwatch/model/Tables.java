@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -16,6 +18,8 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +27,15 @@ import org.jspecify.annotations.Nullable;
  * saved, fenced and handed over together with the tracks. All lists are in the order of their keys, or of arrival.
  */
 public final class Tables {
+    /** Of rows that have only followed their tracks, a record takes this much, and leaves the rest to the next. */
+    private static final int MOST_FOLLOWING_BYTES = 4 << 20;
+
     private final NavigableMap<TableRow.Key, TableRow> rows = new TreeMap<>();
     private final Long2ObjectMap<SortedSet<TableRow.Key>> keysByTrack = new Long2ObjectOpenHashMap<>();
+
+    /** The rows that have followed their tracks here, but are committed with their old anchors. */
+    private final SortedSet<TableRow.Key> following =
+            new TreeSet<>(Comparator.comparingLong(TableRow.Key::id).thenComparing(Comparator.naturalOrder()));
 
     // Since the last record.
     private final SortedMap<TableRow.Key, TableRow> puts = new TreeMap<>();
@@ -144,8 +155,8 @@ public final class Tables {
             }
             if (heir != 0 || lastPlaces.containsKey(track)) {
                 for (TableRow row : onTrack(track)) {
-                    moved.add(row);
-                    put(
+                    move(
+                            row,
                             heir == 0
                                     ? TableRow.inCell(row.key(), lastPlaces.get(track), row.payload())
                                     : TableRow.onTrack(row.key(), heir, row.payload()));
@@ -154,9 +165,32 @@ public final class Tables {
         }
     }
 
-    /** The rows that have been put since the last record. */
+    /**
+     * Before the first step, for the rows that an earlier worker had yet to commit with their new anchors.
+     *
+     * @param heirOf gives the id under which a track goes on in this shard, or 0
+     */
+    public void followOn(int shard, LongUnaryOperator heirOf) {
+        for (long track : new TreeSet<>(keysByTrack.keySet())) {
+            long heir = heirOf.applyAsLong(track);
+            for (TableRow row : heir == track ? List.<TableRow>of() : onTrack(track)) {
+                move(
+                        row,
+                        heir == 0
+                                ? TableRow.onShard(row.key(), shard, row.payload())
+                                : TableRow.onTrack(row.key(), heir, row.payload()));
+            }
+        }
+    }
+
+    /** The rows that differ from the last record's. */
     public Collection<TableRow> changed() {
-        return puts.values();
+        return following.isEmpty()
+                ? puts.values()
+                : Stream.concat(
+                                puts.values().stream(),
+                                following.stream().map(rows::get).filter(Objects::nonNull))
+                        .toList();
     }
 
     /** Gives up a row to another shard. */
@@ -169,10 +203,12 @@ public final class Tables {
     /** Leaves a row as it is committed, and out of sight. */
     public void withhold(TableRow.Key key) {
         remove(key);
+        moved.removeIf(row -> row.key().equals(key));
     }
 
     /** Ends the step. */
     public TableChanges takeChanges() {
+        putFollowing();
         var changes = new TableChanges(
                 List.copyOf(puts.values()), List.copyOf(deleted), List.copyOf(released), List.copyOf(reanchored));
         reanchored.clear();
@@ -183,6 +219,36 @@ public final class Tables {
         collided.clear();
         moved.clear();
         return changes;
+    }
+
+    private void move(TableRow from, TableRow to) {
+        moved.add(from);
+        store(to);
+        if (puts.replace(to.key(), to) == null) {
+            following.add(to.key());
+        }
+    }
+
+    /** Rows with one id belong together, so no record parts them. */
+    private void putFollowing() {
+        if (following.isEmpty()) {
+            return;
+        }
+        var ids = new LongOpenHashSet();
+        puts.keySet().forEach(key -> ids.add(key.id()));
+        long bytes = 0;
+        for (Iterator<TableRow.Key> each = following.iterator(); each.hasNext(); ) {
+            TableRow row = rows.get(each.next());
+            if (row == null || puts.containsKey(row.key())) {
+                each.remove();
+            } else if (bytes < MOST_FOLLOWING_BYTES || ids.contains(row.key().id())) {
+                each.remove();
+                ids.add(row.key().id());
+                bytes += row.bytes();
+                puts.put(row.key(), row);
+                reanchored.add(row.key());
+            }
+        }
     }
 
     /** A successor that is here has always changed in the same step. */

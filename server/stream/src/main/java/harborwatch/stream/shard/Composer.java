@@ -114,6 +114,7 @@ final class Composer {
         territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
         territory.useHint(context.directory().cells());
         tables = new Tables(state.tables());
+        tables.followOn(shard, state.newIds.heirsAmong(state.trackTable()));
         keeper = context.keepers().get();
         shipping = new RowShipping(tables, territory);
         received = state.received;
@@ -129,6 +130,11 @@ final class Composer {
     /** True while this node has yet to get rules that the shard has promised to judge by. */
     boolean lacksRules() {
         return context.rules().get().version() < Pledge.of(shard, tables);
+    }
+
+    /** True while alerts have changes that no record has had room for. */
+    boolean hasUnsavedAlerts() {
+        return watch != null && watch.hasUnsaved();
     }
 
     /** The log entry of a record that has no step. Only before the first step. */

@@ -4,9 +4,13 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Commit;
 import harborwatch.tracking.Tracking;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 
 /**
  * The ids that a {@link Repair} has given to tracks. Another shard knows the survivor of a supervisor's merge only by its old
@@ -44,6 +48,19 @@ final class NewIds {
         for (int i = 0; i < pairs.size(); i += 2) {
             tracker.noteNewId(pairs.getLong(i), pairs.getLong(i + 1));
         }
+    }
+
+    /** Gives the id under which a track is among some, which may be its own, or 0. */
+    LongUnaryOperator heirsAmong(TrackTable tracks) {
+        var next = new Long2LongOpenHashMap();
+        for (int i = 0; i < pairs.size(); i += 2) {
+            next.put(pairs.getLong(i), pairs.getLong(i + 1));
+        }
+        return track -> LongStream.iterate(track, id -> id != 0, next::get)
+                .limit(next.size() + 1L)
+                .filter(id -> tracks.rowOf(id) != TrackTable.ABSENT)
+                .findFirst()
+                .orElse(0);
     }
 
     void write(ByteWriter out) {

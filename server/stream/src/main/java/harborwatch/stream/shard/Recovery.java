@@ -209,6 +209,7 @@ final class Recovery {
     /** A new shard has no cells to dispute, and the cells that it is given would keep the check from ending. */
     private boolean isSettled() {
         return !stepper.hasRewrites()
+                && !stepper.composer().hasUnsavedAlerts()
                 && (isChecked() || isEmptyForAllItKnows())
                 && repair.isDoneBy(stepper.composer().received());
     }

@@ -49,7 +49,7 @@ final class RowShipping {
         for (TableRow row : tables.rows()) {
             if (bytes < MOST_BYTES && row.isInCell() && cells.contains(row.leaf())) {
                 rows.add(row);
-                bytes += sizeOf(row);
+                bytes += row.bytes();
             }
         }
         return take(rows);
@@ -72,7 +72,7 @@ final class RowShipping {
                 each.remove();
             } else if (territory.isReachable(homeOf(row))) {
                 strays.computeIfAbsent(homeOf(row), _ -> new ArrayList<>()).add(row);
-                bytes += sizeOf(row);
+                bytes += row.bytes();
                 each.remove();
             }
         }
@@ -86,10 +86,6 @@ final class RowShipping {
             return territory.self();
         }
         return row.isInCell() ? territory.ownership().ownerOf(row.leaf()) : row.shard();
-    }
-
-    private static int sizeOf(TableRow row) {
-        return row.payload().length + 4 * Long.BYTES;
     }
 
     private List<TableRow> take(List<TableRow> rows) {

@@ -137,6 +137,9 @@ final class Stepper {
     private @Nullable ByteBuffer takeRewrite(Pending record, long clusterTime) {
         try {
             ByteBuffer entry = composer.compose(record, clusterTime, rewrites.element());
+            if (entry.remaining() > ReplicatedLog.MAX_ENTRY_BYTES) {
+                throw new IllegalStateException("a rewrite has " + entry.remaining() + " bytes");
+            }
             rewrites.remove();
             return entry;
         } catch (RuntimeException failure) {

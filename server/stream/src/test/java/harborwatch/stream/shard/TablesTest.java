@@ -18,6 +18,7 @@ import harborwatch.stream.message.Message.Delivery;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.pipeline.Tracker;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** The cluster simulation follows rows through handoffs, moves and faults. These are the cases that it does not reach. */
@@ -45,6 +46,28 @@ final class TablesTest {
 
         assertThat(tables.rows()).containsExactly(onTrack(1, 31), inCell(2), inCell(3), onTrack(4, 14));
         assertThat(tables.moved()).containsExactly(onTrack(1, 11), onTrack(2, 12), onTrack(3, 13));
+    }
+
+    @Test
+    void rowsThatOneRecordHadNoRoomForFollowTheirTracksUnderTheNextWorker() {
+        var committed = new TreeMap<TableRow.Key, TableRow>();
+        var changes = new TrackRows();
+        for (int track = 1; track <= 6; track++) {
+            TableRow heavy = onTrack(track, track).with(new byte[1 << 20]);
+            committed.put(heavy.key(), heavy);
+            add(changes, track, Status.MERGED, 10 + track);
+            add(changes, 10 + track, Status.LIVE, 0);
+        }
+        var first = new Tables(committed.values());
+        first.follow(changes, List.of());
+        first.takeChanges().applyTo(committed);
+        assertThat(committed.values()).extracting(TableRow::track).containsExactly(11L, 12L, 13L, 14L, 5L, 6L);
+
+        var next = new Tables(committed.values());
+        next.followOn(0, track -> track == 5 ? 15 : track == 6 ? 0 : track);
+        assertThat(next.moved()).extracting(TableRow::track).containsExactly(5L, 6L);
+        next.takeChanges().applyTo(committed);
+        assertThat(committed.values()).extracting(TableRow::track).containsExactly(11L, 12L, 13L, 14L, 15L, 0L);
     }
 
     @Test
