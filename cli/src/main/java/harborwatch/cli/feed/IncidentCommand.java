@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,8 +85,8 @@ final class IncidentCommand implements Callable<Integer> {
         }
 
         @Override
-        public List<Alert> alerts(Period span, int limit) {
-            return reader.closedAlerts(span, limit);
+        public IncidentBundle.Alerts alerts(Period span, Predicate<Alert> isWanted, int limit) {
+            return new IncidentBundle.Alerts(reader.closedAlerts(span, isWanted, limit), List.of());
         }
     }
 
@@ -156,6 +157,8 @@ final class IncidentCommand implements Callable<Integer> {
                 .forEach(gap -> System.out.println("Observations " + text(gap.from(), gap.to()) + " may be missing."));
         about.trailGaps()
                 .forEach(gap -> System.out.println("Trails " + text(gap.from(), gap.to()) + " may be missing."));
+        about.alertGaps()
+                .forEach(gap -> System.out.println("Alerts " + text(gap.from(), gap.to()) + " may be missing."));
         about.holds()
                 .forEach(hold -> System.out.printf(
                         "Nothing in %s %s has expired since the hold %s was placed, at %s.%n",

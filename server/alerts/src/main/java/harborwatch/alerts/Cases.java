@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,15 +134,17 @@ final class Cases {
         }
     }
 
-    void trimClosed(int most, Consumer<Alert> onCrowdedOut) {
+    /** One that may not be dropped yet is asked about again the next time. */
+    void trimClosed(int most, Predicate<Alert> mayDrop) {
         List<Case> crowdedOut = all().stream()
                 .filter(one -> !one.isOpen() && !unsaved.contains(one))
                 .sorted(Comparator.comparingLong(Cases::closedMs).reversed())
                 .skip(most)
                 .toList();
         for (Case closed : crowdedOut) {
-            onCrowdedOut.accept(closed.alert.toAlert());
-            delete(closed);
+            if (mayDrop.test(closed.alert.toAlert())) {
+                delete(closed);
+            }
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.List;
 /** The alerts of a tracker that runs outside a cluster. Nobody reads them, but they decide which tracks show an emergency. */
 public final class LoneWatch {
     private final Tables tables = new Tables(List.of());
-    private final Watch watch = new Watch(0, tables, 0, () -> 1, this::newId, _ -> {}, Beat.WITHOUT_RULES);
+    private final Watch watch = new Watch(0, tables, 0, () -> 1, this::newId, _ -> true, Beat.WITHOUT_RULES);
     private long lastId;
     private long sequence;
 

@@ -19,9 +19,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -45,7 +45,7 @@ public final class Watch {
 
     private final int shard;
     private final Tables tables;
-    private final Consumer<Alert> onCrowdedOut;
+    private final Predicate<Alert> mayDrop;
     private final RuleAlerts rules;
     private final Cases cases;
     private final Mail mail;
@@ -68,7 +68,7 @@ public final class Watch {
     /**
      * @param stoppedMs the time of the record before
      * @param newIds gives ids that no shard has used
-     * @param onCrowdedOut gets each closed alert that is dropped to keep {@link #MOST_CLOSED}
+     * @param mayDrop is asked before a closed alert is dropped to keep {@link #MOST_CLOSED}
      */
     public Watch(
             int shard,
@@ -76,12 +76,12 @@ public final class Watch {
             long stoppedMs,
             IntSupplier shardCount,
             LongSupplier newIds,
-            Consumer<Alert> onCrowdedOut,
+            Predicate<Alert> mayDrop,
             Beat beat) {
         this.shard = shard;
         this.tables = tables;
         steppedMs = stoppedMs;
-        this.onCrowdedOut = onCrowdedOut;
+        this.mayDrop = mayDrop;
         cases = new Cases(shard, tables, Table.CASES);
         mail = new Mail(shard, tables, shardCount);
         search = new Search(shard, cases, mail);
@@ -237,8 +237,8 @@ public final class Watch {
         if (nowMs - trimmedMs >= TRIM_MS) {
             trimmedMs = nowMs;
             cancellations.trim();
-            cases.trimClosed(MOST_CLOSED, onCrowdedOut);
-            rules.cases.trimClosed(MOST_CLOSED, onCrowdedOut);
+            cases.trimClosed(MOST_CLOSED, mayDrop);
+            rules.cases.trimClosed(MOST_CLOSED, mayDrop);
         }
     }
 }

@@ -51,6 +51,7 @@ final class Coast {
     final Map<Long, Alert> alerts = new TreeMap<>();
 
     final List<Alert> crowdedOut = new ArrayList<>();
+    boolean mayDrop = true;
     /** If set, every step is a new worker's. */
     boolean forgets;
 
@@ -236,7 +237,14 @@ final class Coast {
         void step() {
             if (watch == null || forgets) {
                 var beat = new Beat(() -> rules[number], () -> SMALL_CELLS, () -> committed);
-                watch = new Watch(number, tables, steppedMs, () -> SHARDS, () -> ++lastId, crowdedOut::add, beat);
+                watch = new Watch(
+                        number,
+                        tables,
+                        steppedMs,
+                        () -> SHARDS,
+                        () -> ++lastId,
+                        alert -> mayDrop && crowdedOut.add(alert),
+                        beat);
                 watch.resume(new TrackRows());
             }
             steppedMs = nowMs;

@@ -72,6 +72,7 @@ final class WatchTest {
         assertThat(coast.only().notes())
                 .map(Alert.Note::text)
                 .containsExactly("This came 300 min late. It is dated 2027-01-15T03:00:00Z.");
+        assertThat(coast.only().calledMs()).isEqualTo(late.saidMs());
     }
 
     @Test
@@ -534,6 +535,12 @@ final class WatchTest {
                             return new Restore(copy.toAlert());
                         })
                         .toList());
+        coast.mayDrop = false;
+        coast.nowMs += MINUTE_MS / 2;
+        coast.step();
+        assertThat(coast.storedAlerts()).isEqualTo(Watch.MOST_CLOSED + 1);
+
+        coast.mayDrop = true;
         coast.nowMs += MINUTE_MS / 2;
         coast.step();
 

@@ -6,6 +6,7 @@ import harborwatch.api.alerts.AlertEndpoints;
 import harborwatch.api.alerts.CallEndpoint;
 import harborwatch.api.alerts.EmergencyEndpoint;
 import harborwatch.api.alerts.ListedCalls;
+import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.Replies;
 import harborwatch.model.Emergency;
 import harborwatch.model.alert.Alert;
@@ -27,6 +28,7 @@ import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -66,7 +68,7 @@ final class AlertsTest {
                 TestServer.ROOMY,
                 new AlertEndpoints(
                         source,
-                        (_, _) -> CompletableFuture.completedFuture(List.of()),
+                        new OldAlerts(new FakeNode(), Optional.empty()),
                         this::submit,
                         _ -> null,
                         () -> Instant.ofEpochMilli(NOW)),

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.access.Access;
 import harborwatch.api.people.AuditLog;
+import harborwatch.api.people.SavedDeeds;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +22,9 @@ final class DeedsTest {
     private static final String PATH = "/v1/thing";
 
     private final FakeNode controller = new FakeNode();
+
+    @TempDir
+    private Path folder;
 
     @ParameterizedTest
     @ValueSource(strings = {"GET", "POST", "DELETE"})
@@ -49,7 +55,12 @@ final class DeedsTest {
     private TestServer start() throws IOException {
         Handler<RoutingContext> handler = request -> request.end(saved());
         return new TestServer(
-                TestServer.ROOMY, new AuditLog(controller, Optional.empty(), InstantSource.system()), routes -> {
+                TestServer.ROOMY,
+                new AuditLog(
+                        new SavedDeeds(controller, Optional.empty(), Optional::empty, InstantSource.system()),
+                        folder,
+                        InstantSource.system()),
+                routes -> {
                     routes.get(PATH + "/:name", Access.HISTORY, handler);
                     routes.post(PATH + "/:name", Access.CORRECT, handler);
                     routes.delete(PATH + "/:name", Access.CORRECT, handler);

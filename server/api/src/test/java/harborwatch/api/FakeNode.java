@@ -46,7 +46,7 @@ public final class FakeNode implements Registry, Freshness {
         return commit.thenCompose(_ -> apply(table, puts, removals, expected));
     }
 
-    private CompletableFuture<Void> apply(
+    private synchronized CompletableFuture<Void> apply(
             String table, Map<String, String> puts, Set<String> removals, List<Expected> expected) {
         if (!expected.stream().allMatch(one -> Objects.equals(table(one.table()).get(one.key()), one.value()))) {
             return CompletableFuture.failedFuture(new Refusal("it changed meanwhile"));

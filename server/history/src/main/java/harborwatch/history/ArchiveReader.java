@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Reads an archive with no cluster. Thread-safe. Its methods block, and throw {@link ArchiveException}. */
 public final class ArchiveReader {
@@ -34,6 +35,7 @@ public final class ArchiveReader {
         if (manifests.isEmpty()) {
             throw ArchiveException.unusable("no cluster has archived anything there");
         }
+        manifests.forEach(archive::checkThatItIsNewIfEmpty);
         cluster = Collections.max(Lists.transform(manifests, Manifest::cluster));
     }
 
@@ -50,8 +52,8 @@ public final class ArchiveReader {
         return PlaybackSearch.find(box, identities, new Period(from, to), stepMs, past());
     }
 
-    public List<Alert> closedAlerts(Period span, int limit) {
-        return AlertLayout.openIn(archive, cluster, span, limit);
+    public List<Alert> closedAlerts(Period span, Predicate<Alert> isWanted, int limit) {
+        return AlertLayout.find(archive, cluster, span, isWanted, limit);
     }
 
     private Past past() {

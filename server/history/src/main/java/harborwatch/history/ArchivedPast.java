@@ -172,10 +172,8 @@ final class ArchivedPast implements Past {
                 IntStream.range(0, count()).filter(isNeeded).boxed().toList();
         return shards.isEmpty()
                 ? List.of()
-                : archive.read(count(), now -> {
-                    manifests = now.stream()
-                            .map(manifest -> manifest.ownedBy(cluster))
-                            .toList();
+                : archive.read(cluster, count(), now -> {
+                    manifests = now;
                     return Archive.each(
                                     shards.stream().map(now::get),
                                     manifest -> isScan ? inTurn(read, manifest) : read.apply(manifest))

@@ -4,6 +4,7 @@ import harborwatch.history.archive.AlertLayout;
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.ArchiveException;
 import harborwatch.history.archive.ArchiveSettings;
+import harborwatch.history.archive.DeedShelf;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Kept;
@@ -21,14 +22,16 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's part in the archive. Its workers upload, and all its replicas learn what they may drop. Only {@link #work} waits
- * for the store, and it needs a thread of its own.
+ * One node's part in the archive. Its workers upload, and all its replicas learn what they may drop. {@link #work} waits
+ * for the store, and needs a thread of its own.
  */
 public final class Archiver {
     private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
@@ -43,11 +46,11 @@ public final class Archiver {
     public interface Sources {
         Optional<List<Extent>> holds();
 
-        Optional<List<Alert>> closedAlerts();
-
-        /** The highest {@link Archiver#shardsBegun} that the cluster has noted for an archive. */
-        int shardsBegun(String url);
+        Optional<ClosedAlerts> closedAlerts();
     }
+
+    /** {@code areAll} unless a shard's are missing. */
+    public record ClosedAlerts(List<Alert> alerts, boolean areAll) {}
 
     /**
      * As this node last saw the archive.
@@ -90,11 +93,12 @@ public final class Archiver {
     private volatile long upToDateAtMs;
     private long surveyedAtMs;
 
-    public Archiver(ArchiveSettings settings, String cluster, long mostBytes) {
+    /** {@code shardsBegun} gives the highest {@link #shardsBegun} that the cluster has noted for this archive. */
+    public Archiver(ArchiveSettings settings, String cluster, long mostBytes, IntSupplier shardsBegun) {
         this.settings = settings;
         this.cluster = cluster;
         this.mostBytes = mostBytes;
-        archive = new Archive(settings.store());
+        archive = new Archive(settings.store(), shardsBegun);
     }
 
     public Report report(long nowMs) {
@@ -132,8 +136,18 @@ public final class Archiver {
         return new ArchivedPast(shards, archive, cluster, manifests);
     }
 
-    List<Alert> closedAlerts(Period span, int limit) {
-        return AlertLayout.openIn(archive, cluster, span, limit);
+    /** As {@link AlertLayout#find}. It blocks. */
+    public List<Alert> closedAlerts(Period span, Predicate<Alert> isWanted, int limit) {
+        return AlertLayout.find(archive, cluster, span, isWanted, limit);
+    }
+
+    /** As {@link AlertLayout#awaited}. It blocks. */
+    public List<Alert> awaited(List<Alert> closed) {
+        return AlertLayout.awaited(archive, cluster, closed);
+    }
+
+    public DeedShelf deeds() {
+        return new DeedShelf(archive, cluster, settings);
     }
 
     /** Does what is due. False if more is due at once. */
@@ -163,7 +177,7 @@ public final class Archiver {
             return true;
         }
         history.settle(Settled.NOTHING);
-        replica.archiver.checkThatItIsNewIfEmpty(history.shard < sources.shardsBegun(settings.url()));
+        replica.archiver.checkThatItIsNewIfEmpty();
         boolean isDone = !history.isWorker()
                 || replica.archiver.advance(withAlerts(history.shard, inventory, sources), shards, sources::holds);
         history.settle(replica.archiver.settled(inventory));
@@ -175,14 +189,13 @@ public final class Archiver {
         return shard != AlertLayout.HOME_SHARD
                 ? inventory
                 : sources.closedAlerts()
-                        .map(closed -> inventory.and(AlertLayout.stockOf(closed, inventory.logTime())))
+                        .map(closed -> inventory.and(
+                                AlertLayout.stockOf(closed.alerts, closed.areAll ? inventory.logTime() : 0)))
                         .orElse(inventory);
     }
 
     private boolean survey(int shards, long nowMs) {
-        manifests = archive.read(
-                shards,
-                now -> now.stream().map(manifest -> manifest.ownedBy(cluster)).toList());
+        manifests = archive.read(cluster, shards, now -> now);
         if (!isBehind(nowMs)) {
             upToDateAtMs = nowMs;
         }

@@ -6,7 +6,6 @@ import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.SearchText;
 import harborwatch.model.SpareTime;
-import harborwatch.model.alert.Alert;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.KeyValueStore;
@@ -124,12 +123,6 @@ public final class History implements AutoCloseable {
     public boolean tendArchive(Archiver.Sources sources, long nowMs) {
         return archiver.map(it -> it.work(List.copyOf(hosted.values()), directory.shardCount(), sources, nowMs))
                 .orElse(true);
-    }
-
-    /** The closed alerts in the archive that were open in a span, up to a limit. */
-    public CompletableFuture<List<Alert>> archivedAlerts(Period span, int limit) {
-        return CompletableFuture.supplyAsync(
-                () -> archiver.map(it -> it.closedAlerts(span, limit)).orElse(List.of()), searches);
     }
 
     /** What the observations and final minutes of this node's replicas take, before the store's compression. */

@@ -347,9 +347,10 @@ class ArchiveTest {
         assertThat(coast.archived.history.bytes()).isEqualTo(coast.whole.history.bytes());
 
         var restarted = new ShardArchiver(0, "coast", new Archive(coast.store), coast.settings);
-        assertThatThrownBy(() -> restarted.checkThatItIsNewIfEmpty(false)).hasMessageContaining("now has none");
+        assertThatThrownBy(restarted::checkThatItIsNewIfEmpty).hasMessageContaining("now has none");
         coast.store.objects.clear();
-        assertThatThrownBy(() -> restarted.checkThatItIsNewIfEmpty(true)).hasMessageContaining("now has none");
+        var told = new ShardArchiver(0, "coast", new Archive(coast.store, () -> 2), coast.settings);
+        assertThatThrownBy(told::checkThatItIsNewIfEmpty).hasMessageContaining("now has none");
     }
 
     @Test
@@ -375,12 +376,9 @@ class ArchiveTest {
         coast.closed.clear();
         coast.run(5);
 
-        assertThat(coast.archived
-                        .history
-                        .archivedAlerts(new Period(minute(0), minute(1.5)), 10)
-                        .join())
+        assertThat(coast.archiver.closedAlerts(new Period(minute(0), minute(1.5)), _ -> true, 10))
                 .containsExactly(draft.toAlert());
-        assertThat(new ArchiveReader(coast.store).closedAlerts(new Period(minute(3), minute(9)), 10))
+        assertThat(new ArchiveReader(coast.store).closedAlerts(new Period(minute(3), minute(9)), _ -> true, 10))
                 .isEmpty();
         assertThat(coast.store.list("shard-0/alerts/"))
                 .as("a pack and a listing")

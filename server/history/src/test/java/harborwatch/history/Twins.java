@@ -46,7 +46,7 @@ final class Twins implements AutoCloseable, Archiver.Sources {
         random = new Random(seed);
         ships = IntStream.range(0, SHIPS).mapToObj(Ship::new).toList();
         settings = new ArchiveSettings("memory", store, observations, trails);
-        archiver = new Archiver(settings, "coast", diskBytes);
+        archiver = new Archiver(settings, "coast", diskBytes, () -> 0);
         archived = new OneNode(
                 new Retention(Duration.ofMinutes(10), Math.min(diskBytes, 1 << 30)),
                 Optional.of(archiver),
@@ -82,13 +82,8 @@ final class Twins implements AutoCloseable, Archiver.Sources {
     }
 
     @Override
-    public Optional<List<Alert>> closedAlerts() {
-        return Optional.of(closed);
-    }
-
-    @Override
-    public int shardsBegun(String url) {
-        return archiver.shardsBegun();
+    public Optional<Archiver.ClosedAlerts> closedAlerts() {
+        return Optional.of(new Archiver.ClosedAlerts(closed, true));
     }
 
     @Override

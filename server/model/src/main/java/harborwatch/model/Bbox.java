@@ -84,6 +84,32 @@ public record Bbox(int westE7, int southE7, int eastE7, int northE7) {
         return southE7 <= other.northE7 && northE7 >= other.southE7 && (spans(other.westE7) || other.spans(westE7));
     }
 
+    public boolean encloses(Bbox other) {
+        return southE7 <= other.southE7
+                && northE7 >= other.northE7
+                && (widthE7() == WORLD.widthE7() || eastOfWestEdge(other.westE7) + other.widthE7() <= widthE7());
+    }
+
+    /** The narrowest that encloses both. */
+    public Bbox spanning(Bbox other) {
+        int south = Math.min(southE7, other.southE7);
+        int north = Math.max(northE7, other.northE7);
+        var narrowest = new Bbox(WORLD.westE7, south, WORLD.eastE7, north);
+        for (int west : new int[] {westE7, other.westE7}) {
+            for (int east : new int[] {eastE7, other.eastE7}) {
+                var box = new Bbox(west, south, east, north);
+                if (box.widthE7() < narrowest.widthE7() && box.encloses(this) && box.encloses(other)) {
+                    narrowest = box;
+                }
+            }
+        }
+        return narrowest;
+    }
+
+    public long widthE7() {
+        return eastOfWestEdge(eastE7);
+    }
+
     /** By as far on every side as some degrees of latitude reach. */
     public Bbox widened(double degrees) {
         double south = Math.max(-90, Degrees.fromE7(southE7) - degrees);

@@ -1,8 +1,11 @@
 package harborwatch.node;
 
+import harborwatch.api.history.ArchiveKeeper;
+import harborwatch.api.history.OldAlerts;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.api.zones.Editions;
+import harborwatch.control.registry.Registry;
 import harborwatch.history.Archiver;
 import harborwatch.history.Backups;
 import harborwatch.history.History;
@@ -37,12 +40,19 @@ record DataPath(
         Picture picture,
         AlertPicture alerts,
         History history,
+        OldAlerts oldAlerts,
         Backups backups,
         NameDirectory names,
         Editions rules) {
 
     static DataPath create(
-            NodeConfig config, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names, Editions rules)
+            NodeConfig config,
+            Peers peers,
+            Gossip gossip,
+            Registry registry,
+            HostedShards shards,
+            NameDirectory names,
+            Editions rules)
             throws IOException {
         Directory directory = gossip.directory();
         long firstRequestId = new SecureRandom().nextLong(1L << 60);
@@ -77,9 +87,23 @@ record DataPath(
                 directory,
                 router::barrier,
                 retention,
-                config.archive().map(archive -> new Archiver(archive, config.clusterId(), mostForHistory)));
+                config.archive()
+                        .map(archive -> new Archiver(
+                                archive,
+                                config.clusterId(),
+                                mostForHistory,
+                                () -> ArchiveKeeper.shardsBegun(registry, archive.url()))));
         var backups = new Backups(history, peers, directory, shards);
-        return new DataPath(network, shards, picture, alerts, history, backups, names, rules);
+        return new DataPath(
+                network,
+                shards,
+                picture,
+                alerts,
+                history,
+                new OldAlerts(registry, history.archiver()),
+                backups,
+                names,
+                rules);
     }
 
     Router router() {

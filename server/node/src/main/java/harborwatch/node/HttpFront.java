@@ -17,11 +17,13 @@ import harborwatch.api.cluster.ClusterEndpoints;
 import harborwatch.api.cluster.ClusterMetrics;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.cluster.MapEndpoints;
+import harborwatch.api.history.ArchiveAlarm;
 import harborwatch.api.history.ArchiveKeeper;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.HistoryEndpoints;
 import harborwatch.api.history.IncidentEndpoint;
 import harborwatch.api.history.ObservationEndpoints;
+import harborwatch.api.history.OldAlerts;
 import harborwatch.api.history.StorageEndpoint;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
@@ -32,6 +34,7 @@ import harborwatch.api.ingest.IngestRehearsal;
 import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.people.AuditLog;
+import harborwatch.api.people.SavedDeeds;
 import harborwatch.api.people.Sessions;
 import harborwatch.api.people.SignInEndpoints;
 import harborwatch.api.picture.CorrectionEndpoint;
@@ -52,6 +55,7 @@ import harborwatch.api.zones.ZoneEndpoints;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
+import harborwatch.history.Archiver;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
@@ -91,6 +95,8 @@ final class HttpFront implements AutoCloseable {
     private final ListedCalls listedCalls;
     private final WebhookSender webhooks;
     private final ArchiveKeeper archive;
+    private final OldAlerts oldAlerts;
+    private final InstantSource clock;
     private final List<Endpoints> endpoints;
     private volatile @Nullable ApiServer server;
 
@@ -113,10 +119,7 @@ final class HttpFront implements AutoCloseable {
         this.foundingToken = foundingToken;
         tokens = new Tokens(foundingToken, contact, clock);
         BooleanSupplier isFinalized = data.rules()::areAllowed;
-        auditLog = new AuditLog(
-                cluster.controller(),
-                config.archive().map(archive -> new AuditLog.Shelf(archive.store(), "audit/", archive.trails())),
-                clock);
+
         sessions = new Sessions(cluster.controller(), tokens, clock);
         var ledger = new SensorLedger(limits.sensors(), clock);
         Supplier<List<Integer>> nodeIds =
@@ -135,8 +138,20 @@ final class HttpFront implements AutoCloseable {
         AlertDesk desk = data.router().alerts();
         listedCalls = new ListedCalls(cluster.controller(), desk);
         DiskSpace disk = DiskSpace.at(config.data());
-        webhooks = new WebhookSender(data.alerts(), cluster.controller(), data.names(), clock);
-        archive = new ArchiveKeeper(data.history(), data.alerts(), desk, cluster.controller(), clock);
+        this.clock = clock;
+        oldAlerts = data.oldAlerts();
+        webhooks = new WebhookSender(data.alerts(), oldAlerts, cluster.controller(), data.names(), clock);
+        archive = new ArchiveKeeper(
+                data.history(),
+                data.alerts(),
+                new ArchiveAlarm(cluster.self(), cluster::isUp, cluster.controller(), desk),
+                cluster.controller(),
+                clock);
+        auditLog = new AuditLog(
+                new SavedDeeds(
+                        cluster.controller(), data.history().archiver().map(Archiver::deeds), archive::holds, clock),
+                config.data().resolve("unsaved-deeds"),
+                clock);
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
@@ -179,10 +194,11 @@ final class HttpFront implements AutoCloseable {
                 new HistoryEndpoints(data.history(), data.picture(), data.names()),
                 sensors,
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
-                new AlertEndpoints(data.alerts(), data.history()::archivedAlerts, desk, data.names(), clock),
+                new AlertEndpoints(data.alerts(), oldAlerts, desk, data.names(), clock),
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),
-                new IncidentEndpoint(data.history(), data.alerts(), data.names(), cluster.controller(), clock),
+                new IncidentEndpoint(
+                        data.history(), data.alerts(), oldAlerts, data.names(), cluster.controller(), clock),
                 new PassageEndpoint(data.history(), data.names()),
                 new SectorEndpoints(cluster.controller(), clock),
                 new NoteEndpoints(
@@ -231,7 +247,11 @@ final class HttpFront implements AutoCloseable {
             }
         });
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> archive.review(lowerNodesUp() == 0));
+        vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> {
+            var _ = oldAlerts.review(clock.millis());
+        });
         archive.start();
+        auditLog.start();
         vertx.setPeriodic(AuditLog.TIDY_EVERY_MS, _ -> {
             if (lowerNodesUp() == 0) {
                 var _ = auditLog.tidy();

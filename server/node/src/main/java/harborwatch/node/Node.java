@@ -148,7 +148,7 @@ public final class Node implements Closeable {
                 () -> gossip.lastReport(Topology.CONTROLLER)
                         .map(GroupReport::epoch)
                         .orElse(0L));
-        data = DataPath.create(config, peers, gossip, shards, names, new Editions(copy, names));
+        data = DataPath.create(config, peers, gossip, controller, shards, names, new Editions(copy, names));
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         var metrics = new PrometheusRegistry();
         links.register(metrics);
@@ -176,6 +176,7 @@ public final class Node implements Closeable {
                         new QuarantineFolder(config.data(), metrics),
                         heap,
                         data.rules(),
+                        data.oldAlerts()::mayDrop,
                         config.tuning().tickMs()));
         hosting = new Hosting(config.id(), logs, machines, shards, heap);
         ControllerClient.serve(peers, machines::decide);

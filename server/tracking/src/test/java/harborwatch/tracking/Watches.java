@@ -60,6 +60,6 @@ final class Watches {
 
     private Watch newWatch(int number) {
         return new Watch(
-                number, tables.get(number), steppedMs, tables::size, () -> ++lastId, _ -> {}, Beat.WITHOUT_RULES);
+                number, tables.get(number), steppedMs, tables::size, () -> ++lastId, _ -> true, Beat.WITHOUT_RULES);
     }
 }

@@ -1,7 +1,7 @@
 package harborwatch.api.alerts;
 
-import harborwatch.alerts.Watch;
 import harborwatch.api.access.Access;
+import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Outlet;
@@ -33,8 +33,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,25 +51,24 @@ public final class AlertEndpoints implements Endpoints {
             .thenComparingLong(Alert::id);
 
     private record Listing(
-            List<PublishedAlert> alerts, String cursor, List<Integer> missingShards, List<PublishedAlert> lastKnown) {}
+            List<PublishedAlert> alerts,
+            String cursor,
+            List<Integer> missingShards,
+            List<PublishedAlert> lastKnown,
+            @Nullable List<Period> gaps) {}
 
     private record Handled(List<PublishedAlert> alerts, Map<String, String> refused) {}
 
-    /** {@link harborwatch.history.History#archivedAlerts}. */
-    public interface Archived {
-        CompletableFuture<List<Alert>> openIn(Period span, int limit);
-    }
-
     private final AlertSource alerts;
-    private final Archived archived;
+    private final OldAlerts old;
     private final AlertDesk desk;
     private final AlertJson json;
     private final InstantSource clock;
 
-    public AlertEndpoints(AlertSource alerts, Archived archived, AlertDesk desk, Names names, InstantSource clock) {
+    public AlertEndpoints(AlertSource alerts, OldAlerts old, AlertDesk desk, Names names, InstantSource clock) {
         this.clock = clock;
         this.alerts = alerts;
-        this.archived = archived;
+        this.old = old;
         this.desk = desk;
         json = new AlertJson(names);
     }
@@ -90,11 +87,11 @@ public final class AlertEndpoints implements Endpoints {
         if (from.isPresent() != to.isPresent() || from.orElse(0) > to.orElse(0)) {
             throw new ApiException(400, "give both from and to, or neither; from must not be after to");
         }
-        CompletableFuture<AlertList> read = from.isEmpty()
-                ? alerts.read(alert -> !alert.isClosed())
-                : openIn(new Period(from.orElse(0), to.orElse(0)), alerts, archived);
+        CompletableFuture<OldAlerts.Found> read = from.isEmpty()
+                ? open()
+                : old.openIn(new Period(from.orElse(0), to.orElse(0)), _ -> true, MOST_IN_A_SPAN + 1, alerts);
         Replies.whileWanted(request, read, found -> {
-            if (from.isPresent() && found.alerts().size() > MOST_IN_A_SPAN) {
+            if (from.isPresent() && found.list().alerts().size() > MOST_IN_A_SPAN) {
                 throw new ApiException(
                         400, "over " + MOST_IN_A_SPAN + " alerts were open then; ask for a shorter span");
             }
@@ -106,31 +103,21 @@ public final class AlertEndpoints implements Endpoints {
         });
     }
 
-    /** The archive is asked only if a shard may have crowded out an alert of the span. Each shard keeps its newest. */
-    public static CompletableFuture<AlertList> openIn(Period span, AlertSource alerts, Archived archived) {
-        return alerts.read(alert -> alert.wasOpenIn(span.from(), Long.MAX_VALUE))
-                .thenCompose(since -> {
-                    boolean isWhole = since.alerts().size() < Watch.MOST_CLOSED / 2;
-                    return (isWhole
-                                    ? CompletableFuture.completedFuture(List.<Alert>of())
-                                    : archived.openIn(span, MOST_IN_A_SPAN + 1))
-                            .thenApply(older -> {
-                                Map<Long, Alert> newest = Stream.concat(since.alerts().stream(), older.stream())
-                                        .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
-                                        .collect(Collectors.toMap(Alert::id, alert -> alert, (own, _) -> own));
-                                return new AlertList(
-                                        List.copyOf(newest.values()),
-                                        since.missingShards(),
-                                        since.lastKnown().stream()
-                                                .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
-                                                .toList(),
-                                        since.cursor());
-                            });
-                });
+    private CompletableFuture<OldAlerts.Found> open() {
+        CompletableFuture<AlertList> read = alerts.read(alert -> !alert.isClosed());
+        CompletableFuture<OldAlerts.Found> found = read.thenApply(list -> new OldAlerts.Found(list, List.of()));
+        var _ = found.whenComplete((_, _) -> read.cancel(false));
+        return found;
     }
 
-    private Listing listingOf(AlertList found) {
-        return new Listing(inOrder(found.alerts()), found.cursor(), found.missingShards(), inOrder(found.lastKnown()));
+    private Listing listingOf(OldAlerts.Found found) {
+        AlertList list = found.list();
+        return new Listing(
+                inOrder(list.alerts()),
+                list.cursor(),
+                list.missingShards(),
+                inOrder(list.lastKnown()),
+                found.gaps().isEmpty() ? null : found.gaps());
     }
 
     private List<PublishedAlert> inOrder(List<Alert> found) {

@@ -1,11 +1,16 @@
 package harborwatch.api.alerts;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Names;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.PublishedAlert;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;
 import java.io.IOException;
@@ -20,14 +25,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sends each webhook the newest version of every alert that changes, at least once. It goes by the alerts' times, and not by a
- * cursor, which would expire while a receiver is down. Thread-safe.
+ * cursor, which would expire while a receiver is down. What the shards have dropped meanwhile comes from the archive. Thread-safe.
  */
 public final class WebhookSender {
     public static final long SEND_EVERY_MS = 1_000;
@@ -39,18 +47,27 @@ public final class WebhookSender {
     private static final long SAVE_EVERY_MS = 30_000;
     private static final long RETRY_MS = 5_000;
     private static final int ALERTS_AT_ONCE = 100;
+    private static final int MOST_RECALLED = 100_000;
+    private static final Comparator<Alert> MOST_URGENT_FIRST = Comparator.comparing(
+                    (Alert alert) -> alert.on() != Cause.DISTRESS)
+            .thenComparing(Alert::priority, Comparator.reverseOrder())
+            .thenComparing(Alert::isClosed)
+            .thenComparing(alert -> alert.acknowledged() != null)
+            .thenComparingLong(alert -> alert.origin().timeMs());
     private static final Executor OWN_THREAD = Thread.ofVirtual().name("webhook")::start;
 
     private final Supplier<HttpClient> client = Suppliers.memoize(
             () -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
-    private final Map<String, Delivery> deliveries = new HashMap<>();
+    private final Map<String, Delivery> deliveries = new ConcurrentHashMap<>();
     private final AlertSource alerts;
+    private final OldAlerts old;
     private final Registry registry;
     private final AlertJson json;
     private final InstantSource clock;
 
-    public WebhookSender(AlertSource alerts, Registry registry, Names names, InstantSource clock) {
+    public WebhookSender(AlertSource alerts, OldAlerts old, Registry registry, Names names, InstantSource clock) {
         this.alerts = alerts;
+        this.old = old;
         this.registry = registry;
         this.clock = clock;
         json = new AlertJson(names);
@@ -70,12 +87,28 @@ public final class WebhookSender {
         return saved == null ? hook.sinceMs() : Long.parseLong(saved);
     }
 
+    /** With these, a webhook that has had all that the shards kept has all changes up to a time. */
+    private record Recalled(List<Alert> alerts, long untilMs) {}
+
+    /** From the archive, and up to an earlier time if there are too many. */
+    private CompletableFuture<Recalled> recall(long sinceMs, long untilMs) {
+        var span = new Period(sinceMs - OVERLAP_MS, untilMs);
+        int limit = untilMs - sinceMs > OVERLAP_MS ? MOST_RECALLED : Integer.MAX_VALUE;
+        return old.archived(span, alert -> span.contains(alert.origin().timeMs()), limit)
+                .thenCompose(found -> found.size() < limit
+                        ? CompletableFuture.completedFuture(new Recalled(found, untilMs))
+                        : recall(sinceMs, (sinceMs + untilMs) / 2));
+    }
+
     private final class Delivery {
         private final String name;
         private final String setting;
         private final Webhook hook;
         private final Map<Long, Alert> sent = new HashMap<>();
         private CompletableFuture<Void> round = CompletableFuture.allOf();
+        /** It is not waited for, since new distress must go out while the archive is slow. */
+        private @Nullable CompletableFuture<Recalled> recalling;
+
         private long untilMs;
         private long failedMs;
 
@@ -95,29 +128,68 @@ public final class WebhookSender {
 
         private void tryToCatchUp() {
             try {
-                catchUp(clock.millis());
+                while (postNext(clock.millis())) {}
             } catch (IOException | InterruptedException | CompletionException e) {
                 LOG.warn("webhook-failed name={} to={} reason=\"{}\"", name, hook, e.toString());
                 failedMs = clock.millis();
             }
         }
 
-        private void catchUp(long nowMs) throws IOException, InterruptedException {
+        /** Each post is chosen from what holds now, so distress waits behind no backlog. True if more is waiting. */
+        private boolean postNext(long nowMs) throws IOException, InterruptedException {
             // The clock may have been set back.
             untilMs = Math.min(untilMs, nowMs);
-            long fromMs = untilMs - OVERLAP_MS;
+            var due = new Period(untilMs - OVERLAP_MS, Long.MAX_VALUE);
             AlertList changed =
-                    alerts.read(alert -> alert.origin().timeMs() >= fromMs).join();
-            sent.values().removeIf(alert -> alert.origin().timeMs() < fromMs);
-            List<Alert> news = changed.alerts().stream()
-                    .filter(alert -> !alert.equals(sent.get(alert.id())))
-                    .sorted(Comparator.comparing(Alert::priority).reversed())
-                    .toList();
-            for (List<Alert> some : Lists.partition(news, ALERTS_AT_ONCE)) {
-                post(some);
-                some.forEach(alert -> sent.put(alert.id(), alert));
+                    alerts.read(alert -> due.contains(alert.origin().timeMs())).join();
+            if (!equals(deliveries.get(name))
+                    || !setting.equals(registry.table(Webhook.TABLE).get(name))) {
+                return false;
             }
-            untilMs = changed.missingShards().isEmpty() ? nowMs : untilMs;
+            sent.values().removeIf(alert -> !due.contains(alert.origin().timeMs()));
+            Recalled recalled =
+                    recalling != null && recalling.state() == Future.State.SUCCESS ? recalling.join() : null;
+            List<Alert> news = newsAmong(changed.alerts(), recalled == null ? List.of() : recalled.alerts);
+            if (!news.isEmpty()) {
+                List<Alert> next = news.stream().collect(Comparators.least(ALERTS_AT_ONCE, MOST_URGENT_FIRST));
+                post(next, old.lostIn(due));
+                next.forEach(alert -> sent.put(alert.id(), alert));
+            }
+            if (news.size() > ALERTS_AT_ONCE) {
+                return true;
+            }
+            if (recalled != null) {
+                recalling = null;
+                advanceTo(recalled.untilMs);
+            } else if (recalling != null && recalling.isCompletedExceptionally()) {
+                // The archive has an alert of its own.
+                recalling = null;
+            } else if (recalling == null && changed.missingShards().isEmpty()) {
+                if (old.areArchivedIn(due)) {
+                    recalling = recall(untilMs, nowMs);
+                } else {
+                    advanceTo(nowMs);
+                }
+            }
+            return false;
+        }
+
+        private List<Alert> newsAmong(List<Alert> kept, List<Alert> archived) {
+            var news = new HashMap<Long, Alert>();
+            for (Alert alert : archived) {
+                Alert known = sent.get(alert.id());
+                if (known == null || known.version() < alert.version()) {
+                    news.put(alert.id(), alert);
+                }
+            }
+            kept.stream()
+                    .filter(alert -> !alert.equals(sent.get(alert.id())))
+                    .forEach(alert -> news.put(alert.id(), alert));
+            return List.copyOf(news.values());
+        }
+
+        private void advanceTo(long timeMs) {
+            untilMs = timeMs;
             if (Math.abs(untilMs - savedProgress(registry, name, hook)) >= SAVE_EVERY_MS) {
                 var isStillSet = new Registry.Expected(Webhook.TABLE, name, setting);
                 var _ = registry.update(
@@ -125,8 +197,10 @@ public final class WebhookSender {
             }
         }
 
-        private void post(List<Alert> some) throws IOException, InterruptedException {
-            byte[] body = Replies.JSON.writeValueAsBytes(Map.of("alerts", Lists.transform(some, json::published)));
+        private void post(List<Alert> some, List<Period> gaps) throws IOException, InterruptedException {
+            List<PublishedAlert> published = Lists.transform(some, json::published);
+            byte[] body = Replies.JSON.writeValueAsBytes(
+                    gaps.isEmpty() ? Map.of("alerts", published) : Map.of("alerts", published, "gaps", gaps));
             // Its body is not waited for, since it could be endless.
             HttpResponse<InputStream> reply =
                     client.get().send(hook.requestWith(body), HttpResponse.BodyHandlers.ofInputStream());

@@ -28,10 +28,7 @@ record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) imple
     public void addTo(Routes routes) {
         routes.get("/v1/holds", Access.READ, this::list);
         routes.put("/v1/holds/:id", Access.CORRECT, MOST_BODY_BYTES, this::place);
-        routes.delete(
-                "/v1/holds/:id",
-                Access.CORRECT,
-                request -> listAfter(request, "released", holds.release(idIn(request))));
+        routes.delete("/v1/holds/:id", Access.CORRECT, this::release);
     }
 
     private void list(RoutingContext request) {
@@ -66,6 +63,14 @@ record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) imple
                         note,
                         Routes.caller(request).name(),
                         clock.millis())));
+    }
+
+    private void release(RoutingContext request) {
+        String id = idIn(request);
+        Replies.when(request, holds.registry().sync(), _ -> {
+            Routes.checkAgain(request);
+            listAfter(request, "released", holds.release(id, clock.millis()));
+        });
     }
 
     private void listAfter(RoutingContext request, String deed, CompletableFuture<Void> done) {

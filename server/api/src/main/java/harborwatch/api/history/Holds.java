@@ -1,24 +1,16 @@
 package harborwatch.api.history;
 
-import com.google.common.collect.Sets;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
-import harborwatch.model.TrackRows;
-import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.Place;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +18,16 @@ import org.jspecify.annotations.Nullable;
 public record Holds(Registry registry) {
     static final int MOST = 10_000;
 
-    private static final String TABLE = "holds";
-    private static final String OF_DISTRESS = "distress-";
-    /** False calls leave supervisors this much room. */
-    private static final int RESERVED = 1_000;
+    static final String TABLE = "holds";
+    static final String OF_DISTRESS = "distress-";
 
-    private static final double AROUND_DISTRESS_DEG = 0.09;
-    private static final long HOUR_MS = 3_600_000;
-
-    /** {@code released} marks what is left of a distress alert's hold, so that the alert does not make it again. */
+    /**
+     * One row.
+     *
+     * @param sensor whose share of the room a hold of distress takes
+     * @param shared it also covers calls that had no room for holds of their own
+     * @param released when a hold of distress was released, it stays as a mark, so that its alerts do not make it again
+     */
     public record Hold(
             String id,
             List<Double> bbox,
@@ -43,8 +36,21 @@ public record Holds(Registry registry) {
             @Nullable String note,
             String by,
             long placed,
+            @Nullable String sensor,
+            @Nullable Boolean shared,
             @Nullable Boolean released) {
         Hold(String id, Extent extent, @Nullable String note, String by, long placed) {
+            this(id, extent, note, by, placed, null, false);
+        }
+
+        Hold(
+                String id,
+                Extent extent,
+                @Nullable String note,
+                String by,
+                long placed,
+                @Nullable String sensor,
+                boolean isShared) {
             this(
                     id,
                     edgesOf(extent.box()),
@@ -53,7 +59,13 @@ public record Holds(Registry registry) {
                     note,
                     by,
                     placed,
+                    sensor,
+                    isShared ? true : null,
                     null);
+        }
+
+        Hold releasedAt(long time) {
+            return new Hold(id, bbox, from, to, null, "", time, sensor, shared, true);
         }
 
         Extent extent() {
@@ -80,65 +92,29 @@ public record Holds(Registry registry) {
     }
 
     boolean hasRoomFor(String id) {
-        return registry.table(TABLE).size() < MOST || registry.table(TABLE).containsKey(id);
+        return registry.table(TABLE).size() < MOST
+                || rows().filter(hold -> hold.released == null && !hold.id.equals(id))
+                                .count()
+                        < MOST;
     }
 
     CompletableFuture<Void> put(Hold hold) {
         return registry.update(TABLE, Map.of(hold.id, Replies.JSON.writeValueAsString(hold)), Set.of());
     }
 
-    CompletableFuture<Void> release(String id) {
-        return registry.sync()
-                .thenCompose(
-                        _ -> id.startsWith(OF_DISTRESS) && registry.table(TABLE).containsKey(id)
-                                ? put(new Hold(id, List.of(), 0, 0, null, "", 0, true))
-                                : registry.update(TABLE, Map.of(), Set.of(id)));
-    }
-
-    /** Given all alerts of distress, holds about 10 km around each, from an hour before it was raised to an hour after it closed. */
-    CompletableFuture<Void> follow(List<Alert> distress, long nowMs) {
-        Map<String, String> table = registry.table(TABLE);
-        var puts = new HashMap<String, String>();
-        var forgotten = rows().filter(hold -> hold.released != null)
-                .map(Hold::id)
-                .collect(Collectors.toCollection(HashSet::new));
-        for (Alert alert : distress) {
-            String id = OF_DISTRESS + TrackRows.idText(alert.id());
-            forgotten.remove(id);
-            Optional<Hold> old = Optional.ofNullable(table.get(id)).map(Holds::read);
-            Place place = alert.place();
-            if (place != null
-                    && old.map(hold -> hold.by.equals(Alert.SYSTEM))
-                            .orElse(table.size() + puts.size() < MOST - RESERVED)) {
-                long until = alert.closed() == null
-                        ? Math.ceilDiv(nowMs, HOUR_MS) * HOUR_MS
-                        : alert.closed().timeMs();
-                var extent = new Extent(
-                        new Bbox(place.lonE7(), place.latE7(), place.lonE7(), place.latE7())
-                                .widened(AROUND_DISTRESS_DEG),
-                        new Period(alert.raisedMs() - HOUR_MS, Math.max(alert.raisedMs(), until) + HOUR_MS));
-                String row = Replies.JSON.writeValueAsString(new Hold(
-                        id,
-                        extent,
-                        alert.identity(),
-                        Alert.SYSTEM,
-                        old.map(Hold::placed).orElse(nowMs)));
-                if (!row.equals(table.get(id))) {
-                    puts.put(id, row);
-                }
-            }
-        }
-        List<Registry.Expected> unchanged = Sets.union(puts.keySet(), forgotten).stream()
-                .map(id -> new Registry.Expected(TABLE, id, table.get(id)))
-                .toList();
-        return unchanged.isEmpty() ? CompletableFuture.allOf() : registry.update(TABLE, puts, forgotten, unchanged);
+    /** Call it once this node's copy is current. */
+    CompletableFuture<Void> release(String id, long nowMs) {
+        String row = registry.table(TABLE).get(id);
+        return id.startsWith(OF_DISTRESS) && row != null
+                ? put(read(row).releasedAt(nowMs))
+                : registry.update(TABLE, Map.of(), Set.of(id));
     }
 
     private Stream<Hold> rows() {
         return registry.table(TABLE).values().stream().map(Holds::read);
     }
 
-    private static Hold read(String row) {
+    static Hold read(String row) {
         return Replies.JSON.readValue(row, Hold.class);
     }
 }

@@ -33,11 +33,13 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -62,9 +64,11 @@ public final class IncidentBundle {
 
         Playback playback(Bbox box, long from, long to, long stepMs);
 
-        /** Those that were open in it. */
-        List<Alert> alerts(Period span, int limit);
+        /** The wanted ones of those that were open in it. */
+        Alerts alerts(Period span, Predicate<Alert> isWanted, int limit);
     }
+
+    public record Alerts(List<Alert> found, List<Period> gaps) {}
 
     /**
      * What a bundle says of itself.
@@ -83,7 +87,13 @@ public final class IncidentBundle {
             int alerts,
             List<Period> observationGaps,
             List<Period> trailGaps,
-            List<Holds.Hold> holds) {}
+            List<Period> alertGaps,
+            List<Holds.Hold> holds) {
+        public About {
+            // A node of 0.12.0 states none.
+            alertGaps = Objects.requireNonNullElse(alertGaps, List.of());
+        }
+    }
 
     private record Action(
             long time,
@@ -106,6 +116,7 @@ public final class IncidentBundle {
     private final LongSet tracks = new LongOpenHashSet();
     private final Set<String> identities = new TreeSet<>();
     private final List<PublishedAlert> alerts;
+    private final List<Period> alertGaps;
     private final StringBuilder checksums = new StringBuilder();
 
     /** Reads all but the observations, so that most failures come before anything is written. */
@@ -121,12 +132,14 @@ public final class IncidentBundle {
         for (long from = span.from(); from <= span.to(); ) {
             from = readTrailsFrom(from) + 1;
         }
-        List<Alert> open = source.alerts(span, MOST_ALERTS + 1);
-        if (open.size() > MOST_ALERTS) {
-            throw new ApiException(400, "over " + MOST_ALERTS + " alerts were open then; choose a shorter period");
+        Alerts open = source.alerts(
+                span, alert -> alert.wasOpenIn(span.from(), span.to()) && concerns(alert), MOST_ALERTS + 1);
+        if (open.found.size() > MOST_ALERTS) {
+            throw new ApiException(
+                    400, "over " + MOST_ALERTS + " alerts were open there; choose a smaller area or a shorter period");
         }
-        alerts = open.stream()
-                .filter(this::concerns)
+        alertGaps = open.gaps;
+        alerts = open.found.stream()
                 .sorted(Comparator.comparingLong(Alert::raisedMs))
                 .map(alert -> PublishedAlert.of(
                         alert,
@@ -174,6 +187,7 @@ public final class IncidentBundle {
                 alerts.size(),
                 within(gaps),
                 within(trailGaps),
+                alertGaps,
                 holds.stream().filter(hold -> hold.extent().overlaps(extent)).toList());
         add(
                 zip,
@@ -223,9 +237,7 @@ public final class IncidentBundle {
     }
 
     private List<Period> within(List<Period> gaps) {
-        Period span = extent.period();
-        return Period.union(gaps.stream()
-                .map(gap -> new Period(Math.max(gap.from(), span.from()), Math.min(gap.to(), span.to()))));
+        return Period.union(gaps.stream().map(extent.period()::intersection));
     }
 
     private Optional<Name> nameAt(@Nullable String identity, long time) {

@@ -1,7 +1,6 @@
 package harborwatch.api.history;
 
 import harborwatch.api.access.Access;
-import harborwatch.api.alerts.AlertEndpoints;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -37,6 +36,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,15 +50,22 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
 
     private final History history;
     private final AlertSource alerts;
+    private final OldAlerts old;
     private final NameDirectory names;
     private final Holds holds;
     private final InstantSource clock;
     private final Permits bundles = new Permits(1);
 
     public IncidentEndpoint(
-            History history, AlertSource alerts, NameDirectory names, Registry registry, InstantSource clock) {
+            History history,
+            AlertSource alerts,
+            OldAlerts old,
+            NameDirectory names,
+            Registry registry,
+            InstantSource clock) {
         this.history = history;
         this.alerts = alerts;
+        this.old = old;
         this.names = names;
         this.clock = clock;
         holds = new Holds(registry);
@@ -80,14 +87,13 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
     }
 
     @Override
-    public List<Alert> alerts(Period span, int limit) {
-        return patiently(() -> AlertEndpoints.openIn(span, alerts, history::archivedAlerts)
-                .thenApply(found -> {
-                    if (!found.missingShards().isEmpty()) {
-                        throw PictureException.unconfirmed(found.missingShards());
-                    }
-                    return found.alerts();
-                }));
+    public IncidentBundle.Alerts alerts(Period span, Predicate<Alert> isWanted, int limit) {
+        return patiently(() -> old.openIn(span, isWanted, limit, alerts).thenApply(found -> {
+            if (!found.list().missingShards().isEmpty()) {
+                throw PictureException.unconfirmed(found.list().missingShards());
+            }
+            return new IncidentBundle.Alerts(found.list().alerts(), found.gaps());
+        }));
     }
 
     private void export(RoutingContext request) {

@@ -1,10 +1,9 @@
 package harborwatch.api.people;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.MoreExecutors;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
@@ -12,81 +11,52 @@ import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
-import harborwatch.control.registry.Registry;
-import harborwatch.control.registry.Table;
-import harborwatch.history.archive.ObjectStore;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Verdict;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.time.LocalDate;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Who changed or exported what, on any node. Deeds go to the controller's registry before they are done, and from there to
- * the archive. With no archive, or none that answers, the oldest are dropped once the registry's share is full. Thread-safe.
+ * Who changed or exported what, on any node. A deed is among the {@link SavedDeeds} before it is done. If that takes too long, it
+ * is on this node's disk, and is saved later. Thread-safe.
  */
 public final class AuditLog implements Endpoints {
     public static final long TIDY_EVERY_MS = 60_000;
 
-    static final int MOST_CHARS = 2 << 20;
-
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
-    private static final String TABLE = "audit";
-
-    /** Its one row has the time of the newest deed that was dropped. */
-    private static final String DROPPED = "audit-dropped";
-
     /** Officers must be able to acknowledge, and operators to repair, while the controller is down. */
     private static final long PATIENCE_MS = 1_000;
-
+    /** In memory. Any more are only on the disk. */
     private static final int MOST_WAITING = 10_000;
+
     private static final int MOST_IN_A_CHANGE = 50;
-    private static final int MOST_IN_A_REPLY = 10_000;
     private static final long DAY_MS = Duration.ofDays(1).toMillis();
     private static final int MOST_DAYS = 31;
-    private static final Executor WAITING = Executors.newVirtualThreadPerTaskExecutor();
     private static final Executor IN_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
-
-    /** Where deeds go under {@code prefix}, and for how long. */
-    public record Shelf(ObjectStore store, String prefix, Duration kept) {
-        String folderOf(long time) {
-            return prefix + LocalDate.ofEpochDay(Math.floorDiv(time, DAY_MS)) + "/";
-        }
-    }
-
-    record Page(
-            List<Deed> deeds, @Nullable Long next, @Nullable Long droppedUntil) {}
 
     private record Unsaved(String row, CompletableFuture<Boolean> isSavedInTime) {}
 
-    private final Registry registry;
-    private final Optional<Shelf> archive;
+    private final SavedDeeds saved;
+    private final DeedSpool spool;
+    private final Executor disk = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
     private final InstantSource clock;
     private final Map<String, Unsaved> waiting = new LinkedHashMap<>();
     private boolean isWriting;
-    private CompletableFuture<Void> lastTidying = CompletableFuture.allOf();
-    private long expiredOnDay;
+    private boolean hasMoreOnDisk;
 
-    public AuditLog(Registry registry, Optional<Shelf> archive, InstantSource clock) {
-        this.registry = registry;
-        this.archive = archive;
+    /** {@code folder} is this node's own, and need not exist. */
+    public AuditLog(SavedDeeds saved, Path folder, InstantSource clock) {
+        this.saved = saved;
         this.clock = clock;
+        spool = new DeedSpool(folder);
     }
 
     @Override
@@ -98,62 +68,57 @@ public final class AuditLog implements Endpoints {
             if (from > to || to - from > MOST_DAYS * DAY_MS) {
                 throw new ApiException(400, "from must be up to " + MOST_DAYS + " days before to");
             }
-            Replies.when(
-                    request,
-                    registry.sync().thenApplyAsync(_ -> read(from, to), WAITING),
-                    page -> Replies.json(request, page));
+            Replies.when(request, saved.read(new Period(from, to)), page -> Replies.json(request, page));
         });
     }
 
-    /** Completes once the deed is in the registry, or else in this node's log. It is then still saved if that becomes possible. */
+    /** Begins to save what an earlier run has left on the disk. */
+    public void start() {
+        disk.execute(this::load);
+    }
+
+    /** For one node to call every {@link #TIDY_EVERY_MS}. What fails is tried again, and the archive has an alert of its own. */
+    public CompletableFuture<Void> tidy() {
+        return saved.tidy();
+    }
+
+    /** Completes once the deed is saved, or else in this node's log and on its disk. */
     synchronized CompletableFuture<Void> add(Deed deed) {
         var unsaved = new Unsaved(Replies.JSON.writeValueAsString(deed), new CompletableFuture<>());
         boolean isStuck = waiting.values().stream().limit(1).anyMatch(oldest -> oldest.isSavedInTime.isDone());
-        if (isStuck) {
+        boolean hasRoom = waiting.size() < MOST_WAITING || waiting.containsKey(deed.id());
+        if (isStuck || !hasRoom) {
             unsaved.isSavedInTime.complete(false);
         }
-        if (waiting.size() < MOST_WAITING) {
+        hasMoreOnDisk |= !hasRoom;
+        if (hasRoom) {
             waiting.put(deed.id(), unsaved);
             writeSome();
         }
         return unsaved.isSavedInTime
                 .completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS)
-                .thenAccept(isSaved -> {
-                    if (!isSaved) {
-                        LOG.warn("deed-unsaved deed={}", unsaved.row);
-                    }
-                });
+                .thenCompose(isSaved -> isSaved ? CompletableFuture.allOf() : keep(deed.id(), unsaved.row, hasRoom));
     }
 
-    /** The registry is read first, since deeds leave it only once they are in the archive. */
-    Page read(long from, long to) {
-        var byId = new TreeMap<String, Deed>();
-        Consumer<String> take = row -> {
-            Deed deed = Replies.JSON.readValue(row, Deed.class);
-            if (deed.time() >= from && deed.time() <= to) {
-                byId.merge(deed.id(), deed, (one, other) -> one.status() == null ? other : one);
-            }
-            if (byId.size() > MOST_IN_A_REPLY + 1) {
-                byId.pollLastEntry();
-            }
-        };
-        registry.table(TABLE).values().forEach(take);
-        archive.ifPresent(shelf -> LongStream.rangeClosed(from / DAY_MS, to / DAY_MS)
-                .mapToObj(day -> shelf.store.list(shelf.folderOf(day * DAY_MS)))
-                .flatMap(List::stream)
-                .forEach(name ->
-                        new String(shelf.store.read(name), UTF_8).lines().forEach(take)));
-        Long next =
-                byId.size() > MOST_IN_A_REPLY ? byId.pollLastEntry().getValue().time() : null;
-        return new Page(List.copyOf(byId.values()), next, droppedUntil() >= from ? droppedUntil() : null);
-    }
-
-    /** For one node to call every {@link #TIDY_EVERY_MS}. What fails is tried again, and the archive has an alert of its own. */
-    public synchronized CompletableFuture<Void> tidy() {
-        if (lastTidying.isDone()) {
-            lastTidying = CompletableFuture.runAsync(() -> archive.ifPresent(this::shelve), WAITING);
+    /** Unless it has been saved at the last moment. */
+    private synchronized CompletableFuture<Void> keep(String id, String row, boolean wasWaiting) {
+        if (wasWaiting && !waiting.containsKey(id)) {
+            return CompletableFuture.allOf();
         }
-        return lastTidying;
+        LOG.warn("deed-unsaved deed={}", row);
+        return CompletableFuture.runAsync(() -> spool.put(id, row), disk)
+                .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> null);
+    }
+
+    private void load() {
+        Map<String, String> rows = spool.some(MOST_WAITING / 2);
+        synchronized (this) {
+            rows.forEach(
+                    (id, row) -> waiting.putIfAbsent(id, new Unsaved(row, CompletableFuture.completedFuture(false))));
+            hasMoreOnDisk |= rows.size() == MOST_WAITING / 2;
+            writeSome();
+        }
     }
 
     private synchronized void writeSome() {
@@ -162,9 +127,7 @@ public final class AuditLog implements Endpoints {
         }
         isWriting = true;
         Map<String, Unsaved> some = ImmutableMap.copyOf(Iterables.limit(waiting.entrySet(), MOST_IN_A_CHANGE));
-        Map<String, String> rows = ImmutableMap.copyOf(Maps.transformValues(some, Unsaved::row));
-        var _ = makeRoom()
-                .thenCompose(_ -> registry.update(TABLE, rows, Set.of()))
+        var _ = saved.add(ImmutableMap.copyOf(Maps.transformValues(some, Unsaved::row)))
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         goOnAfter(some);
@@ -174,61 +137,18 @@ public final class AuditLog implements Endpoints {
                 });
     }
 
-    private synchronized void goOnAfter(Map<String, Unsaved> saved) {
-        saved.forEach(waiting::remove);
-        saved.values().forEach(deed -> deed.isSavedInTime.complete(true));
+    private synchronized void goOnAfter(Map<String, Unsaved> done) {
+        done.forEach((id, deed) -> {
+            boolean isNewest = waiting.remove(id, deed);
+            if (!deed.isSavedInTime.complete(true) && isNewest) {
+                disk.execute(() -> spool.remove(id));
+            }
+        });
+        if (waiting.isEmpty() && hasMoreOnDisk) {
+            hasMoreOnDisk = false;
+            disk.execute(this::load);
+        }
         isWriting = false;
         writeSome();
-    }
-
-    private CompletableFuture<Void> makeRoom() {
-        Table table = Table.copyOf(registry.table(TABLE));
-        if (table.chars() <= MOST_CHARS) {
-            return CompletableFuture.allOf();
-        }
-        List<String> oldest = table.keySet().stream()
-                .sorted()
-                .limit(Math.ceilDiv(table.size(), 4))
-                .toList();
-        long until = Math.max(droppedUntil(), timeOf(oldest.getLast()));
-        return registry.update(DROPPED, Map.of(TABLE, Long.toString(until)), Set.of())
-                .thenCompose(_ -> registry.update(TABLE, Map.of(), Set.copyOf(oldest)));
-    }
-
-    private long droppedUntil() {
-        return Long.parseLong(registry.table(DROPPED).getOrDefault(TABLE, "-1"));
-    }
-
-    private void shelve(Shelf shelf) {
-        long nowMs = clock.millis();
-        Map<String, String> table = registry.table(TABLE);
-        table.keySet().stream()
-                .filter(id -> timeOf(id) < nowMs - TIDY_EVERY_MS)
-                .sorted()
-                .collect(Collectors.groupingBy(id -> shelf.folderOf(timeOf(id))))
-                .forEach((folder, ids) -> {
-                    String lines = ids.stream().map(table::get).collect(Collectors.joining("\n", "", "\n"));
-                    shelf.store.create(folder + UUID.randomUUID() + ".jsonl", lines.getBytes(UTF_8));
-                    registry.update(TABLE, Map.of(), Set.copyOf(ids)).join();
-                });
-        if (expiredOnDay != nowMs / DAY_MS) {
-            expire(shelf, nowMs);
-            expiredOnDay = nowMs / DAY_MS;
-        }
-    }
-
-    /** A day goes only once as many later days have deeds as are kept, so a wrong clock deletes nothing. */
-    private static void expire(Shelf shelf, long nowMs) {
-        Map<String, List<String>> byFolder = shelf.store.list(shelf.prefix).stream()
-                .collect(Collectors.groupingBy(name -> name.substring(0, name.lastIndexOf('/') + 1)));
-        new TreeMap<>(byFolder)
-                .headMap(shelf.folderOf(nowMs - shelf.kept.toMillis())).values().stream()
-                        .limit(Math.max(0, byFolder.size() - 1 - shelf.kept.toDays()))
-                        .flatMap(List::stream)
-                        .forEach(shelf.store::delete);
-    }
-
-    private static long timeOf(String id) {
-        return Long.parseLong(id, 0, id.indexOf('-'), 10);
     }
 }

@@ -18,6 +18,10 @@ paths:
                   alerts: {type: array, items: {$ref: '#/components/schemas/Alert'}}
                   cursor: {type: string, description: From which the stream goes on.}
                   missing_shards: {type: array, description: Their alerts are left out., items: {type: integer}}
+                  gaps:
+                    type: array
+                    description: The parts of the span that may lack closed alerts. Absent if there are none.
+                    items: {type: object, required: [from, to], properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}}
                   last_known:
                     type: array
                     description: What this node last knew of the alerts that are left out. These may be old.

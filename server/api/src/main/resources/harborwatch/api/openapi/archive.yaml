@@ -108,6 +108,8 @@ components:
               note: {type: string}
               by: {type: string}
               placed: {type: integer, format: int64}
+              sensor: {type: string, description: Whose share of the room a hold of distress takes.}
+              shared: {type: boolean, description: It also covers calls that had no room for holds of their own.}
     Archive:
       description: As the node last saw it. Absent if it has none.
       type: object

@@ -1,22 +1,39 @@
 package harborwatch.api.people;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import harborwatch.api.FakeNode;
+import harborwatch.api.FolderArchive;
 import harborwatch.api.http.Deed;
-import harborwatch.history.archive.ObjectStore;
+import harborwatch.api.http.Replies;
+import harborwatch.history.archive.Extent;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
+import harborwatch.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(60)
 final class AuditLogTest {
     private static final long DAY_MS = 86_400_000;
     private static final long START_MS = 1_800_000_000_000L;
@@ -24,46 +41,179 @@ final class AuditLogTest {
     private final FakeNode node = new FakeNode();
     private final AtomicLong nowMs = new AtomicLong(START_MS);
     private final InstantSource clock = () -> Instant.ofEpochMilli(nowMs.get());
+    private final List<Extent> holds = new ArrayList<>();
+    private final Path folder;
+    private final FolderArchive archive;
+    private SavedDeeds saved;
+    private AuditLog log;
+
+    AuditLogTest(@TempDir Path folder) {
+        this.folder = folder;
+        archive = new FolderArchive(folder.resolve("archive")).commit(0, List.of());
+        startWith(archive);
+    }
 
     @Test
-    void deedsMoveToTheArchiveAndExpireThereButNotByALeapOfTheClock(@TempDir Path folder) {
-        var shelf =
-                new AuditLog.Shelf(ObjectStore.at(folder.toUri().toString(), Map.of()), "audit/", Duration.ofDays(5));
-        var log = new AuditLog(node, Optional.of(shelf), clock);
-        Runnable aDay = () -> {
-            log.add(deed(null)).join();
-            log.add(deed(200)).join();
-            nowMs.addAndGet(DAY_MS);
-            log.tidy().join();
-        };
-        IntStream.range(0, 3).forEach(_ -> aDay.run());
+    void deedsMoveToTheArchiveAndExpireThereButNotByALeapOfTheClock() {
+        passDays(3);
         nowMs.addAndGet(1000 * DAY_MS);
         log.tidy().join();
         nowMs.addAndGet(-1000 * DAY_MS);
         assertThat(node.table("audit")).isEmpty();
-        assertThat(log.read(START_MS, nowMs.get()).deeds()).map(Deed::status).containsExactly(200, 200, 200);
+        assertThat(read().deeds()).map(Deed::status).containsExactly(200, 200, 200);
 
-        IntStream.range(3, 10).forEach(_ -> aDay.run());
-        assertThat(log.read(START_MS, nowMs.get()).deeds())
-                .map(deed -> (deed.time() - START_MS) / DAY_MS)
-                .containsExactly(4L, 5L, 6L, 7L, 8L, 9L);
+        passDays(7);
+        assertThat(days()).containsExactly(4L, 5L, 6L, 7L, 8L, 9L);
+    }
+
+    @Test
+    void aHeldDayStaysAndWhatHasExpiredIsSaid() {
+        holds.add(new Extent(Bbox.WORLD, new Period(START_MS + DAY_MS, START_MS + DAY_MS)));
+        passDays(10);
+        assertThat(days()).startsWith(1L, 4L);
+        assertThat(read().droppedUntil()).isBetween(START_MS + 3 * DAY_MS, START_MS + 4 * DAY_MS - 1);
+    }
+
+    @Test
+    void aShorterRetentionDeletesNothingForADay() {
+        passDays(5);
+        var mistaken = new FolderArchive(archive.folder(), "coast", 1);
+        startWith(mistaken);
+        log.tidy().join();
+        startWith(mistaken.commit(1, List.of()));
+        log.tidy().join();
+        assertThat(days()).hasSize(5);
+
+        startWith(mistaken.commit(1 + DAY_MS, List.of()));
+        log.tidy().join();
+        assertThat(days()).containsExactly(3L, 4L);
+    }
+
+    @Test
+    void anEmptyMountPointTakesNoDeedAndIsNotReadAsEmpty() throws IOException {
+        passDays(1);
+        archive.unmount();
+        startWith(archive);
+        assertThatThrownBy(() -> passDays(1)).hasMessageContaining("cannot be used");
+        assertThatThrownBy(this::read).hasMessageContaining("cannot be used");
+
+        archive.mount();
+        assertThat(days()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void anotherClustersArchiveIsRefusedAndAReplacedOneIsMissed() {
+        passDays(1);
+        startWith(new FolderArchive(archive.folder(), "other", 5));
+        assertThatThrownBy(() -> passDays(1)).hasMessageContaining("another cluster's");
+        assertThatThrownBy(this::read).hasMessageContaining("another cluster's");
+
+        startWith(new FolderArchive(folder.resolve("new")).commit(0, List.of()));
+        assertThat(read().droppedUntil()).isEqualTo(START_MS);
+    }
+
+    @Test
+    void whatAKillLeavesIsPassedOverAndDamageIsNamed() throws IOException {
+        passDays(1);
+        Path object = Objects.requireNonNull(Iterables.getLast(
+                MoreFiles.fileTraverser().breadthFirst(archive.folder().resolve("audit"))));
+        Files.writeString(Path.of(object + ".1.unfinished"), "{\"id\":\"00");
+        Files.writeString(
+                object.resolveSibling(UUID.randomUUID() + ".jsonl"),
+                Files.readString(object).replace("-1\"", "-2\""));
+        assertThat(days()).as("with one that is named as 0.12.0 did").containsExactly(0L, 0L);
+
+        Files.writeString(object, Files.readString(object).replace("POST", "PUT"));
+        assertThatThrownBy(this::read).hasMessageContaining(object.getFileName() + " is damaged");
+    }
+
+    @Test
+    void aFloodDropsNothingWhileTheArchiveWorks() {
+        flood("t", "n", 2_000);
+        assertThat(read().deeds()).hasSize(2_000);
+        assertThat(read().droppedUntil()).isNull();
+        log.tidy().join();
     }
 
     @Test
     void withNoArchiveTheOldestGoAndThatIsSaid() {
-        var log = new AuditLog(node, Optional.empty(), clock);
-        for (int each = 0; each < 1_000; each++) {
-            nowMs.incrementAndGet();
-            log.add(deed(200)).join();
-        }
-        AuditLog.Page page = log.read(START_MS, nowMs.get());
-
+        startWith(null);
+        flood("t", "n", 1_000);
+        SavedDeeds.Page page = read();
         assertThat(page.deeds()).hasSizeBetween(500, 750);
         assertThat(page.droppedUntil()).isEqualTo(nowMs.get() - page.deeds().size());
     }
 
-    private Deed deed(@Nullable Integer status) {
+    @Test
+    void withNoArchiveNobodyPushesOutAnothersDeeds() {
+        startWith(null);
+        flood("a", "Ada", 20);
+        flood("b", "Bob", 20);
+        flood("namesake", "Bob", 700);
+        IntStream.range(0, 700).forEach(session -> flood("session-" + session, "Eve", 1));
+        assertThat(read().deeds())
+                .filteredOn(deed -> deed.token().length() == 1)
+                .hasSize(40);
+    }
+
+    @Test
+    @KnownBug("own-deeds-pushed-out-without-archive")
+    void withNoArchiveNobodyPushesOutTheirOwnDeeds() {
+        startWith(null);
+        flood("t", "n", 700);
+        assertThat(read().deeds()).map(Deed::time).contains(START_MS + 1);
+    }
+
+    @Test
+    void aDeedThatIsDoneWhileTheControllerIsAwayOutlastsAKill() throws InterruptedException {
+        node.commit = new CompletableFuture<>();
+        for (int each = 0; each < 3; each++) {
+            nowMs.incrementAndGet();
+            log.add(deed("t", "n", 200)).join();
+        }
+
+        node.commit = CompletableFuture.allOf();
+        while (read().deeds().size() < 3) {
+            startWith(null);
+            log.start();
+            Thread.sleep(200);
+        }
+        assertThat(read().deeds()).map(Deed::status).containsExactly(200, 200, 200);
+    }
+
+    private void startWith(@Nullable FolderArchive shelf) {
+        saved = new SavedDeeds(
+                node, Optional.ofNullable(shelf).map(it -> it.archiver().deeds()), () -> Optional.of(holds), clock);
+        log = new AuditLog(saved, folder.resolve("unsaved"), clock);
+    }
+
+    private void passDays(int days) {
+        for (int day = 0; day < days; day++) {
+            log.add(deed("t", "n", null)).join();
+            log.add(deed("t", "n", 200)).join();
+            nowMs.addAndGet(DAY_MS);
+            log.tidy().join();
+        }
+    }
+
+    private void flood(String token, String name, int deeds) {
+        for (int each = 0; each < deeds; each++) {
+            nowMs.incrementAndGet();
+            Deed deed = deed(token, name, 200);
+            saved.add(Map.of(deed.id(), Replies.JSON.writeValueAsString(deed))).join();
+        }
+    }
+
+    private SavedDeeds.Page read() {
+        return saved.read(new Period(START_MS, nowMs.get())).join();
+    }
+
+    private List<Long> days() {
+        return Lists.transform(read().deeds(), deed -> (deed.time() - START_MS) / DAY_MS);
+    }
+
+    private Deed deed(String token, String name, @Nullable Integer status) {
         return new Deed(
-                Deed.firstIdAt(nowMs.get()) + "-1", nowMs.get(), "t", "n", "f", "POST /", "x".repeat(3_000), status);
+                Deed.firstIdAt(nowMs.get()) + "-1", nowMs.get(), token, name, "f", "POST /", "x".repeat(3_000), status);
     }
 }

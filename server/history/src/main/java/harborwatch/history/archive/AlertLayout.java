@@ -1,17 +1,22 @@
 package harborwatch.history.archive;
 
+import com.google.common.primitives.Longs;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCodec;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Closed alerts in the archive, where one shard's manifest has those of the whole cluster. A pack has one block. */
@@ -21,12 +26,12 @@ public final class AlertLayout implements Layout {
     private static final int USUAL_BYTES = 300;
 
     /** Shards keep closed alerts for any length of time, so their dates alone say which have expired in the archive. */
-    public static Inventory.Stock stockOf(List<Alert> closed, long logTime) {
+    public static Inventory.Stock stockOf(List<Alert> closed, long wholeBefore) {
         return new Inventory.Stock(
                 new AlertLayout(),
                 closed.stream()
                         .map(alert -> new Inventory.Item(
-                                Inventory.Item.idOf(alert.id(), alert.version(), alert.raisedMs()),
+                                idOf(alert),
                                 spanOf(alert),
                                 USUAL_BYTES,
                                 0,
@@ -36,26 +41,30 @@ public final class AlertLayout implements Layout {
                                         .view()))
                         .sorted(Comparator.comparingLong(item -> item.span().to()))
                         .toList(),
-                logTime,
+                wholeBefore,
                 0);
     }
 
-    /** The newest version of each that was open in a span. It stops at a limit. */
-    public static List<Alert> openIn(Archive archive, String cluster, Period span, int limit) {
-        return archive.read(HOME_SHARD + 1, manifests -> {
+    /** Those of some closed alerts that the archive has yet to take. */
+    public static List<Alert> awaited(Archive archive, String cluster, List<Alert> closed) {
+        return archive.read(cluster, HOME_SHARD + 1, manifests -> {
+            var known = new Comparison(
+                    archive, manifests.get(HOME_SHARD).of(Series.ALERTS), stockOf(closed, 0), Duration.ZERO);
+            LongSet ids = LongOpenHashSet.toSet(known.awaited().stream().mapToLong(Inventory.Item::id));
+            return closed.stream().filter(alert -> ids.contains(idOf(alert))).toList();
+        });
+    }
+
+    /** The newest wanted version of each that was open or changed in a span. It stops at a limit. */
+    public static List<Alert> find(Archive archive, String cluster, Period span, Predicate<Alert> isWanted, int limit) {
+        return archive.read(cluster, HOME_SHARD + 1, manifests -> {
             var newest = new HashMap<Long, Alert>();
             Archive.each(
                             archive.blocks(
-                                    archive.packs(
-                                            manifests
-                                                    .get(HOME_SHARD)
-                                                    .ownedBy(cluster)
-                                                    .of(Series.ALERTS),
-                                            span),
-                                    Pack::blocks),
+                                    archive.packs(manifests.get(HOME_SHARD).of(Series.ALERTS), span), Pack::blocks),
                             found -> read(archive.content(found.block())))
                     .flatMap(List::stream)
-                    .filter(alert -> alert.wasOpenIn(span.from(), span.to()))
+                    .filter(alert -> spanOf(alert).overlaps(span) && isWanted.test(alert))
                     .takeWhile(_ -> newest.size() < limit)
                     .forEachOrdered(alert -> newest.merge(
                             alert.id(), alert, BinaryOperator.maxBy(Comparator.comparingLong(Alert::version))));
@@ -83,9 +92,15 @@ public final class AlertLayout implements Layout {
                 .ifPresent(span -> out.addBlock(block, new Footprint(), span, false));
     }
 
+    private static long idOf(Alert alert) {
+        return Inventory.Item.idOf(alert.id(), alert.version(), alert.raisedMs());
+    }
+
     private static Period spanOf(Alert alert) {
         long closedMs = Objects.requireNonNull(alert.closed()).timeMs();
-        return new Period(Math.min(alert.raisedMs(), closedMs), Math.max(alert.raisedMs(), closedMs));
+        return new Period(
+                Math.min(alert.raisedMs(), closedMs),
+                Longs.max(alert.raisedMs(), closedMs, alert.origin().timeMs()));
     }
 
     private static List<Alert> read(ByteBuffer block) {

@@ -10,11 +10,13 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -43,6 +45,7 @@ public final class Archive {
     private record Listing(List<PackEntry> packs) {}
 
     final ObjectStore store;
+    private final IntSupplier shardsBegun;
 
     private final Map<Integer, Manifest> lastSeen = new ConcurrentHashMap<>();
     private final Cache<Piece, Cached> cache = CacheBuilder.newBuilder()
@@ -51,7 +54,14 @@ public final class Archive {
             .expireAfterAccess(Duration.ofMinutes(5))
             .build();
 
+    /** With no cluster to say what it should have. */
     public Archive(ObjectStore store) {
+        this(store, () -> 0);
+    }
+
+    /** {@code shardsBegun} says how many shards, from the first on, the cluster knows to have had a manifest there. */
+    public Archive(ObjectStore store, IntSupplier shardsBegun) {
+        this.shardsBegun = shardsBegun;
         this.store = store;
     }
 
@@ -81,6 +91,23 @@ public final class Archive {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** The same, of an archive that must be a cluster's own. */
+    public <T> T read(String cluster, int leastShards, Function<List<Manifest>, T> reader) {
+        return read(
+                leastShards,
+                now -> reader.apply(
+                        now.stream().map(manifest -> manifest.ownedBy(cluster)).toList()));
+    }
+
+    /** A shard that has packs but has lost its manifests is not empty, and must not be begun anew: sweeps would delete them. */
+    public void checkThatItIsNewIfEmpty(Manifest manifest) {
+        if (manifest.version() == 0
+                && store.list(Revision.folderOf(manifest.shard())).stream()
+                        .anyMatch(name -> Revision.versionOf(name) > 1)) {
+            throw ArchiveException.withoutManifest(manifest.shard());
         }
     }
 
@@ -207,23 +234,31 @@ public final class Archive {
                 .toList();
     }
 
+    /** With 0 for a shard that must have one. That is asked first, since a shard may get its first meanwhile. */
     private Map<Integer, Long> versionsIn(String folder) {
-        return store.list(folder).stream()
+        var versions = new HashMap<Integer, Long>();
+        IntStream.range(0, shardsBegun.getAsInt()).forEach(shard -> versions.put(shard, 0L));
+        lastSeen.keySet().forEach(shard -> versions.put(shard, 0L));
+        store.list(folder).stream()
                 .map(MANIFEST::matcher)
                 .filter(Matcher::matches)
-                .collect(Collectors.toMap(
-                        name -> Integer.valueOf(name.group(1)), name -> Long.valueOf(name.group(2)), Math::max));
+                .forEach(
+                        name -> versions.merge(Integer.valueOf(name.group(1)), Long.valueOf(name.group(2)), Math::max));
+        return versions;
     }
 
     private Manifest manifest(int shard, Map<Integer, Long> versions) {
-        Manifest known = lastSeen.getOrDefault(shard, Manifest.none(shard));
-        long version = versions.getOrDefault(shard, 0L);
-        if (version == known.version()) {
-            return known;
+        Long version = versions.get(shard);
+        if (version == null) {
+            return Manifest.none(shard);
         }
         // An empty mount point must not pass for a new archive.
         if (version == 0) {
             throw ArchiveException.withoutManifest(shard);
+        }
+        Manifest known = lastSeen.get(shard);
+        if (known != null && version == known.version()) {
+            return known;
         }
         String name = Manifest.name(shard, version);
         Manifest newest = Manifest.decode(name, store.read(name));

@@ -6,6 +6,7 @@ import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Request;
 import com.github.davidmoten.aws.lw.client.Response;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import harborwatch.model.FormatException;
@@ -35,7 +36,7 @@ final class S3Store implements ObjectStore {
             throw new FormatException(
                     "an archive in S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment");
         }
-        String session = environment.get("AWS_SESSION_TOKEN");
+        String session = Strings.emptyToNull(environment.get("AWS_SESSION_TOKEN"));
         String region = environment.getOrDefault("AWS_REGION", "us-east-1");
         String endpoint = environment.getOrDefault(
                 "AWS_ENDPOINT_URL_S3",
@@ -46,7 +47,9 @@ final class S3Store implements ObjectStore {
         client = Client.s3()
                 .region(region)
                 .credentials(session == null ? Credentials.of(key, secret) : Credentials.of(key, secret, session))
-                .baseUrlFactory((_, _) -> endpoint)
+                // The host is signed as it is written, but is sent without its scheme's usual port.
+                .baseUrlFactory(
+                        (_, _) -> endpoint.replaceFirst(endpoint.startsWith("https") ? ":443/?$" : ":80/?$", "/"))
                 .connectTimeout(PATIENCE_S, TimeUnit.SECONDS)
                 .readTimeout(PATIENCE_S, TimeUnit.SECONDS)
                 .retryMaxAttempts(ATTEMPTS)

@@ -46,14 +46,8 @@ public final class ShardArchiver {
         return damage.values();
     }
 
-    /** An archive that has lost its manifests, or is not mounted, must not be begun anew: sweeps would delete its old packs. */
-    public void checkThatItIsNewIfEmpty(boolean wasBegun) {
-        if (ownManifest().version() == 0
-                && (wasBegun
-                        || archive.store.list(Revision.folderOf(shard)).stream()
-                                .anyMatch(name -> Revision.versionOf(name) > 1))) {
-            throw ArchiveException.withoutManifest(shard);
-        }
+    public void checkThatItIsNewIfEmpty() {
+        archive.checkThatItIsNewIfEmpty(ownManifest());
     }
 
     /** A replica believes nobody but the store itself, so one that was given another store than its worker drops nothing. */

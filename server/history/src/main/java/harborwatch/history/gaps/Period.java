@@ -47,6 +47,23 @@ public record Period(long from, long to) {
         return new Period(Math.min(from, other.from), Math.max(to, other.to));
     }
 
+    /** It ends before it begins if they do not overlap. */
+    public Period intersection(Period other) {
+        return new Period(Math.max(from, other.from), Math.min(to, other.to));
+    }
+
+    /** What is left of it, in order. */
+    public List<Period> without(List<Period> others) {
+        var left = new ArrayList<Period>();
+        long start = from;
+        for (Period other : union(others.stream().filter(this::overlaps))) {
+            left.add(new Period(start, other.from - 1));
+            start = other.to + 1;
+        }
+        left.add(new Period(start, to));
+        return union(left.stream());
+    }
+
     public boolean encloses(Period other) {
         return from <= other.from && other.to <= to;
     }

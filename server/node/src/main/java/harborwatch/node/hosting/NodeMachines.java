@@ -11,6 +11,7 @@ import harborwatch.control.topology.Topology;
 import harborwatch.history.History;
 import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
+import harborwatch.model.alert.Alert;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.picture.Picture;
 import harborwatch.storage.LogServer;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class NodeMachines implements Hosting.Machines {
             Evidence evidence,
             HeapBudget heap,
             Supplier<Edition> rules,
+            Predicate<Alert> mayDropAlert,
             int tickMs) {}
 
     private final LogServer logs;
@@ -124,7 +127,10 @@ public final class NodeMachines implements Hosting.Machines {
                 () -> Math.max(parts.picture().viewsLagMs(), PictureEndpoints.compressionLagMs()),
                 background);
         return new ShardReplica(
-                new ShardConfig(shard, founding, parts.tickMs()), log, context.judgedBy(parts.rules()), listener);
+                new ShardConfig(shard, founding, parts.tickMs()),
+                log,
+                context.judgedBy(parts.rules()).droppingAlertsIf(parts.mayDropAlert()),
+                listener);
     }
 
     private record Listeners(List<CommitListener> inOrder) implements CommitListener {

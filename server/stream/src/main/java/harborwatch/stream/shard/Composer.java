@@ -356,18 +356,22 @@ final class Composer {
                     state.logTime,
                     context.directory()::shardCount,
                     this::newTrackId,
-                    this::logDropped,
+                    this::mayDrop,
                     beat);
         }
         return watch;
     }
 
-    /** A caller's words or a note must not begin a line of the log. */
-    private void logDropped(Alert alert) {
+    private boolean mayDrop(Alert alert) {
+        if (!context.mayDropAlert().test(alert)) {
+            return false;
+        }
+        // A caller's words or a note must not begin a line of the log.
         log.warn(
                 "closed-alert-dropped shard={} alert={}",
                 shard,
                 alert.toString().replaceAll("\\p{Cntrl}", " "));
+        return true;
     }
 
     private long newTrackId() {

@@ -1,6 +1,7 @@
 package harborwatch.stream.shard;
 
 import harborwatch.alerts.rules.Rulebook.Edition;
+import harborwatch.model.alert.Alert;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.message.Message;
@@ -11,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +25,7 @@ import java.util.function.Supplier;
  * @param background runs, in order, what would hold up the replica's thread
  * @param keepers makes what decides on a shard's tables
  * @param rules this node's newest edition of the zones and watch lists
+ * @param mayDropAlert whether a closed alert for which the shard has no room may go now
  */
 public record ShardContext(
         LongSupplier nanoTime,
@@ -35,7 +38,8 @@ public record ShardContext(
         LongSupplier deliveryLagMs,
         Executor background,
         Supplier<TableKeeper> keepers,
-        Supplier<Edition> rules) {
+        Supplier<Edition> rules,
+        Predicate<Alert> mayDropAlert) {
 
     /** For shards whose tables stay as they are. */
     public ShardContext(
@@ -59,18 +63,24 @@ public record ShardContext(
                 deliveryLagMs,
                 background,
                 () -> TableKeeper.NONE,
-                () -> Edition.BLANK);
+                () -> Edition.BLANK,
+                _ -> true);
     }
 
     public ShardContext keptBy(Supplier<TableKeeper> others) {
-        return with(others, rules);
+        return with(others, rules, mayDropAlert);
     }
 
     public ShardContext judgedBy(Supplier<Edition> others) {
-        return with(keepers, others);
+        return with(keepers, others, mayDropAlert);
     }
 
-    private ShardContext with(Supplier<TableKeeper> otherKeepers, Supplier<Edition> otherRules) {
+    public ShardContext droppingAlertsIf(Predicate<Alert> mayDrop) {
+        return with(keepers, rules, mayDrop);
+    }
+
+    private ShardContext with(
+            Supplier<TableKeeper> otherKeepers, Supplier<Edition> otherRules, Predicate<Alert> mayDrop) {
         return new ShardContext(
                 nanoTime,
                 time,
@@ -82,7 +92,8 @@ public record ShardContext(
                 deliveryLagMs,
                 background,
                 otherKeepers,
-                otherRules);
+                otherRules,
+                mayDrop);
     }
 
     /** For a trial run. */

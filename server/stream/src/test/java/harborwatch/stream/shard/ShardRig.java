@@ -69,7 +69,8 @@ final class ShardRig implements ReplicatedLog {
                 () -> deliveryLagMs,
                 Runnable::run,
                 () -> keeper,
-                () -> Edition.BLANK);
+                () -> Edition.BLANK,
+                _ -> true);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
 

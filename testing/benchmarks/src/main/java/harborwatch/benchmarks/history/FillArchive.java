@@ -12,7 +12,6 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.model.alert.Alert;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
 import harborwatch.stream.cluster.Peers;
@@ -80,18 +79,13 @@ public final class FillArchive implements Callable<Integer>, Archiver.Sources {
     }
 
     @Override
-    public Optional<List<Alert>> closedAlerts() {
+    public Optional<Archiver.ClosedAlerts> closedAlerts() {
         return Optional.empty();
-    }
-
-    @Override
-    public int shardsBegun(String url) {
-        return 0;
     }
 
     private void fill(int shard, NodeConfig node, long end) {
         var cells = new CellMap(9, shards);
-        var archiver = new Archiver(node.archive().orElseThrow(), node.clusterId(), Long.MAX_VALUE);
+        var archiver = new Archiver(node.archive().orElseThrow(), node.clusterId(), Long.MAX_VALUE, () -> 0);
         try (var history = new History(
                 idle(Peers.class),
                 new SoleNodeDirectory(cells, shards),

@@ -1,0 +1,250 @@
+package harborwatch.api.people;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import harborwatch.api.http.Deed;
+import harborwatch.api.http.Replies;
+import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Table;
+import harborwatch.history.archive.DeedShelf;
+import harborwatch.history.archive.Extent;
+import harborwatch.history.gaps.Period;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The deeds that the cluster has: the newest in the controller's registry, and the rest in the archive. With no archive, or none
+ * that answers, those who have done most lose their oldest once the registry's share is full. Thread-safe, and no call blocks.
+ */
+public final class SavedDeeds {
+    static final int MOST_CHARS = 2 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SavedDeeds.class);
+    private static final String TABLE = "audit";
+    /** Its one row has the time of the newest deed that was dropped. */
+    private static final String DROPPED = "audit-dropped";
+    /** By the URL of each archive that the cluster has had, a {@link Shelved}. */
+    private static final String SHELVED = "audit-shelved";
+    /** A deed that has no status after so long may never get one. */
+    private static final long ANSWERED_WITHIN_MS = 60_000;
+
+    private static final long EXPIRE_EVERY_MS = 3_600_000;
+    private static final long ARCHIVE_PATIENCE_S = 30;
+    private static final int MOST_IN_A_PAGE = 10_000;
+    private static final Executor WAITING = Executors.newVirtualThreadPerTaskExecutor();
+
+    record Page(
+            List<Deed> deeds, @Nullable Long next, @Nullable Long droppedUntil) {}
+
+    /** The last object that went to an archive, and the time of the newest deed there. */
+    private record Shelved(String object, long until) {}
+
+    private final Registry registry;
+    private final Optional<DeedShelf> archive;
+    private final Supplier<Optional<List<Extent>>> holds;
+    private final InstantSource clock;
+    private CompletableFuture<Void> lastShelving = CompletableFuture.allOf();
+    private final AtomicLong expiredInHour = new AtomicLong();
+
+    /** {@code holds} may block, and gives nothing if they cannot be known now. */
+    public SavedDeeds(
+            Registry registry,
+            Optional<DeedShelf> archive,
+            Supplier<Optional<List<Extent>>> holds,
+            InstantSource clock) {
+        this.registry = registry;
+        this.archive = archive;
+        this.holds = holds;
+        this.clock = clock;
+    }
+
+    /** Takes each as JSON, by its id. */
+    CompletableFuture<Void> add(Map<String, String> rows) {
+        return makeRoom().thenCompose(_ -> registry.update(TABLE, rows, Set.of()));
+    }
+
+    CompletableFuture<Page> read(Period span) {
+        return registry.sync().thenApplyAsync(_ -> pageOf(span), WAITING);
+    }
+
+    /** Moves deeds to the archive, and lets the oldest expire there. */
+    CompletableFuture<Void> tidy() {
+        return shelve().thenRunAsync(() -> archive.ifPresent(this::expire), WAITING);
+    }
+
+    /** The registry is read first, since deeds leave it only once they are in the archive. */
+    private Page pageOf(Period span) {
+        var byId = new TreeMap<String, Deed>();
+        Consumer<String> take = row -> {
+            Deed deed = deedIn(row);
+            if (span.contains(deed.time())) {
+                byId.merge(deed.id(), deed, (one, other) -> one.status() == null ? other : one);
+            }
+            if (byId.size() > MOST_IN_A_PAGE + 1) {
+                byId.pollLastEntry();
+            }
+        };
+        registry.table(TABLE).values().forEach(take);
+        archive.ifPresent(shelf -> shelf.read(span, take));
+        Long next =
+                byId.size() > MOST_IN_A_PAGE ? byId.pollLastEntry().getValue().time() : null;
+        long missingUntil = leftInOtherArchives(span).reduce(droppedUntil(), Math::max);
+        return new Page(List.copyOf(byId.values()), next, missingUntil >= span.from() ? missingUntil : null);
+    }
+
+    /** The time of the newest deed in each, unless its objects were copied to this one. */
+    private LongStream leftInOtherArchives(Period span) {
+        return registry.table(SHELVED).entrySet().stream()
+                .filter(row -> archive.filter(shelf -> shelf.url().equals(row.getKey()))
+                        .isEmpty())
+                .map(row -> Replies.JSON.readValue(row.getValue(), Shelved.class))
+                .filter(last -> last.until >= span.from()
+                        && archive.filter(shelf -> shelf.has(last.object)).isEmpty())
+                .mapToLong(Shelved::until);
+    }
+
+    /** The archive is given deeds long before the share is full, so that a new one seldom waits for it. */
+    private CompletableFuture<Void> makeRoom() {
+        CompletableFuture<Void> shelved =
+                archive.isPresent() && chars() > MOST_CHARS / 4 ? shelve() : CompletableFuture.allOf();
+        return chars() <= MOST_CHARS
+                ? CompletableFuture.allOf()
+                : shelved.copy()
+                        .orTimeout(ARCHIVE_PATIENCE_S, TimeUnit.SECONDS)
+                        .exceptionally(_ -> null)
+                        .thenRunAsync(this::dropIfFull, WAITING);
+    }
+
+    private void dropIfFull() {
+        registry.sync().join();
+        if (chars() <= MOST_CHARS) {
+            return;
+        }
+        Map<String, String> table = registry.table(TABLE);
+        ToIntFunction<Deed> size =
+                deed -> deed.id().length() + table.getOrDefault(deed.id(), "").length();
+        List<Deed> newestFirst = table.values().stream()
+                .map(SavedDeeds::deedIn)
+                .sorted(Comparator.comparing(Deed::id).reversed())
+                .toList();
+        var dropped = new TreeSet<String>();
+        long kept = 0;
+        // A person has a token for each session, and two tokens can have one name.
+        for (Deed deed : inTurns(inTurns(newestFirst, Deed::token, size), Deed::name, size)) {
+            kept += size.applyAsInt(deed);
+            if (kept > MOST_CHARS / 4 * 3) {
+                dropped.add(deed.id());
+                LOG.warn("deed-dropped deed={}", table.get(deed.id()));
+            }
+        }
+        dropped.stream().mapToLong(SavedDeeds::timeOf).max().ifPresent(this::noteDropped);
+        registry.update(TABLE, Map.of(), dropped).join();
+    }
+
+    /** Keeps the order of each doer's own, and lets them all take room at the same pace. */
+    private static List<Deed> inTurns(List<Deed> deeds, Function<Deed, String> doer, ToIntFunction<Deed> size) {
+        var taken = new HashMap<String, Integer>();
+        var turns = new ArrayList<Map.Entry<Integer, Deed>>();
+        deeds.forEach(
+                deed -> turns.add(Map.entry(taken.merge(doer.apply(deed), size.applyAsInt(deed), Integer::sum), deed)));
+        return turns.stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    private void noteDropped(long until) {
+        var unchanged =
+                new Registry.Expected(DROPPED, TABLE, registry.table(DROPPED).get(TABLE));
+        if (until > droppedUntil()) {
+            registry.update(DROPPED, Map.of(TABLE, Long.toString(until)), Set.of(), List.of(unchanged))
+                    .join();
+        }
+    }
+
+    private long droppedUntil() {
+        return Long.parseLong(registry.table(DROPPED).getOrDefault(TABLE, "-1"));
+    }
+
+    private long chars() {
+        return Table.copyOf(registry.table(TABLE)).chars();
+    }
+
+    private synchronized CompletableFuture<Void> shelve() {
+        if (lastShelving.isDone()) {
+            lastShelving = CompletableFuture.runAsync(() -> archive.ifPresent(this::shelve), WAITING);
+        }
+        return lastShelving;
+    }
+
+    /** Deeds that are under way wait for their status while there is room. A slow store can see the share fill again. */
+    private void shelve(DeedShelf shelf) {
+        do {
+            long overdueBefore = chars() > MOST_CHARS / 2 ? Long.MAX_VALUE : clock.millis() - ANSWERED_WITHIN_MS;
+            registry.table(TABLE).entrySet().stream()
+                    .filter(row -> timeOf(row.getKey()) < overdueBefore
+                            || deedIn(row.getValue()).status() != null)
+                    .collect(Collectors.groupingBy(row -> DeedShelf.dayOf(timeOf(row.getKey()))))
+                    .forEach((day, rows) -> move(shelf, day, ImmutableSortedMap.copyOf(rows)));
+        } while (chars() > MOST_CHARS);
+    }
+
+    private void move(DeedShelf shelf, long day, SortedMap<String, String> rows) {
+        String object = shelf.add(day, List.copyOf(rows.values()));
+        long until = Stream.ofNullable(registry.table(SHELVED).get(shelf.url()))
+                .mapToLong(row -> Replies.JSON.readValue(row, Shelved.class).until)
+                .reduce(timeOf(rows.lastKey()), Math::max);
+        registry.update(
+                        SHELVED,
+                        Map.of(shelf.url(), Replies.JSON.writeValueAsString(new Shelved(object, until))),
+                        Set.of())
+                .join();
+        // One that has got its status meanwhile goes again.
+        Map<String, String> now = registry.table(TABLE);
+        registry.update(
+                        TABLE,
+                        Map.of(),
+                        Set.copyOf(Maps.filterEntries(rows, now.entrySet()::contains)
+                                .keySet()))
+                .join();
+    }
+
+    private void expire(DeedShelf shelf) {
+        long nowMs = clock.millis();
+        if (expiredInHour.getAndSet(nowMs / EXPIRE_EVERY_MS) != nowMs / EXPIRE_EVERY_MS) {
+            holds.get().ifPresent(held -> shelf.expire(nowMs, held, this::noteDropped));
+        }
+    }
+
+    private static Deed deedIn(String row) {
+        return Replies.JSON.readValue(row, Deed.class);
+    }
+
+    private static long timeOf(String id) {
+        return Long.parseLong(id, 0, id.indexOf('-'), 10);
+    }
+}

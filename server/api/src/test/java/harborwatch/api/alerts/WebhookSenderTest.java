@@ -1,0 +1,132 @@
+package harborwatch.api.alerts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import harborwatch.api.FakeNode;
+import harborwatch.api.FakeShards;
+import harborwatch.api.FolderArchive;
+import harborwatch.api.history.OldAlerts;
+import harborwatch.api.http.Replies;
+import harborwatch.history.Archiver;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Priority;
+import harborwatch.testing.KnownBug;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(60)
+class WebhookSenderTest {
+    private static final long START = 1_800_000_000_000L;
+    private static final long NOW = START + 3_600_000;
+
+    private final FakeNode registry = new FakeNode();
+    private final FakeShards shards = new FakeShards();
+    private final List<JsonNode> posts = new CopyOnWriteArrayList<>();
+    private final Alert dropped = FakeShards.closedAt(0xabc, START + 1);
+    private final HttpServer receiver;
+    private volatile Runnable duringFirstPost = () -> {};
+
+    WebhookSenderTest() throws IOException {
+        receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::receive);
+        receiver.start();
+        var hook = new Webhook(
+                URI.create("http://127.0.0.1:" + receiver.getAddress().getPort()), null, START);
+        registry.tables.put(Webhook.TABLE, Map.of("pager", hook.encode()));
+        LongStream.rangeClosed(1, 450).forEach(id -> shards.alerts.add(FakeShards.closedAt(id, START + 60_000)));
+    }
+
+    @AfterEach
+    void stop() {
+        receiver.stop(0);
+    }
+
+    @Test
+    void newDistressGoesAheadOfABacklog() {
+        duringFirstPost = () -> shards.alerts.add(
+                new AlertDraft(0xfff, Cause.DISTRESS, Priority.EMERGENCY, NOW, new Alert.Origin(0, 2, NOW)).toAlert());
+        senderWith(Optional.empty()).send(true).join();
+        assertThat(posts.get(1).findValuesAsString("alert")).startsWith("fff");
+        assertThat(received()).hasSize(451).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aDeletedWebhookGetsNoFurtherPost() {
+        duringFirstPost = () -> registry.tables.remove(Webhook.TABLE);
+        senderWith(Optional.empty()).send(true).join();
+        assertThat(posts).hasSize(1);
+    }
+
+    @Test
+    void whatTheShardsDroppedMeanwhileComesFromTheArchive(@TempDir Path folder) throws Exception {
+        FolderArchive archive = new FolderArchive(folder.resolve("archive")).commit(0, List.of(dropped));
+        WebhookSender sender = senderWith(Optional.of(archive.archiver()));
+        archive.unmount();
+        for (int round = 0; round < 5; round++, Thread.sleep(10)) {
+            sender.send(true).join();
+        }
+        assertThat(received()).hasSize(450);
+
+        archive.mount();
+        for (; registry.table(Webhook.PROGRESS).isEmpty(); Thread.sleep(10)) {
+            sender.send(true).join();
+        }
+        assertThat(received()).hasSize(451).endsWith("abc");
+        assertThat(posts).noneMatch(post -> post.has("gaps"));
+    }
+
+    @Test
+    void withNoArchiveTheLossIsStated() {
+        senderWith(Optional.empty()).send(true).join();
+        assertThat(posts.getFirst().at("/gaps/0/to").asLong(0)).isEqualTo(START + 1);
+    }
+
+    @Test
+    @KnownBug("closed-alerts-lost-without-archive")
+    void withNoArchiveEveryAlertArrives() {
+        senderWith(Optional.empty()).send(true).join();
+        assertThat(received()).contains("abc");
+    }
+
+    /** After a worker has dropped an alert. */
+    private WebhookSender senderWith(Optional<Archiver> archiver) {
+        var old = new OldAlerts(registry, archiver);
+        while (!old.mayDrop(dropped)) {
+            old.review(NOW).join();
+        }
+        return new WebhookSender(shards, old, registry, _ -> null, () -> Instant.ofEpochMilli(NOW));
+    }
+
+    private List<String> received() {
+        return posts.stream()
+                .flatMap(post -> post.findValuesAsString("alert").stream())
+                .toList();
+    }
+
+    private void receive(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            posts.add(Replies.JSON.readTree(exchange.getRequestBody().readAllBytes()));
+            if (posts.size() == 1) {
+                duringFirstPost.run();
+            }
+            exchange.sendResponseHeaders(204, -1);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package harborwatch.api.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.api.FakeNode;
+import harborwatch.api.FakeShards;
+import harborwatch.api.FolderArchive;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.alert.Alert;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OldAlertsTest {
+    private static final long NOW = 1_800_000_000_000L;
+    private static final Period SPAN = new Period(NOW - 100, NOW + 100);
+
+    private final FakeNode registry = new FakeNode();
+    private final FakeShards shards = new FakeShards();
+    private final Alert closed = FakeShards.closedAt(1, NOW);
+    private final FolderArchive archive;
+    private OldAlerts old;
+
+    OldAlertsTest(@TempDir Path folder) {
+        archive = new FolderArchive(folder.resolve("archive")).commit(0, List.of());
+        old = new OldAlerts(registry, Optional.of(archive.archiver()));
+    }
+
+    @Test
+    void aWorkerKeepsAnAlertUntilTheArchiveHasIt() throws IOException {
+        assertThat(mayDrop()).isFalse();
+        archive.commit(1, List.of(closed));
+        assertThat(mayDrop()).isTrue();
+        assertThat(read().list().alerts()).containsExactly(closed);
+        assertThat(read().gaps()).isEmpty();
+
+        archive.unmount();
+        assertThatThrownBy(this::read).hasMessageContaining("cannot be used");
+    }
+
+    @Test
+    void aWipedShardsAlertsComeFromTheArchiveOrLieInAGap() throws IOException {
+        archive.commit(1, List.of(closed));
+        assertThat(read().list().alerts()).containsExactly(closed);
+
+        archive.unmount();
+        shards.alerts.add(FakeShards.closedAt(2, NOW));
+        assertThat(read().list().alerts()).isEqualTo(shards.alerts);
+        assertThat(read().gaps()).containsExactly(SPAN);
+    }
+
+    @Test
+    void withNoArchiveADroppedAlertLeavesAGap() {
+        old = new OldAlerts(registry, Optional.empty());
+        assertThat(read().gaps()).isEmpty();
+        assertThat(mayDrop()).isTrue();
+        assertThat(read().gaps()).containsExactly(new Period(closed.raisedMs(), NOW));
+    }
+
+    private boolean mayDrop() {
+        assertThat(old.mayDrop(closed)).as("at the first asking").isFalse();
+        old.review(NOW).join();
+        return old.mayDrop(closed);
+    }
+
+    private OldAlerts.Found read() {
+        return old.openIn(SPAN, _ -> true, 10, shards).join();
+    }
+}

@@ -1,0 +1,137 @@
+package harborwatch.history.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import harborwatch.history.gaps.Period;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * The audit log's part of an archive: for each day by UTC, objects with a line for each deed. Thread-safe. Its methods block,
+ * and throw {@link ArchiveException} unless the store is the cluster's own archive.
+ */
+public final class DeedShelf {
+    private static final String FOLDER = "audit/";
+    private static final String SUFFIX = ".jsonl";
+    /** Before 0.13.0, names were random. */
+    private static final Pattern NAMED_BY_HASH = Pattern.compile(".*/\\p{XDigit}{32}\\.jsonl");
+
+    private static final Pattern OF_A_DAY = Pattern.compile(FOLDER + "\\d{4}-\\d\\d-\\d\\d/.*");
+
+    private final Archive archive;
+    private final String cluster;
+    private final ArchiveSettings settings;
+
+    public DeedShelf(Archive archive, String cluster, ArchiveSettings settings) {
+        this.archive = archive;
+        this.cluster = cluster;
+        this.settings = settings;
+    }
+
+    public static long dayOf(long time) {
+        return Day.of(time);
+    }
+
+    public String url() {
+        return settings.url();
+    }
+
+    /** Returns the object's name. */
+    public String add(long day, List<String> lines) {
+        byte[] content = (String.join("\n", lines) + "\n").getBytes(UTF_8);
+        String name = folderOf(day) + fileOf(content);
+        checkThatItIsBegun();
+        archive.store.create(name, content);
+        // The share may have gone meanwhile.
+        checkThatItIsBegun();
+        return name;
+    }
+
+    public boolean has(String name) {
+        return archive.store.list(name.substring(0, name.lastIndexOf('/') + 1)).contains(name);
+    }
+
+    /** Gives the lines of the days that touch a span. An object counts as damaged if the reader fails on it. */
+    public void read(Period span, Consumer<String> reader) {
+        var _ = manifests();
+        LongStream.rangeClosed(Day.of(span.from()), Day.of(span.to()))
+                .mapToObj(day -> archive.store.list(folderOf(day)))
+                .flatMap(List::stream)
+                // A folder also lists the files that are being written, or were at a kill.
+                .filter(name -> name.endsWith(SUFFIX))
+                .forEach(name -> read(name, reader));
+    }
+
+    /**
+     * Deletes the days that are past the retention of trails, unless they are held or a shard still has trails of them. A day goes
+     * only once as many later days have deeds as are kept, so a wrong clock deletes nothing.
+     *
+     * @param beforeDeleting gets the end of the last day that goes
+     */
+    public void expire(long nowMs, List<Extent> holds, LongConsumer beforeDeleting) {
+        List<Manifest> manifests = manifests();
+        if (!manifests.stream()
+                .allMatch(each -> each.terms().areThoseOf(settings)
+                        && each.clock().keptMs() >= each.terms().inForceAtKeptMs())) {
+            return;
+        }
+        long keptFrom = manifests.stream()
+                .map(each -> each.of(Series.TRAILS))
+                .mapToLong(trails -> Math.max(trails.earliest(), trails.expiredBefore()))
+                .reduce(nowMs - settings.trails().toMillis(), Math::min);
+        Map<Long, List<String>> byDay = archive.store.list(FOLDER).stream()
+                .filter(OF_A_DAY.asMatchPredicate())
+                .collect(Collectors.groupingBy(
+                        name -> LocalDate.parse(name.split("/", -1)[1]).toEpochDay()));
+        List<Period> over = byDay.keySet().stream()
+                .sorted()
+                .limit(Math.max(0, byDay.size() - 1 - settings.trails().toDays()))
+                .map(day -> new Period(day * Day.LENGTH_MS, (day + 1) * Day.LENGTH_MS - 1))
+                .filter(day -> day.to() < keptFrom
+                        && holds.stream().noneMatch(hold -> hold.period().overlaps(day)))
+                .toList();
+        if (!over.isEmpty()) {
+            beforeDeleting.accept(over.getLast().to());
+            over.forEach(
+                    day -> byDay.getOrDefault(Day.of(day.from()), List.of()).forEach(archive.store::delete));
+        }
+    }
+
+    private void read(String name, Consumer<String> reader) {
+        byte[] content = archive.store.read(name);
+        if (NAMED_BY_HASH.matcher(name).matches() && !name.endsWith(fileOf(content))) {
+            throw ArchiveException.damaged(name);
+        }
+        try {
+            new String(content, UTF_8).lines().forEach(reader);
+        } catch (RuntimeException _) {
+            throw ArchiveException.damaged(name);
+        }
+    }
+
+    /** Until it has a manifest, it cannot be told from an empty mount point. */
+    private void checkThatItIsBegun() {
+        if (manifests().getFirst().version() == 0) {
+            throw ArchiveException.unusable("nothing has been archived there yet");
+        }
+    }
+
+    private List<Manifest> manifests() {
+        return archive.read(cluster, 1, now -> now);
+    }
+
+    private static String folderOf(long day) {
+        return FOLDER + LocalDate.ofEpochDay(day) + "/";
+    }
+
+    private static String fileOf(byte[] content) {
+        return Hashing.murmur3_128().hashBytes(content) + SUFFIX;
+    }
+}
