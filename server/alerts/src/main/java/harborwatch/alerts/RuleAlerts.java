@@ -106,6 +106,16 @@ final class RuleAlerts implements Alerter {
     }
 
     @Override
+    public void lose(long track) {
+        for (Case one : cases.onTrack(track)) {
+            one.track = 0;
+            if (one.isActive()) {
+                end(one, true);
+            }
+        }
+    }
+
+    @Override
     public void describe(Pose subject) {
         for (Case one : cases.onTrack(subject.track())) {
             if (one.isActive() && subject.identity() != null) {

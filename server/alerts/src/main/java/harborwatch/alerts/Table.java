@@ -9,6 +9,7 @@ public final class Table {
     static final int RULE_CASES = 6;
     public static final int CONTACTS = 7;
     public static final int RECEIVERS = 8;
+    public static final int WAYS = 9;
 
     private Table() {}
 }

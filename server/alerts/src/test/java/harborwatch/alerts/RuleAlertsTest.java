@@ -19,6 +19,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Names;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertOutcome.Result;
@@ -278,6 +279,44 @@ final class RuleAlertsTest {
         coast.pass(3_000);
 
         assertThat(coast.active().size()).isEqualTo(19_000).isEqualTo(coast.alerts.size());
+    }
+
+    @Test
+    void manyRulesOverACrowdedHarbourWriteBoundedRecords() {
+        fleet(3_000);
+        order(zones(12, Cause.MEET));
+        coast.pass(3_000);
+
+        assertThat(coast.mostBytes).isBetween(100_000L, 4L << 20);
+    }
+
+    @Test
+    void whatAStepHasNoRoomForIsJudgedByTheNextWorker() {
+        order(zones(4, Cause.ENTER));
+        coast.forgets = true;
+        List<Ship> ships = fleet(1_000);
+        assertThat(coast.alerts.size()).isLessThan(4_000);
+        ships.getLast().crossesTo(1);
+        ships.get(998).ends();
+        ships.get(997).takesANewId();
+        coast.pass(500);
+
+        assertThat(coast.alerts.size()).isEqualTo(4_000);
+        assertThat(coast.active().size()).isEqualTo(3_996);
+    }
+
+    @Test
+    void aWorkerThatLacksAConfirmedZoneJudgesByItWhenItComes() {
+        Ship ship = sailing(0, SHIP, -3_000);
+        order(zone(0, Cause.ENTER));
+        coast.tell(0, new AlertCommand.Heed(edition));
+        coast.rules[0] = Edition.BLANK;
+        coast.forgets = true;
+        sail(ship, -2_000, 0, -2_000, -3_000);
+        coast.rules[0] = coast.rules[1];
+        coast.step();
+
+        assertThat(coast.only().on()).isEqualTo(Cause.ENTER);
     }
 
     private List<Ship> fleet(int size) {

@@ -13,6 +13,9 @@ public interface Alerter {
     /** {@code isLost} if a track has ended, so nobody knows what became of the condition. */
     default void end(Occurrence occurrence, boolean isLost) {}
 
+    /** A track had ended before its last updates were judged. */
+    default void lose(long track) {}
+
     /** A track has another identity. */
     default void describe(Pose subject) {}
 

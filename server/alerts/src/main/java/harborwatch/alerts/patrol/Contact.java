@@ -2,13 +2,14 @@ package harborwatch.alerts.patrol;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Kind;
 import harborwatch.model.Sections;
 import harborwatch.model.alert.AlertCodec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One of the shard's tracks that is or has been live. Only its holds and its receiver outlast a worker. */
+/** One of the shard's tracks that is or has been on the screen. Only its holds, its way and its receiver outlast a worker. */
 final class Contact {
     private static final int HOLDS = 1;
     private static final int RECEIVER = 2;
@@ -16,6 +17,15 @@ final class Contact {
     final Pose pose;
     final Whereabouts whereabouts;
     final List<Hold> holds = new ArrayList<>(0);
+    /** The updates that have yet to be judged. */
+    final List<Ways.Waypoint> way = new ArrayList<>(0);
+
+    // What it was when it was last judged.
+    long judgedIdentity;
+    Kind judgedKind = Kind.UNKNOWN;
+
+    /** It has been reported for so long that it is judged though it is unconfirmed. */
+    boolean isBelieved;
 
     /** A sensor that hears its transponder, and when that last did. */
     @Nullable
@@ -42,6 +52,11 @@ final class Contact {
             }
         }
         return null;
+    }
+
+    /** To the {@link Budget}: each rule looks for its hold. */
+    long costOfARule() {
+        return 1L + holds.size() / 16;
     }
 
     /** Empty if there is nothing to keep. */

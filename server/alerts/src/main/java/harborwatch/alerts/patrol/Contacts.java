@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** A shard's contacts. One that rules must remember anything of has a row on its track. */
 final class Contacts {
     private final Tables tables;
+    private final Budget budget;
     private final Supplier<TrackTable> committed;
     private final Long2ObjectMap<Contact> byTrack = new Long2ObjectOpenHashMap<>();
     private final Set<Contact> changed = new LinkedHashSet<>();
 
-    Contacts(Tables tables, Supplier<TrackTable> committed) {
+    Contacts(Tables tables, Supplier<TrackTable> committed, Budget budget) {
+        this.budget = budget;
         this.tables = tables;
         this.committed = committed;
     }
@@ -34,6 +36,11 @@ final class Contacts {
         return byTrack.get(track);
     }
 
+    /** False once its track has ended or left. */
+    boolean has(Contact contact) {
+        return byTrack.get(contact.pose.track) == contact;
+    }
+
     /** A new one begins where its track was last committed. */
     Contact of(long track) {
         Contact contact = byTrack.get(track);
@@ -44,12 +51,12 @@ final class Contacts {
         return contact;
     }
 
-    /** The row, unless it is {@link TrackTable#ABSENT}, is an update that has been judged. */
+    /** The row, unless it is {@link TrackTable#ABSENT}, is an update that has been judged, or the end of a way that is loaded next. */
     Contact add(long track, TrackRows rows, int row) {
         var contact = new Contact(track);
         if (row != TrackTable.ABSENT) {
             contact.pose.set(rows, row);
-            if (rows.isOnScreen(row)) {
+            if (rows.wasEverShown(row)) {
                 contact.whereabouts.noteJudged();
             }
         }
@@ -71,7 +78,7 @@ final class Contacts {
     }
 
     void touch(Contact contact) {
-        changed.add(contact);
+        budget.write(Hold.BYTES * (changed.add(contact) ? contact.holds.size() + 1L : 1));
         contact.whereabouts.unsettle();
         contact.mayLapse = true;
     }

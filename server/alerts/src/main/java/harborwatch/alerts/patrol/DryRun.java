@@ -24,6 +24,9 @@ public final class DryRun {
     public void step(TrackRows changes, TrackedObservations observations, List<Succession> successions, long nowMs) {
         tables.follow(changes, successions);
         patrol.step(changes, observations, new Heirs(changes, successions, Fleet.UNKNOWN), nowMs);
+        for (var none = new TrackRows(0); patrol.isBehind(); ) {
+            patrol.step(none, new TrackedObservations(), new Heirs(none, List.of(), Fleet.UNKNOWN), nowMs);
+        }
         var _ = tables.takeChanges();
     }
 }

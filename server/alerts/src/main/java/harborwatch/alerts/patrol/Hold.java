@@ -6,6 +6,9 @@ import harborwatch.model.ByteWriter;
 
 /** What one rule must remember of one track, or of one pair. Times are the track's own, and 0 for none. */
 final class Hold {
+    /** About what one takes in a row. */
+    static final int BYTES = 40;
+
     final long rule;
     /** One that has the rule. A node with an older one leaves the hold alone. */
     final long edition;

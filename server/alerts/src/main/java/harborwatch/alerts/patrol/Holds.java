@@ -2,6 +2,7 @@ package harborwatch.alerts.patrol;
 
 import harborwatch.alerts.patrol.Alerter.Occurrence;
 import harborwatch.alerts.rules.Rule;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,15 @@ final class Holds {
 
     private static final long DOUBT_STOPS_A_TIMER_MS = 10_000;
     private static final long DOUBT_ENDS_AN_ALERT_MS = 30_000;
+    private static final int BYTES_OF_AN_ALERT = 200;
 
     private final Contacts contacts;
     private final Alerter alerter;
     private final LongSupplier edition;
+    private final Budget budget;
 
-    Holds(Contacts contacts, Alerter alerter, LongSupplier edition) {
+    Holds(Contacts contacts, Alerter alerter, LongSupplier edition, Budget budget) {
+        this.budget = budget;
         this.contacts = contacts;
         this.alerter = alerter;
         this.edition = edition;
@@ -75,6 +79,8 @@ final class Holds {
     void raise(Contact contact, Rule rule, Hold hold, @Nullable Pose other) {
         hold.isRaised = true;
         contacts.touch(contact);
+        budget.write(BYTES_OF_AN_ALERT
+                + 2L * Objects.requireNonNullElse(rule.text(), "").length());
         alerter.raise(rule, contact.pose, other);
     }
 

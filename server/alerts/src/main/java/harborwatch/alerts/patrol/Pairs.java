@@ -2,21 +2,22 @@ package harborwatch.alerts.patrol;
 
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
-import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.model.ByteReader;
 import harborwatch.model.CellMap;
 import harborwatch.model.Sections;
-import harborwatch.model.alert.Cause;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>The alert stays with its track when either id changes. If both tracks then have one, the higher cedes its own.
  *   <li>A shard that is silent clears nothing: the alert goes on by what was last heard, or is lost.
  * </ol>
+ *
+ * <p>Each round gathers the tracks anew, reviews the pairs that have holds, and searches for new ones. Each of these goes on in later
+ * steps, and later rounds, until it is done.
  */
 final class Pairs {
     private static final long TOLD_FOR_MS = 5_000;
@@ -44,8 +48,12 @@ final class Pairs {
     private static final double FURTHEST_M = 250_000;
 
     // Wide limits over a harbour make millions of pairs, and reports must not wait for those.
-    private static final int MOST_PAIRS_A_SWEEP = 1_000_000;
+    private static final int UNITS_A_ROUND = 2_000_000;
+    private static final int COST_OF_A_REVIEW = 4;
+
     private static final int MOST_OF_A_TRACK_AND_RULE = 20;
+    /** The rules that apply here share so many holds equally. That is ten times as many as can have alerts. */
+    private static final int MOST_HOLDS = 200_000;
 
     private final int shard;
     private final Contacts contacts;
@@ -53,16 +61,41 @@ final class Pairs {
     private final Supplier<CellMap> cells;
     private final Long2ObjectMap<Target> foreign = new Long2ObjectOpenHashMap<>();
     private Neighbours neighbours;
-    /** The pairs that have been looked at, less what each sweep since then was allowed. */
-    private long owed;
+    private final Budget budget;
 
-    // Since the last sweep: the tracks that have ended here, those that have anywhere, and the shards that were told of
+    // What is left of this round's units.
+    private long forReviews;
+    private long forSearch;
+
+    private final Deque<Contact> ungathered = new ArrayDeque<>();
+    private final Deque<Contact> unreviewed = new ArrayDeque<>();
+    /** Null between two gatherings. */
+    private @Nullable Long2ObjectMap<Target> gathered;
+
+    // As of the last gathering: the tracks by their ids and their former ids, the rules on any, and how many holds each
+    // has.
+    private Long2ObjectMap<Target> all = Long2ObjectMaps.emptyMap();
+    private final Long2ObjectMap<Target> heirs = new Long2ObjectOpenHashMap<>();
+    private final LongSet rulesHere = new LongOpenHashSet();
+    private final Long2IntOpenHashMap holdsByRule = new Long2IntOpenHashMap();
+
+    private @Nullable Sweep sweep;
+    private boolean isSweepDue;
+    // By track, the shards with a lower one that it may meet: from the last whole search, and from this one.
+    private Long2ObjectMap<BitSet> met = Long2ObjectMaps.emptyMap();
+    private Long2ObjectMap<BitSet> meeting = new Long2ObjectOpenHashMap<>();
+
+    // Since the last gathering: the tracks that have ended here, those that have anywhere, and the shards that were
+    // told of
     // any.
     private final LongList endedHere = new LongArrayList();
-    private final LongSet ended = new LongOpenHashSet();
+    private LongSet ended = new LongOpenHashSet();
     private final BitSet told = new BitSet();
+    /** Those that had ended by the last gathering. */
+    private LongSet endedBefore = LongSet.of();
 
-    Pairs(int shard, Contacts contacts, Holds holds, Supplier<CellMap> cells) {
+    Pairs(int shard, Contacts contacts, Holds holds, Supplier<CellMap> cells, Budget budget) {
+        this.budget = budget;
         this.shard = shard;
         this.contacts = contacts;
         this.holds = holds;
@@ -85,51 +118,100 @@ final class Pairs {
         }
     }
 
-    void sweep(Rulebook book, long nowMs, IntFunction<Bulletin> bulletins) {
-        owed = Math.max(0, owed - MOST_PAIRS_A_SWEEP);
-        if (owed > 0) {
-            return;
+    void step(Rulebook book, long nowMs, boolean isNewRound, IntFunction<Bulletin> bulletins) {
+        if (isNewRound) {
+            forReviews = UNITS_A_ROUND;
+            forSearch = UNITS_A_ROUND;
+            if (gathered == null && unreviewed.isEmpty()) {
+                gathered = new Long2ObjectOpenHashMap<>(
+                        foreign.size() + contacts.all().size());
+                ungathered.addAll(contacts.all());
+            }
+        }
+        budget.renew(forReviews);
+        forReviews -= budget.left();
+        boolean isGathered = gathered != null && gather(gathered, book, nowMs);
+        while (gathered == null && !unreviewed.isEmpty() && !budget.isSpent()) {
+            review(unreviewed.remove(), book);
+        }
+        forReviews += budget.left();
+
+        budget.renew(forSearch);
+        forSearch -= budget.left();
+        search(book, nowMs);
+        forSearch += budget.left();
+        if (isGathered) {
+            tellNeighbours(book, bulletins);
+        }
+    }
+
+    /** Returns true once it has all the tracks. */
+    private boolean gather(Long2ObjectMap<Target> into, Rulebook book, long nowMs) {
+        while (!ungathered.isEmpty()) {
+            if (budget.isSpent()) {
+                return false;
+            }
+            Contact contact = ungathered.remove();
+            // One with no time has another's holds, and no update yet.
+            if (contact.pose.timeMs != 0 && contacts.has(contact)) {
+                Bearing[] bearings = contact.whereabouts.takeBearings(book, contact.holds, budget);
+                budget.spend(contact.costOfARule() + bearings.length);
+                boolean isPaired = contact.holds.stream().anyMatch(hold -> hold.other != 0);
+                if (isPaired) {
+                    unreviewed.add(contact);
+                }
+                if (isPaired || contact.whereabouts.isNearPairs()) {
+                    into.put(contact.pose.track, targetOf(contact, bearings, nowMs));
+                }
+            }
         }
         foreign.values()
                 .removeIf(target -> Math.abs(nowMs - target.toldMs()) > TOLD_FOR_MS
                         || ended.contains(target.track())
                         || contacts.find(target.track()) != null);
-        var all = new Long2ObjectOpenHashMap<Target>(
-                foreign.size() + contacts.all().size());
-        all.putAll(foreign);
-        for (Contact contact : contacts.all()) {
-            if (contact.pose.timeMs == 0) {
-                // It has another's holds, and no update yet.
-                continue;
-            }
-            Bearing[] bearings = contact.whereabouts.takeBearings(book, contact.holds);
-            if (contact.whereabouts.isNearPairs() || contact.holds.stream().anyMatch(hold -> hold.other != 0)) {
-                all.put(contact.pose.track, targetOf(contact, bearings, nowMs));
-            }
-        }
-        var heirs = new Long2ObjectOpenHashMap<Target>();
-        all.values().stream()
-                .filter(target -> target.former() != 0)
-                .forEach(target -> heirs.put(target.former(), target));
-        heirs.keySet().forEach((long former) -> all.remove(former));
+        into.putAll(foreign);
+        all = into;
+        gathered = null;
+        endedBefore = ended;
+        ended = new LongOpenHashSet();
+        isSweepDue = true;
+        index();
+        return true;
+    }
 
-        for (Contact contact : contacts.all()) {
-            for (Hold hold : contact.holds.isEmpty() ? List.<Hold>of() : List.copyOf(contact.holds)) {
-                Rule rule = hold.other == 0 ? null : book.rule(hold.rule);
-                Target own = rule == null ? null : all.get(contact.pose.track);
-                if (rule != null && own != null && contact.holds.contains(hold)) {
-                    review(contact, hold, rule, own, heirs.getOrDefault(hold.other, all.get(hold.other)), book);
-                }
+    private void index() {
+        heirs.clear();
+        rulesHere.clear();
+        for (Target target : all.values()) {
+            rulesHere.addAll(target.rules());
+            if (target.former() != 0) {
+                heirs.put(target.former(), target);
             }
         }
-        search(all.values(), book, nowMs, bulletins);
-        ended.clear();
+        heirs.keySet().forEach((long former) -> all.remove(former));
+        holdsByRule.clear();
+        unreviewed.forEach(contact -> contact.holds.forEach(hold -> holdsByRule.addTo(hold.rule, 1)));
+    }
+
+    private void review(Contact contact, Rulebook book) {
+        Target own = all.get(contact.pose.track);
+        if (own == null || !contacts.has(contact)) {
+            return;
+        }
+        for (Hold hold : List.copyOf(contact.holds)) {
+            Rule rule = hold.other == 0 ? null : book.rule(hold.rule);
+            if (rule != null && contact.holds.contains(hold)) {
+                budget.spend(COST_OF_A_REVIEW + contact.costOfARule());
+                review(contact, hold, rule, own, heirs.getOrDefault(hold.other, all.get(hold.other)), book);
+            }
+        }
     }
 
     private Target targetOf(Contact contact, Bearing[] bearings, long nowMs) {
         var rules = new LongArrayList(0);
         for (Bearing bearing : bearings) {
             for (Rule rule : bearing.isInside() ? bearing.zone.rules() : List.<Rule>of()) {
+                budget.spend(1);
                 if (rule.isAboutPairs() && contact.pose.isSubjectTo(rule, nowMs)) {
                     rules.add(rule.key());
                 }
@@ -142,7 +224,7 @@ final class Pairs {
                 claims.add(hold.other);
             }
         }
-        return Target.of(contact.pose, shard, nowMs, contact.former, rules, claims);
+        return Target.of(contact.pose.copy(), shard, nowMs, contact.former, rules, claims);
     }
 
     private void review(Contact contact, Hold held, Rule rule, Target own, @Nullable Target other, Rulebook book) {
@@ -151,7 +233,7 @@ final class Pairs {
             holds.touch(contact);
         }
         if (other == null) {
-            if (ended.contains(held.other) || Math.abs(own.toldMs() - held.quietMs) > MISSED_FOR_MS) {
+            if (endedBefore.contains(held.other) || Math.abs(own.toldMs() - held.quietMs) > MISSED_FOR_MS) {
                 holds.drop(contact, held, true);
             }
             return;
@@ -174,7 +256,11 @@ final class Pairs {
         holds.follow(contact, rule, other.pose(), truth, encounter.timeMs(), encounter.afterMs(rule));
     }
 
-    private static boolean hasRoom(Contact contact, long rule) {
+    private boolean hasRoom(Contact contact, long rule) {
+        if (holdsByRule.get(rule) >= Math.max(MOST_OF_A_TRACK_AND_RULE, MOST_HOLDS / rulesHere.size())) {
+            return false;
+        }
+        budget.spend(contact.costOfARule());
         return contact.holds.stream().filter(hold -> hold.rule == rule).count() < MOST_OF_A_TRACK_AND_RULE;
     }
 
@@ -184,37 +270,56 @@ final class Pairs {
                 && (one.rules().contains(rule) || other.rules().contains(rule));
     }
 
-    /** Looks for new pairs, and tells the neighbours. */
-    private void search(Collection<Target> all, Rulebook book, long nowMs, IntFunction<Bulletin> bulletins) {
-        double aheadS =
-                book.has(Cause.COLLISION) ? Math.max(Encounter.DEFAULT_TCPA_S, book.greatestOfPairs(Limit.TCPA_S)) : 0;
-        double withinM = Math.max(
-                Encounter.DEFAULT_WITHIN_M,
-                Math.max(book.greatestOfPairs(Limit.CPA_M), book.greatestOfPairs(Limit.WITHIN_M)));
-        // No two that close more slowly are about to collide. The rest allows for rounding.
-        double leastMps = book.has(Cause.MEET) ? 0 : 0.99 * Conduct.RESTING_MPS;
-        var met = new Long2ObjectOpenHashMap<BitSet>();
-        new Sweep(all, nowMs + TOLD_FOR_MS + (long) (1000 * aheadS), withinM).forEachPair(leastMps, (one, other) -> {
-            owed++;
-            Target lower = one.track() < other.track() ? one : other;
-            Target higher = one.track() < other.track() ? other : one;
-            if (lower.shard() == shard) {
-                consider(lower, higher, book);
-            } else if (higher.shard() == shard) {
-                met.computeIfAbsent(higher.track(), _ -> new BitSet()).set(lower.shard());
-            }
-        });
+    /** Looks for new pairs. */
+    private void search(Rulebook book, long nowMs) {
+        if (sweep == null && isSweepDue) {
+            isSweepDue = false;
+            Reach reach = Reach.of(rulesHere
+                    .longStream()
+                    .mapToObj(book::rule)
+                    .filter(Objects::nonNull)
+                    .toList());
+            sweep = new Sweep(
+                    all.values(),
+                    nowMs + TOLD_FOR_MS + (long) (1000 * reach.aheadS()),
+                    reach.withinM(),
+                    reach.leastMps());
+        }
+        if (sweep != null && sweep.advance(budget, (one, other) -> visit(one.track(), other.track(), book))) {
+            sweep = null;
+            met = meeting;
+            meeting = new Long2ObjectOpenHashMap<>();
+        }
+    }
 
+    /** A long search finds pairs by where they were when it began, but judges them by where they are. */
+    private void visit(long one, long other, Rulebook book) {
+        budget.spend(1);
+        Target lower = all.get(Math.min(one, other));
+        Target higher = all.get(Math.max(one, other));
+        if (lower == null || higher == null) {
+            return;
+        }
+        if (lower.shard() == shard) {
+            consider(lower, higher, book);
+        } else if (higher.shard() == shard) {
+            meeting.computeIfAbsent(higher.track(), _ -> new BitSet()).set(lower.shard());
+        }
+    }
+
+    private void tellNeighbours(Rulebook book, IntFunction<Bulletin> bulletins) {
+        Reach reach = Reach.of(book.aboutPairs());
         told.stream()
                 .forEach(other -> endedHere.forEach(
                         (long track) -> bulletins.apply(other).ended.putVarint(track)));
         endedHere.clear();
         told.clear();
         neighbours = neighbours.on(cells.get());
-        for (Target target : all) {
+        for (Target target : all.values()) {
             if (target.shard() == shard) {
-                double reachM =
-                        2 * Math.max(USUAL_MPS, target.pose().speedMps()) * aheadS + withinM + OUTSIDE_ITS_CELLS_M;
+                double reachM = 2 * Math.max(USUAL_MPS, target.pose().speedMps()) * reach.aheadS()
+                        + reach.withinM()
+                        + OUTSIDE_ITS_CELLS_M;
                 tell(target, Objects.requireNonNullElseGet(met.get(target.track()), BitSet::new), reachM, bulletins);
             }
         }
@@ -240,19 +345,18 @@ final class Pairs {
         for (int i = 0; i < ownRules + other.rules().size(); i++) {
             long key = i < ownRules ? own.rules().getLong(i) : other.rules().getLong(i - ownRules);
             Rule rule = i >= ownRules && own.rules().contains(key) ? null : book.rule(key);
-            if (rule != null
-                    && encounter.judge(rule, book, false) == Truth.YES
-                    && applies(key, own, other)
-                    && !other.claims(key, own)
-                    && hasRoom(contacts.of(own.track()), key)
-                    && rule.schedule().holdsAt(own.toldMs())) {
-                holds.follow(
-                        contacts.of(own.track()),
-                        rule,
-                        other.pose(),
-                        Truth.YES,
-                        encounter.timeMs(),
-                        encounter.afterMs(rule));
+            budget.spend(1);
+            if (rule == null
+                    || encounter.judge(rule, book, false) != Truth.YES
+                    || !applies(key, own, other)
+                    || other.claims(key, own)
+                    || !rule.schedule().holdsAt(own.toldMs())) {
+                continue;
+            }
+            Contact contact = contacts.find(own.track());
+            if (contact != null && hasRoom(contact, key) && contact.hold(key, other.track()) == null) {
+                holdsByRule.addTo(key, 1);
+                holds.follow(contact, rule, other.pose(), Truth.YES, encounter.timeMs(), encounter.afterMs(rule));
             }
         }
     }

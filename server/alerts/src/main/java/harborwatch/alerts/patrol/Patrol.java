@@ -3,14 +3,9 @@ package harborwatch.alerts.patrol;
 import harborwatch.alerts.Pledge;
 import harborwatch.alerts.Table;
 import harborwatch.alerts.patrol.Alerter.Occurrence;
-import harborwatch.alerts.patrol.Holds.Truth;
-import harborwatch.alerts.patrol.Whereabouts.Bearing;
-import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
-import harborwatch.alerts.rules.Schedule;
 import harborwatch.model.ByteReader;
-import harborwatch.model.Identity;
 import harborwatch.model.Sections;
 import harborwatch.model.Status;
 import harborwatch.model.Tables;
@@ -18,7 +13,9 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Cause;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -32,19 +29,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Patrol {
     private static final long ROUND_MS = 1_000;
+    /** A node gets them in seconds. If it still has not, they may be lost with the controller's state, and the others must hold. */
+    private static final long LONGEST_WAIT_FOR_RULES_MS = 120_000;
 
     private final int shard;
     private final Tables tables;
     private final Beat beat;
-    private final Alerter alerter;
     private final Contacts contacts;
     private final Holds holds;
-    private final Conduct conduct;
+    private final Judge judge;
+    private final Docket docket;
+    private final Budget budget = new Budget();
     private final Receivers receivers;
     private final Transponders transponders;
     private final Replies replies;
     private final SortedMap<Integer, byte[]> received = new TreeMap<>();
     private final SortedMap<Integer, Bulletin> unsent = new TreeMap<>();
+
+    /** The contacts whose holds have yet to be checked against the book and the clock. */
+    private final SequencedSet<Contact> unchecked = new LinkedHashSet<>();
 
     /** Null unless a rule is about pairs. */
     private @Nullable Pairs pairs;
@@ -52,18 +55,19 @@ public final class Patrol {
     private Edition edition = Edition.BLANK;
     private long nowMs;
     private long roundMs;
+    private long firstMs;
 
     public Patrol(int shard, Tables tables, Beat beat, Alerter alerter) {
         this.shard = shard;
         this.tables = tables;
         this.beat = beat;
-        this.alerter = alerter;
-        contacts = new Contacts(tables, beat.committed());
-        holds = new Holds(contacts, alerter, this::edition);
-        conduct = new Conduct(holds);
+        contacts = new Contacts(tables, beat.committed(), budget);
+        holds = new Holds(contacts, alerter, this::edition, budget);
         receivers = new Receivers(shard, tables);
         replies = new Replies(this::otherShards, () -> nowMs);
         transponders = new Transponders(holds, contacts, receivers, replies);
+        judge = new Judge(holds, transponders, alerter, budget);
+        docket = new Docket(contacts, new Ways(tables, contacts), judge, budget, alerter);
         contacts.load(tables.rows(Table.CONTACTS));
     }
 
@@ -74,8 +78,10 @@ public final class Patrol {
 
     /** Tracks from another shard, as that last judged them. Call it once their rows are in the tables. */
     public void noteArriving(TrackRows tracks) {
-        for (int row = 0; row < tracks.size() && !beat.editions().get().book().isEmpty(); row++) {
-            if (tracks.isOnScreen(row)) {
+        Edition newest = beat.editions().get();
+        boolean hasRules = !newest.book().isEmpty() || !isPledged(newest);
+        for (int row = 0; row < tracks.size() && hasRules; row++) {
+            if (tracks.wasEverShown(row)) {
                 var _ = contacts.add(tracks.id(row), tracks, row);
             }
         }
@@ -116,14 +122,19 @@ public final class Patrol {
         Rulebook before = edition.book();
         edition = beat.editions().get();
         Rulebook book = edition.book();
+        firstMs = isFirst ? nowMs : firstMs;
+        boolean awaitsRules = Math.abs(nowMs - firstMs) < LONGEST_WAIT_FOR_RULES_MS && !isPledged(edition);
+        judge.beginStep(edition, nowMs);
         contacts.load(tables.arrived());
+        docket.load(isFirst ? tables.rows(Table.WAYS) : tables.arrived());
         if (!book.has(Cause.COLLISION) && !book.has(Cause.MEET)) {
             pairs = null;
         } else if (pairs == null) {
-            pairs = new Pairs(shard, contacts, holds, beat.cells());
+            pairs = new Pairs(shard, contacts, holds, beat.cells(), budget);
             enlistTheSilent(track -> isFirst || heirs.isHere(track));
         }
-        if (!book.isEmpty() || !contacts.all().isEmpty()) {
+        if (awaitsRules || !book.isEmpty() || !contacts.all().isEmpty()) {
+            budget.renew(awaitsRules ? 0 : Budget.OF_A_TASK);
             judge(changes, heirs);
         }
         if (book.has(Cause.DARK)) {
@@ -133,12 +144,25 @@ public final class Patrol {
         received.clear();
         boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
         if (isRoundDue || !book.equals(before)) {
-            dropWhatIsRepealed(!book.equals(before));
+            listUnchecked(!book.equals(before));
         }
+        dropWhatIsRepealed();
         if (isRoundDue) {
             makeRound();
         }
+        if (pairs != null) {
+            pairs.step(book, nowMs, isRoundDue, this::bulletinTo);
+        }
         contacts.save();
+    }
+
+    /** True while updates wait for a step with room. */
+    boolean isBehind() {
+        return !docket.isEmpty();
+    }
+
+    private boolean isPledged(Edition some) {
+        return some.version() >= Pledge.of(shard, tables);
     }
 
     /** A ship at anchor can be rammed between its reports. Records that are not yet committed may have ended some. */
@@ -160,12 +184,11 @@ public final class Patrol {
             }
         }
         for (int row = 0; row < changes.size(); row++) {
-            if (changes.status(row) == Status.LIVE) {
-                judgeLive(contacts.of(changes.id(row)), changes, row);
-            } else if (changes.status(row) == Status.TENTATIVE && changes.wasEverShown(row)) {
-                followUnconfirmed(contacts.find(changes.id(row)), changes, row);
+            if (!changes.status(row).isFinal() && changes.wasEverShown(row)) {
+                docket.take(changes, row);
             }
         }
+        docket.catchUp();
     }
 
     /** Its alerts follow by themselves. */
@@ -176,7 +199,7 @@ public final class Patrol {
             Contact heir = contacts.of(next);
             heir.former = over.pose.track;
             heir.receiver = heir.receiver == null ? over.receiver : heir.receiver;
-            heir.whereabouts.carryOn(over.whereabouts);
+            docket.bequeath(over, heir);
             for (Hold hold : over.holds) {
                 // A live survivor has been judged on its own way, and may have left or crossed already.
                 if (hold.shape == 0 || !heir.pose.isLive) {
@@ -184,126 +207,42 @@ public final class Patrol {
                 }
             }
             contacts.touch(heir);
-        } else if (next == 0 && pairs != null) {
+            return;
+        }
+        docket.close(over, next != 0);
+        if (next == 0 && pairs != null) {
             pairs.noteEnded(over.pose.track);
         }
     }
 
-    private void judgeLive(Contact contact, TrackRows rows, int row) {
-        Pose pose = contact.pose;
-        Rulebook book = edition.book();
-        boolean isRenamed = pose.identity != rows.identity(row);
-        if (isRenamed || pose.kind != rows.kind(row)) {
-            contact.whereabouts.unsettle();
-        }
-        pose.set(rows, row);
-        if (isRenamed && !contact.holds.isEmpty()) {
-            dropWhatIsRepealed(contact);
-            alerter.describe(pose);
-        }
-        if (!contact.whereabouts.isSettledUnder(book)) {
-            judgeByZones(contact, rows, row);
-        }
-        contact.whereabouts.noteJudged();
-        for (Rule rule : book.listing(pose.identity)) {
-            holds.follow(contact, rule, null, rule.schedule().holdsAt(nowMs) ? Truth.YES : Truth.NO, pose.timeMs, 0);
-        }
-    }
-
-    private void judgeByZones(Contact contact, TrackRows rows, int row) {
-        Bearing[] bearings = contact.whereabouts.takeBearings(edition.book(), contact.holds);
-        for (Bearing bearing : bearings) {
-            if (!bearing.isSettled) {
-                for (Rule rule : bearing.isAway() && contact.holds.isEmpty() ? List.<Rule>of() : bearing.zone.rules()) {
-                    apply(rule, contact, bearing, rows, row);
-                }
-                bearing.isSettled = Settling.isSettled(contact, bearing);
-            }
-        }
-        contact.whereabouts.settle();
-    }
-
-    private void apply(Rule rule, Contact contact, Bearing bearing, TrackRows rows, int row) {
-        if (rule.isAboutPairs()) {
-            return;
-        }
-        if (!contact.pose.isSubjectTo(rule, nowMs)) {
-            holds.drop(contact, contact.hold(rule.key(), 0), false);
-            return;
-        }
-        switch (rule.on()) {
-            case ENTER -> conduct.enter(contact, rule, bearing);
-            case EXIT -> conduct.exit(contact, rule, bearing);
-            case CROSS -> conduct.cross(contact, rule, bearing);
-            case DWELL -> conduct.dwell(contact, rule, bearing);
-            case LOITER -> conduct.loiter(contact, rule, bearing);
-            case DRAG -> conduct.drag(contact, rule, bearing, edition.book());
-            case DARK -> transponders.dark(contact, rule, bearing, rows, row);
-            case SPOOF -> transponders.spoof(contact, rule, bearing, rows, row);
-            default -> throw new IllegalStateException("a zone has a rule on " + rule.on());
-        }
-    }
-
-    /** A track that is no longer live raises nothing, but it can still leave. */
-    private void followUnconfirmed(@Nullable Contact contact, TrackRows rows, int row) {
-        if (contact == null) {
-            return;
-        }
-        contact.pose.set(rows, row);
-        for (Bearing bearing : contact.whereabouts.takeBearings(edition.book(), contact.holds)) {
-            for (Rule rule : bearing.isClearlyOutside() ? bearing.zone.rules() : List.<Rule>of()) {
-                if (rule.on() == Cause.ENTER || rule.on() == Cause.DWELL || rule.on() == Cause.LOITER) {
-                    Hold hold = contact.hold(rule.key(), 0);
-                    if (hold != null) {
-                        holds.drop(contact, hold, false);
-                        // Or its way out would count as a passage.
-                        contact.whereabouts.noteJudged();
-                    }
-                }
-            }
-        }
-    }
-
-    private void dropWhatIsRepealed(boolean isNewBook) {
+    private void listUnchecked(boolean isNewBook) {
         for (Contact contact : contacts.all()) {
-            if (isNewBook || contact.mayLapse) {
-                dropWhatIsRepealed(contact);
+            if ((isNewBook || contact.mayLapse) && !contact.holds.isEmpty()) {
+                unchecked.add(contact);
             }
         }
-        if (edition.book().isEmpty() && edition.version() >= Pledge.of(shard, tables)) {
-            contacts.all().stream()
-                    .filter(contact -> contact.holds.isEmpty())
-                    .toList()
-                    .forEach(contacts::delete);
+        if (edition.book().isEmpty() && isPledged(edition)) {
+            for (Contact contact : List.copyOf(contacts.all())) {
+                if (contact.holds.isEmpty()) {
+                    docket.close(contact, true);
+                    contacts.delete(contact);
+                }
+            }
         }
     }
 
-    private void dropWhatIsRepealed(Contact contact) {
-        Rulebook book = edition.book();
-        contact.mayLapse = false;
-        for (int i = contact.holds.size() - 1; i >= 0; i--) {
-            Hold hold = contact.holds.get(i);
-            Rule rule = book.rule(hold.rule);
-            boolean isRepealed = rule == null
-                    ? hold.edition <= edition.version()
-                    : !rule.schedule().holdsAt(nowMs)
-                            || (rule.on() == Cause.LISTED
-                                    && contact.pose.identity != Identity.NONE
-                                    && !book.listing(contact.pose.identity).contains(rule));
-            contact.mayLapse |= rule == null
-                    || rule.on() == Cause.LISTED
-                    || !rule.schedule().equals(Schedule.ALWAYS);
-            if (isRepealed) {
-                holds.drop(contact, hold, false);
+    private void dropWhatIsRepealed() {
+        budget.renew(Budget.OF_A_TASK);
+        while (!unchecked.isEmpty() && !budget.isSpent()) {
+            Contact contact = unchecked.removeFirst();
+            if (contacts.has(contact)) {
+                judge.dropWhatIsRepealed(contact);
             }
         }
     }
 
     private void makeRound() {
         roundMs = nowMs;
-        if (pairs != null) {
-            pairs.sweep(edition.book(), nowMs, this::bulletinTo);
-        }
         List<String> questions = receivers.takeQuestions();
         if (!questions.isEmpty()) {
             otherShards().forEach(other -> questions.forEach(bulletinTo(other).questions::putString));

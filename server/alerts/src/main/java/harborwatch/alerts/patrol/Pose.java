@@ -1,12 +1,14 @@
 package harborwatch.alerts.patrol;
 
 import com.google.common.geometry.S2Point;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
+import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Place;
@@ -38,6 +40,15 @@ public final class Pose {
     Kind kind = Kind.UNKNOWN;
     long identity;
     boolean isLive;
+    boolean isUnconfirmed;
+    /** A supervisor has given it its identity. */
+    boolean isCorrected;
+
+    // As in Sources.
+    long heardMs;
+    long seenMs;
+    boolean hasParted;
+
     private @Nullable String identityText;
 
     Pose(long track) {
@@ -63,12 +74,44 @@ public final class Pose {
         lonE7 = rows.lonE7(row);
         errM = rows.errM(row);
         isLive = rows.status(row) == Status.LIVE;
+        isUnconfirmed = !isLive && rows.isUnconfirmed(row);
+        isCorrected = (rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
+        heardMs = Sources.heardMs(rows, row);
+        seenMs = Sources.seenMs(rows, row);
+        hasParted = Sources.haveParted(rows, row);
         if (kind != rows.kind(row) || identity != rows.identity(row)) {
             kind = rows.kind(row);
             identity = rows.identity(row);
             identityText = rows.identityText(row);
         }
         altM = kind == Kind.VESSEL ? 0 : rows.altM(row);
+    }
+
+    /** All but the id. */
+    @CanIgnoreReturnValue
+    Pose set(Pose other) {
+        timeMs = other.timeMs;
+        latE7 = other.latE7;
+        lonE7 = other.lonE7;
+        eastMps = other.eastMps;
+        northMps = other.northMps;
+        errM = other.errM;
+        swingMps = other.swingMps;
+        altM = other.altM;
+        kind = other.kind;
+        identity = other.identity;
+        identityText = other.identityText;
+        isLive = other.isLive;
+        isUnconfirmed = other.isUnconfirmed;
+        isCorrected = other.isCorrected;
+        heardMs = other.heardMs;
+        seenMs = other.seenMs;
+        hasParted = other.hasParted;
+        return this;
+    }
+
+    Pose copy() {
+        return new Pose(track).set(this);
     }
 
     private void takeVelocity(TrackRows rows, int row) {
@@ -128,6 +171,24 @@ public final class Pose {
                         && (some == Kind.AIRCRAFT || speedMps() <= FASTEST_DRONE_MPS);
     }
 
+    void writeWhole(ByteWriter out) {
+        write(out);
+        out.putVarint(heardMs).putVarint(seenMs);
+        out.putByte((isUnconfirmed ? 1 : 0) | (isCorrected ? 2 : 0) | (hasParted ? 4 : 0));
+    }
+
+    static Pose readWhole(ByteReader in) {
+        Pose pose = read(in);
+        pose.heardMs = in.getVarint();
+        pose.seenMs = in.getVarint();
+        int flags = in.getByte();
+        pose.isUnconfirmed = (flags & 1) != 0;
+        pose.isCorrected = (flags & 2) != 0;
+        pose.hasParted = (flags & 4) != 0;
+        return pose;
+    }
+
+    /** As much as another shard is told. */
     void write(ByteWriter out) {
         out.putVarint(track).putLong(timeMs).putInt(latE7).putInt(lonE7);
         out.putFloat(eastMps)

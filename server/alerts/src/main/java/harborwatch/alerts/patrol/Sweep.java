@@ -4,8 +4,10 @@ import com.google.common.geometry.S2Point;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -26,8 +28,15 @@ final class Sweep {
     private final float[][] high = new float[3][];
     private final float[][] velocity = new float[3][];
 
-    /** The ways run from each target's own time until {@code untilMs}. */
-    Sweep(Collection<Target> all, long untilMs, double withinM) {
+    private final double leastMps;
+    private final Deque<Band> bands = new ArrayDeque<>();
+
+    /**
+     * The ways run from each target's own time until {@code untilMs}. Pairs whose velocities differ by less than {@code leastMps} are
+     * left out.
+     */
+    Sweep(Collection<Target> all, long untilMs, double withinM, double leastMps) {
+        this.leastMps = leastMps;
         Target[] unsorted = all.toArray(Target[]::new);
         int count = unsorted.length;
         float[][] lows = new float[3][count];
@@ -59,35 +68,62 @@ final class Sweep {
                         .mapToDouble(i -> high[1][i] - low[1][i])
                         .average()
                         .orElse(0));
-    }
-
-    /** But for those whose velocities differ by less than {@code leastMps}. */
-    void forEachPair(double leastMps, BiConsumer<Target, Target> visitor) {
-        var bands = new Int2ObjectOpenHashMap<IntArrayList>();
-        for (int i = 0; i < targets.length; i++) {
+        var members = new Int2ObjectOpenHashMap<IntArrayList>();
+        for (int i = 0; i < count; i++) {
             for (int band = bandOf(low[1][i]); band <= bandOf(high[1][i]); band++) {
-                bands.computeIfAbsent(band, _ -> new IntArrayList()).add(i);
+                members.computeIfAbsent(band, _ -> new IntArrayList()).add(i);
             }
         }
-        bands.int2ObjectEntrySet()
-                .forEach(band -> search(band.getIntKey(), band.getValue().toIntArray(), leastMps, visitor));
+        members.int2ObjectEntrySet()
+                .forEach(band ->
+                        bands.add(new Band(band.getIntKey(), band.getValue().toIntArray())));
     }
 
-    private void search(int band, int[] members, double leastMps, BiConsumer<Target, Target> visitor) {
-        float[] starts = pick(low[0], members);
-        float[] nearSides = pick(low[1], members);
-        float[] farSides = pick(high[1], members);
-        for (int at = 0; at < members.length; at++) {
-            int i = members[at];
-            for (int next = at + 1; next < members.length && starts[next] <= high[0][i]; next++) {
-                // A pair that shares several bands belongs to the first.
-                if (overlap(nearSides, farSides, at, next)
-                        && squareOfDifference(i, members[next]) >= leastMps * leastMps
-                        && bandOf(Math.max(nearSides[at], nearSides[next])) == band
-                        && overlap(low[2], high[2], i, members[next])) {
-                    visitor.accept(targets[i], targets[members[next]]);
+    /** Visits further pairs, as far as the budget goes. Returns true once it has visited all. */
+    boolean advance(Budget budget, BiConsumer<Target, Target> visitor) {
+        while (!bands.isEmpty() && bands.element().advance(budget, visitor)) {
+            bands.remove();
+        }
+        return bands.isEmpty();
+    }
+
+    private final class Band {
+        private static final int BOXES_A_UNIT = 32;
+
+        private final int number;
+        private final int[] members;
+        // The next two to compare.
+        private int at;
+        private int resumeAt = 1;
+
+        Band(int number, int[] members) {
+            this.number = number;
+            this.members = members;
+        }
+
+        boolean advance(Budget budget, BiConsumer<Target, Target> visitor) {
+            float[] starts = pick(low[0], members);
+            float[] nearSides = pick(low[1], members);
+            float[] farSides = pick(high[1], members);
+            for (; at < members.length && !budget.isSpent(); at++, resumeAt = at + 1) {
+                int i = members[at];
+                int next = resumeAt;
+                for (; next < members.length && starts[next] <= high[0][i]; next++) {
+                    // A pair that shares several bands belongs to the first.
+                    if (overlap(nearSides, farSides, at, next)
+                            && squareOfDifference(i, members[next]) >= leastMps * leastMps
+                            && bandOf(Math.max(nearSides[at], nearSides[next])) == number
+                            && overlap(low[2], high[2], i, members[next])) {
+                        if (budget.isSpent()) {
+                            resumeAt = next;
+                            return false;
+                        }
+                        visitor.accept(targets[i], targets[members[next]]);
+                    }
                 }
+                budget.spend((next - resumeAt) / BOXES_A_UNIT);
             }
+            return at == members.length;
         }
     }
 

@@ -6,7 +6,6 @@ import harborwatch.alerts.rules.Rule;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.Sources;
-import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 
 /** The rules about transponders that fall silent, or lie. */
@@ -49,9 +48,9 @@ final class Transponders {
         }
     }
 
-    void dark(Contact contact, Rule rule, Bearing bearing, TrackRows rows, int row) {
+    void dark(Contact contact, Rule rule, Bearing bearing) {
         Pose pose = contact.pose;
-        long heardMs = Sources.heardMs(rows, row);
+        long heardMs = pose.heardMs;
         Hold hold = contact.hold(rule.key(), 0);
         if (hold != null) {
             if (heardMs > hold.sinceMs) {
@@ -68,7 +67,7 @@ final class Transponders {
                 || heardMs == Sources.NEVER
                 || dueInMs > Math.min(ASK_AHEAD_MS, afterMs / 2)
                 || !bearing.isInside()
-                || pose.timeMs - Sources.seenMs(rows, row) > HELD_BY_RADAR_MS) {
+                || pose.timeMs - pose.seenMs > HELD_BY_RADAR_MS) {
             return;
         }
         // A false position can lie in any shard's cells, and only that shard knows that the ship is still heard.
@@ -82,13 +81,12 @@ final class Transponders {
         }
     }
 
-    void spoof(Contact contact, Rule rule, Bearing bearing, TrackRows rows, int row) {
+    void spoof(Contact contact, Rule rule, Bearing bearing) {
         Hold hold = contact.hold(rule.key(), 0);
         // The mark can lapse until the tracker is sure again, so the fixes must agree for longer than that takes.
-        boolean isHeardSince =
-                hold != null && hold.doubtMs != 0 && Sources.heardMs(rows, row) > hold.doubtMs + AGREED_MS;
+        boolean isHeardSince = hold != null && hold.doubtMs != 0 && contact.pose.heardMs > hold.doubtMs + AGREED_MS;
         Truth unmarked = isHeardSince ? Truth.NO : Truth.DOUBTFUL;
-        Truth truth = !Sources.haveParted(rows, row) ? unmarked : bearing.isInside() ? Truth.YES : Truth.AT_THE_EDGE;
+        Truth truth = !contact.pose.hasParted ? unmarked : bearing.isInside() ? Truth.YES : Truth.AT_THE_EDGE;
         holds.follow(contact, rule, null, truth, contact.pose.timeMs, rule.afterMs(0));
     }
 

@@ -24,6 +24,8 @@ final class Whereabouts {
     /** On the map of the widest figure, the edge that seems nearest may be a quarter further than the nearest. */
     private static final double SURE_PART = 0.75;
 
+    private static final long COST_OF_A_FIGURE = 10;
+
     private static final Bearing[] NONE = {};
 
     /** The track and one zone. */
@@ -87,7 +89,8 @@ final class Whereabouts {
             return hasLast ? zone.shape().radiusM() - zone.shape().depthM(last()) : 0;
         }
 
-        private void update(double stepM) {
+        private void update(double stepM, Budget budget) {
+            budget.spend(1);
             mayHaveCrossed = false;
             double movedM = pose.mostMetresFrom(latE7, lonE7);
             if (movedM < roomM && (isSettled || movedM < SURE_PART * Math.abs(depthM + pose.marginM()))) {
@@ -96,6 +99,7 @@ final class Whereabouts {
             isSettled = false;
             latE7 = pose.latE7;
             lonE7 = pose.lonE7;
+            budget.spend(COST_OF_A_FIGURE * zone.shape().figures().size());
             depthM = zone.shape().depthM(pose.position());
             roomM = SURE_PART * Math.abs(depthM);
             if (zone.rules().stream().anyMatch(rule -> rule.on() == Cause.CROSS)) {
@@ -121,7 +125,7 @@ final class Whereabouts {
 
     // The last update that was judged.
     private boolean hasLast;
-    private boolean hasStrayed;
+    private long lastMs;
     private int lastLatE7;
     private int lastLonE7;
     private float lastAltM;
@@ -132,23 +136,18 @@ final class Whereabouts {
 
     /** To each zone that the way from the last update may touch, and each that has a hold on the track. */
     @SuppressWarnings("ReferenceEquality") // A book that has not changed is the same object.
-    Bearing[] takeBearings(Rulebook current, List<Hold> holds) {
+    Bearing[] takeBearings(Rulebook current, List<Hold> holds, Budget budget) {
         if (isSettledUnder(current)) {
             return bearings;
         }
         slackM = 0;
         double stepM = hasLast ? pose.mostMetresFrom(lastLatE7, lastLonE7) : 0;
-        if (hasStrayed && pose.isLive) {
-            // Its way since it was last live has not been judged, and may be long.
-            bearings = NONE;
-            book = null;
-        }
-        hasStrayed = !pose.isLive;
         if (book != current || pose.mostMetresFrom(listedLatE7, listedLonE7) > NEAR_M - pose.marginM()) {
             list(current, holds);
+            budget.spend(COST_OF_A_FIGURE * bearings.length);
         }
         for (Bearing bearing : bearings) {
-            bearing.update(stepM);
+            bearing.update(stepM, budget);
         }
         return bearings;
     }
@@ -156,7 +155,7 @@ final class Whereabouts {
     /** Whether no zone need look at the track where it now is. */
     @SuppressWarnings("ReferenceEquality")
     boolean isSettledUnder(Rulebook current) {
-        return book == current && pose.isLive && pose.mostMetresFrom(settledLatE7, settledLonE7) < slackM;
+        return book == current && pose.mostMetresFrom(settledLatE7, settledLonE7) < slackM;
     }
 
     /** Call it once the zones have judged the track. */
@@ -185,20 +184,34 @@ final class Whereabouts {
 
     /** The next way begins here. */
     void noteJudged() {
-        hasLast = true;
-        lastLatE7 = pose.latE7;
-        lastLonE7 = pose.lonE7;
-        lastAltM = pose.altM;
+        beginAt(pose);
     }
 
-    /** For a track that takes another's place. */
-    void carryOn(Whereabouts former) {
-        if (!hasLast) {
-            hasLast = former.hasLast;
-            lastLatE7 = former.lastLatE7;
-            lastLonE7 = former.lastLonE7;
-            lastAltM = former.lastAltM;
+    /** The next way begins at some update, or has no beginning. */
+    void beginAt(@Nullable Pose judged) {
+        hasLast = judged != null;
+        if (judged != null) {
+            lastMs = judged.timeMs;
+            lastLatE7 = judged.latE7;
+            lastLonE7 = judged.lonE7;
+            lastAltM = judged.altM;
         }
+    }
+
+    /** Its time and place alone. */
+    @Nullable
+    Pose lastJudged() {
+        var judged = new Pose(pose.track);
+        judged.timeMs = lastMs;
+        judged.latE7 = lastLatE7;
+        judged.lonE7 = lastLonE7;
+        judged.altM = lastAltM;
+        return hasLast ? judged : null;
+    }
+
+    void forgetBearings() {
+        bearings = NONE;
+        listAgain();
     }
 
     /** Call it when the track is given holds of another's. */

@@ -12,7 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumMap;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class Rulebook {
     private final Long2ObjectMap<Rule> rules = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<List<Rule>> listings = new Long2ObjectOpenHashMap<>();
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
-    private final Map<Limit, Double> greatestOfPairs = new EnumMap<>(Limit.class);
+    private final List<Rule> aboutPairs = new ArrayList<>();
 
     /** {@code names} has the ships' hulls. */
     public Rulebook(Collection<? extends Order> orders, Names names) {
@@ -107,9 +107,8 @@ public final class Rulebook {
                         .anyMatch(box -> !zonesOfPairs.query(box).isEmpty());
     }
 
-    /** The greatest value that a rule about pairs gives, or 0. */
-    public double greatestOfPairs(Limit limit) {
-        return greatestOfPairs.getOrDefault(limit, 0.0);
+    public List<Rule> aboutPairs() {
+        return Collections.unmodifiableList(aboutPairs);
     }
 
     public Hull hullOf(long identity) {
@@ -121,7 +120,7 @@ public final class Rulebook {
         rules.put(rule.key(), rule);
         causes.add(rule.on());
         if (rule.isAboutPairs()) {
-            rule.limits().forEach((limit, value) -> greatestOfPairs.merge(limit, value, Math::max));
+            aboutPairs.add(rule);
         }
     }
 

@@ -57,7 +57,14 @@ final class ShortcutsTest {
             all.add(Target.of(pose, 0, 0, 0, LongList.of(), LongList.of()));
         }
         var found = new ArrayList<Set<Long>>();
-        new Sweep(all, 95_000, 250).forEachPair(0.495, (one, other) -> found.add(Set.of(one.track(), other.track())));
+        var sweep = new Sweep(all, 95_000, 250, 0.495);
+        var budget = new Budget();
+        do {
+            budget.renew(7);
+        } while (!sweep.advance(budget, (one, other) -> {
+            budget.spend(1);
+            found.add(Set.of(one.track(), other.track()));
+        }));
 
         var closing = new HashSet<Set<Long>>();
         for (Target one : all) {

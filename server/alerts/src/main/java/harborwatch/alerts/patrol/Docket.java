@@ -1,0 +1,123 @@
+package harborwatch.alerts.patrol;
+
+import harborwatch.model.Status;
+import harborwatch.model.TableRow;
+import harborwatch.model.TrackRows;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** Brings each track's updates before the {@link Judge}, once and in order. Those that must wait do so in {@link Ways}. */
+final class Docket {
+    /** A double is merged well within this time, so what is reported for longer is judged though it is unconfirmed. */
+    private static final long LONGEST_DOUBT_MS = 30_000;
+
+    private static final long COST_OF_A_WAYPOINT = 10;
+
+    /** A track that has ended while it waited for its turn. */
+    private record Ended(Contact contact, List<Pose> way) {}
+
+    private final Contacts contacts;
+    private final Ways ways;
+    private final Judge judge;
+    private final Budget budget;
+    private final Alerter alerter;
+    private final SequencedSet<Contact> due = new LinkedHashSet<>();
+    private final Deque<Ended> ended = new ArrayDeque<>();
+
+    Docket(Contacts contacts, Ways ways, Judge judge, Budget budget, Alerter alerter) {
+        this.contacts = contacts;
+        this.ways = ways;
+        this.judge = judge;
+        this.budget = budget;
+        this.alerter = alerter;
+    }
+
+    void load(Collection<TableRow> rows) {
+        ways.load(rows).forEach(this::callIfDue);
+    }
+
+    boolean isEmpty() {
+        return due.isEmpty() && ended.isEmpty();
+    }
+
+    /** Judges what has waited longest, as far as the budget goes. */
+    void catchUp() {
+        while (!ended.isEmpty() && !budget.isSpent()) {
+            Ended over = ended.remove();
+            replay(over.contact, over.way);
+            alerter.lose(over.contact.pose.track);
+        }
+        while (!due.isEmpty() && !budget.isSpent()) {
+            Contact contact = due.removeFirst();
+            if (contacts.has(contact)) {
+                replay(contact, ways.take(contact));
+            }
+        }
+    }
+
+    /** For an update of a track that goes on, and is or has been on the screen. */
+    void take(TrackRows rows, int row) {
+        Contact contact = contacts.of(rows.id(row));
+        Pose pose = contact.pose;
+        boolean hasMoved =
+                pose.timeMs != rows.time(row) || pose.latE7 != rows.latE7(row) || pose.lonE7 != rows.lonE7(row);
+        pose.set(rows, row);
+        contact.isBelieved &= rows.isUnconfirmed(row);
+        boolean mayJudge = rows.status(row) == Status.LIVE || contact.isBelieved;
+        if (mayJudge && due.isEmpty() && contact.way.isEmpty() && !budget.isSpent()) {
+            judge.judge(contact);
+        } else if (mayJudge || hasMoved || (contact.way.isEmpty() && contact.whereabouts.lastJudged() == null)) {
+            ways.add(contact, pose);
+            callIfDue(contact);
+        }
+    }
+
+    /** A track that has been judged on a way of its own needs no other. */
+    void bequeath(Contact over, Contact heir) {
+        List<Pose> way = ways.take(over);
+        Pose start = over.whereabouts.lastJudged();
+        if ((start != null || due.contains(over)) && heir.whereabouts.lastJudged() == null) {
+            List<Pose> own = ways.take(heir);
+            heir.whereabouts.beginAt(start);
+            way.forEach(update -> ways.add(heir, update));
+            own.stream().filter(update -> update.timeMs > over.pose.timeMs).forEach(update -> ways.add(heir, update));
+            callIfDue(heir);
+        }
+    }
+
+    /** For a track that no other here takes the place of. */
+    void close(Contact over, boolean goesOnElsewhere) {
+        List<Pose> way = ways.take(over);
+        if (due.remove(over) && !goesOnElsewhere) {
+            ended.add(new Ended(over, way));
+        }
+    }
+
+    private void callIfDue(Contact contact) {
+        for (Ways.Waypoint point : contact.way.reversed()) {
+            Pose update = point.pose();
+            boolean isBelieved = update.isUnconfirmed && update.timeMs - point.doubtedMs() >= LONGEST_DOUBT_MS;
+            contact.isBelieved |= isBelieved;
+            if (update.isLive || contact.isBelieved) {
+                due.add(contact);
+                return;
+            }
+        }
+    }
+
+    private void replay(Contact contact, List<Pose> way) {
+        budget.spend(COST_OF_A_WAYPOINT * way.size());
+        Pose newest = contact.pose.copy();
+        // The rules about pairs have taken bearings meanwhile.
+        contact.whereabouts.forgetBearings();
+        for (Pose update : way) {
+            contact.pose.set(update);
+            judge.judge(contact);
+        }
+        contact.pose.set(newest);
+    }
+}

@@ -1,0 +1,114 @@
+package harborwatch.alerts.patrol;
+
+import harborwatch.alerts.Table;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.TableRow;
+import harborwatch.model.Tables;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps the updates that rules have yet to judge: while a track is unconfirmed, the step's budget is spent, or the node lacks rules.
+ * Each is a small row on its track, so whichever worker or shard has the track next judges it.
+ */
+final class Ways {
+    /** Beyond these, the update that says least about the way gives place. */
+    private static final int MOST_OF_A_TRACK = 16;
+
+    /** The part of the row that has the last judged update. */
+    private static final long START = 0;
+
+    /** A way that ends longer before its track's update has been with a release that does not keep it up. */
+    private static final long OUTDATED_MS = 5_000;
+
+    /** {@code doubtedMs} is the time of the first of the unconfirmed updates that lead up to it, or 0 if it is live. */
+    record Waypoint(long part, Pose pose, long doubtedMs) {}
+
+    private final Tables tables;
+    private final Contacts contacts;
+
+    Ways(Tables tables, Contacts contacts) {
+        this.tables = tables;
+        this.contacts = contacts;
+    }
+
+    /** Takes in those of some rows that are ways', and returns their contacts. */
+    Collection<Contact> load(Collection<TableRow> rows) {
+        var loaded = new LinkedHashSet<Contact>();
+        for (TableRow row :
+                rows.stream().filter(any -> any.key().table() == Table.WAYS).toList()) {
+            var in = new ByteReader(row.payload());
+            Contact contact = contacts.of(row.key().id());
+            contact.way.add(new Waypoint(row.key().part(), Pose.readWhole(in), in.getVarint()));
+            loaded.add(contact);
+        }
+        for (Contact contact : loaded) {
+            if (contact.pose.timeMs == 0 || contact.pose.timeMs - contact.way.getLast().pose.timeMs > OUTDATED_MS) {
+                var _ = take(contact);
+            } else {
+                contact.whereabouts.beginAt(
+                        contact.way.getFirst().part == START ? contact.way.removeFirst().pose : null);
+            }
+        }
+        return loaded;
+    }
+
+    /** Adds an update to the end of a contact's way. */
+    void add(Contact contact, Pose update) {
+        List<Waypoint> way = contact.way;
+        Pose start = way.isEmpty() ? contact.whereabouts.lastJudged() : null;
+        if (start != null) {
+            put(contact, new Waypoint(START, start, 0));
+        }
+        long doubtedMs = way.isEmpty() || way.getLast().doubtedMs == 0 ? update.timeMs : way.getLast().doubtedMs;
+        Pose kept = new Pose(contact.pose.track).set(update);
+        way.add(new Waypoint((way.isEmpty() ? START : way.getLast().part) + 1, kept, update.isLive ? 0 : doubtedMs));
+        put(contact, way.getLast());
+        if (way.size() > MOST_OF_A_TRACK) {
+            int least = IntStream.range(1, way.size() - 1)
+                    .boxed()
+                    .min(Comparator.comparingDouble(
+                            at -> weight(way.get(at - 1).pose, way.get(at).pose, way.get(at + 1).pose)))
+                    .orElseThrow();
+            tables.delete(keyOf(contact, way.remove(least).part));
+        }
+    }
+
+    /** Removes a contact's way, and returns it. */
+    List<Pose> take(Contact contact) {
+        List<Pose> way = contact.way.stream().map(Waypoint::pose).toList();
+        while (!contact.way.isEmpty()) {
+            tables.delete(keyOf(contact, contact.way.removeLast().part));
+        }
+        tables.delete(keyOf(contact, START));
+        return way;
+    }
+
+    /** How far an update lies from where its neighbours put it. On a straight way, the one with the closest neighbours is least. */
+    private static double weight(Pose before, Pose update, Pose after) {
+        long spanMs = Math.max(1, after.timeMs - before.timeMs);
+        double share = (double) (update.timeMs - before.timeMs) / spanMs;
+        double climbM = update.altM - before.altM - share * (after.altM - before.altM);
+        return update.mostMetresFrom((int) (before.latE7 + share * ((double) after.latE7 - before.latE7)), (int)
+                        (before.lonE7 + share * ((double) after.lonE7 - before.lonE7)))
+                + (Double.isNaN(climbM) ? 0 : Math.abs(climbM))
+                + spanMs / 1e3;
+    }
+
+    private void put(Contact contact, Waypoint point) {
+        var out = new ByteWriter();
+        point.pose.writeWhole(out);
+        tables.put(TableRow.onTrack(
+                keyOf(contact, point.part),
+                contact.pose.track,
+                out.putVarint(point.doubtedMs).toBytes()));
+    }
+
+    private static TableRow.Key keyOf(Contact contact, long part) {
+        return new TableRow.Key(Table.WAYS, contact.pose.track, part);
+    }
+}
