@@ -53,7 +53,7 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
 
     /** An alert that is raised is not ended by what a swing of velocity can explain. */
     Truth judge(Rule rule, Rulebook book, boolean isRaised) {
-        if (rule.except().contains(one.identity) || rule.except().contains(other.identity)) {
+        if (rule.except().contains(one.listedAs) || rule.except().contains(other.listedAs)) {
             return Truth.NO;
         }
         double swingMps = isRaised ? one.swingMps + other.swingMps : 0;

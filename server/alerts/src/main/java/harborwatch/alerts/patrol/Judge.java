@@ -51,7 +51,7 @@ final class Judge {
             judgeByZones(contact);
         }
         contact.whereabouts.noteJudged();
-        for (Rule rule : book.listing(pose.identity)) {
+        for (Rule rule : book.listing(pose.listedAs)) {
             budget.spend(contact.costOfARule());
             holds.follow(contact, rule, null, rule.schedule().holdsAt(nowMs) ? Truth.YES : Truth.NO, pose.timeMs, 0);
         }
@@ -69,7 +69,7 @@ final class Judge {
                     : !rule.schedule().holdsAt(nowMs)
                             || (rule.on() == Cause.LISTED
                                     && contact.pose.identity != Identity.NONE
-                                    && !book.listing(contact.pose.identity).contains(rule));
+                                    && !book.listing(contact.pose.listedAs).contains(rule));
             contact.mayLapse |= rule == null
                     || rule.on() == Cause.LISTED
                     || !rule.schedule().equals(Schedule.ALWAYS);

@@ -11,6 +11,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.alert.Place;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public final class Pose {
 
     Kind kind = Kind.UNKNOWN;
     long identity;
+    /** That identity as lists have it, however a sensor spells it. */
+    long listedAs;
+
     boolean isLive;
     boolean isUnconfirmed;
     /** A supervisor has given it its identity. */
@@ -81,8 +85,7 @@ public final class Pose {
         hasParted = Sources.haveParted(rows, row);
         if (kind != rows.kind(row) || identity != rows.identity(row)) {
             kind = rows.kind(row);
-            identity = rows.identity(row);
-            identityText = rows.identityText(row);
+            name(rows.identity(row), rows.identityText(row));
         }
         altM = kind == Kind.VESSEL ? 0 : rows.altM(row);
     }
@@ -100,6 +103,7 @@ public final class Pose {
         altM = other.altM;
         kind = other.kind;
         identity = other.identity;
+        listedAs = other.listedAs;
         identityText = other.identityText;
         isLive = other.isLive;
         isUnconfirmed = other.isUnconfirmed;
@@ -112,6 +116,16 @@ public final class Pose {
 
     Pose copy() {
         return new Pose(track).set(this);
+    }
+
+    private void name(long key, @Nullable String text) {
+        identity = key;
+        identityText = text;
+        listedAs = Identity.needsText(key) && text != null ? listedKeyOf(text) : key;
+    }
+
+    static long listedKeyOf(String identity) {
+        return Identity.keyOf(TypedIdentity.read(identity).orElse(identity));
     }
 
     private void takeVelocity(TrackRows rows, int row) {
@@ -152,7 +166,7 @@ public final class Pose {
                 || (kind == Kind.UNKNOWN
                         ? rule.kinds().stream().anyMatch(this::couldBe)
                         : rule.kinds().contains(kind));
-        return isOfKind && !rule.except().contains(identity) && rule.schedule().holdsAt(nowMs);
+        return isOfKind && !rule.except().contains(listedAs) && rule.schedule().holdsAt(nowMs);
     }
 
     boolean couldBe(Kind some) {
@@ -214,8 +228,8 @@ public final class Pose {
         pose.altM = in.getFloat();
         pose.kind = Kind.of(in.getByte());
         pose.isLive = in.getByte() == 1;
-        pose.identity = in.getSignedVarint();
-        pose.identityText = Identity.needsText(pose.identity) ? in.getString() : null;
+        long identity = in.getSignedVarint();
+        pose.name(identity, Identity.needsText(identity) ? in.getString() : null);
         return pose;
     }
 }

@@ -2,9 +2,11 @@ package harborwatch.alerts.rules;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.LineSegment;
@@ -41,6 +43,16 @@ final class EdgeTree {
         firstLeaf = HashCommon.nextPowerOfTwo(Math.ceilDiv(edges, EDGES_A_LEAF));
         boxes = new double[8 * firstLeaf];
         var _ = enclose(1);
+    }
+
+    List<Coordinate[]> paths() {
+        var paths = new ArrayList<Coordinate[]>();
+        for (int first = 0; first <= edges; first = endsPath.nextSetBit(first) + 1) {
+            paths.add(IntStream.rangeClosed(first, endsPath.nextSetBit(first))
+                    .mapToObj(this::point)
+                    .toArray(Coordinate[]::new));
+        }
+        return paths;
     }
 
     double rightmost() {

@@ -10,17 +10,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.algorithm.RayCrossingCounter;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineSegment;
 import org.locationtech.jts.geom.LinearRing;
-import org.locationtech.jts.geom.impl.PackedCoordinateSequence;
-import org.locationtech.jts.geom.impl.PackedCoordinateSequenceFactory;
+import org.locationtech.jts.index.hprtree.HPRtree;
 import org.locationtech.jts.operation.valid.IsValidOp;
 import org.locationtech.jts.operation.valid.TopologyValidationError;
 
@@ -34,7 +33,12 @@ public final class Figure {
     /** The map ends at a quarter of the way round. What lies beyond this cosine is drawn at it. */
     private static final double HORIZON = 0.01;
 
-    private static final GeometryFactory PLANE = new GeometryFactory(PackedCoordinateSequenceFactory.DOUBLE_FACTORY);
+    /** Of edges whose boxes meet, or as much other work: about a second's. The most detailed coast has a tenth as many. */
+    private static final long MOST_PAIRS = 10_000_000;
+
+    private static final int RAYS_A_PAIR = 50;
+
+    private static final GeometryFactory PLANE = new GeometryFactory();
 
     private final S2Point centre;
     private final S2Point xAxis;
@@ -54,20 +58,8 @@ public final class Figure {
         }
         xAxis = centre.ortho();
         yAxis = S2Point.crossProd(centre, xAxis);
-        Geometry drawn = draw(paths);
-        TopologyValidationError fault = new IsValidOp(drawn).getValidationError();
-        if (fault != null) {
-            var where = new S2LatLng(onEarth(fault.getCoordinate()));
-            throw new FormatException(String.format(
-                    Locale.ROOT,
-                    "the shape is not valid: %s at [%.6f,%.6f]",
-                    fault.getMessage(),
-                    where.lngDegrees(),
-                    where.latDegrees()));
-        }
         edges = new EdgeTree(paths.stream()
-                .map(path -> onMap(dimension == 0 ? List.of(path.getFirst(), path.getFirst()) : path)
-                        .toCoordinateArray())
+                .map(path -> onMap(dimension == 0 ? List.of(path.getFirst(), path.getFirst()) : path))
                 .toList());
     }
 
@@ -82,6 +74,44 @@ public final class Figure {
 
     public static Figure point(S2Point point) {
         return new Figure(List.of(List.of(point)), 0);
+    }
+
+    /** Throws unless a shape's figures are valid, and that can be shown quickly. */
+    public static void check(List<Figure> figures) {
+        long pairs = 0;
+        for (Figure figure : figures) {
+            List<Coordinate[]> paths = figure.edges.paths();
+            pairs += pairsToCompare(paths);
+            if (pairs > MOST_PAIRS) {
+                throw new FormatException(
+                        "the shape has too many holes, or long edges that lie close together; simplify it or split it");
+            }
+            TopologyValidationError fault = new IsValidOp(figure.draw(paths)).getValidationError();
+            if (fault != null) {
+                var where = new S2LatLng(figure.onEarth(fault.getCoordinate()));
+                throw new FormatException(String.format(
+                        Locale.ROOT,
+                        "the shape is not valid: %s at [%.6f,%.6f]",
+                        fault.getMessage(),
+                        where.lngDegrees(),
+                        where.latDegrees()));
+            }
+        }
+    }
+
+    /** JTS compares all edges whose boxes meet, and holds each hole against the whole outline. It stops counting at the limit. */
+    private static long pairsToCompare(List<Coordinate[]> paths) {
+        List<Envelope> boxes = paths.stream()
+                .flatMap(path ->
+                        IntStream.range(1, path.length).mapToObj(end -> new Envelope(path[end - 1], path[end])))
+                .toList();
+        var tree = new HPRtree();
+        boxes.forEach(box -> tree.insert(box, box));
+        long[] pairs = {(paths.size() - 1L) * paths.getFirst().length / RAYS_A_PAIR};
+        for (int edge = 0; edge < boxes.size() && pairs[0] <= MOST_PAIRS; edge++) {
+            tree.query(boxes.get(edge), _ -> pairs[0]++);
+        }
+        return pairs[0];
     }
 
     int dimension() {
@@ -134,25 +164,22 @@ public final class Figure {
                 != (Orientation.index(from, to, other) == Orientation.LEFT);
     }
 
-    private Geometry draw(List<List<S2Point>> paths) {
-        CoordinateSequence first = onMap(paths.getFirst());
+    private Geometry draw(List<Coordinate[]> paths) {
+        Coordinate[] first = paths.getFirst();
         return switch (dimension) {
-            case 0 -> PLANE.createPoint(first);
+            case 0 -> PLANE.createPoint(first[0]);
             case 1 -> PLANE.createLineString(first);
             default ->
                 PLANE.createPolygon(
                         PLANE.createLinearRing(first),
-                        paths.stream()
-                                .skip(1)
-                                .map(hole -> PLANE.createLinearRing(onMap(hole)))
-                                .toArray(LinearRing[]::new));
+                        paths.stream().skip(1).map(PLANE::createLinearRing).toArray(LinearRing[]::new));
         };
     }
 
-    private CoordinateSequence onMap(List<S2Point> path) {
+    private Coordinate[] onMap(List<S2Point> path) {
         var points = new Coordinate[path.size()];
         Arrays.setAll(points, i -> onMap(path.get(i)));
-        return new PackedCoordinateSequence.Double(points, 2);
+        return points;
     }
 
     private Coordinate onMap(S2Point position) {

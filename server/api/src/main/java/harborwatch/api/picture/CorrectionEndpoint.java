@@ -17,13 +17,13 @@ import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TypedIdentity;
 import harborwatch.picture.Picture;
 import harborwatch.picture.view.Fate;
 import harborwatch.picture.view.TrackList;
 import harborwatch.stream.gateway.Outcome;
 import io.vertx.ext.web.RoutingContext;
 import java.security.SecureRandom;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -209,19 +209,7 @@ public final class CorrectionEndpoint implements Endpoints {
                     400, "identity must be null, or text of up to " + Correction.MAX_IDENTITY_LENGTH + " characters");
         }
         ObservationRules.checkText("identity", value.asString());
-        String text = value.asString().strip();
-        String plain = text.toLowerCase(Locale.ROOT).replace(" ", "");
-        if (plain.matches("(mmsi:?)?\\d{9}")) {
-            return "mmsi:" + plain.substring(plain.length() - 9);
-        }
-        if (plain.matches("icao:~?\\p{XDigit}{6}")) {
-            return plain;
-        }
-        if (plain.matches("(mmsi|icao):.*|(mmsi)?\\d+")) {
-            throw new ApiException(400, "an MMSI has nine digits, and an ICAO address six hexadecimal ones");
-        }
-        return plain.startsWith("uas:")
-                ? "uas:" + text.substring(text.indexOf(':') + 1).strip()
-                : text;
+        return TypedIdentity.read(value.asString())
+                .orElseThrow(() -> new ApiException(400, "identity must be " + TypedIdentity.WANTED));
     }
 }

@@ -54,6 +54,11 @@ public final class Editions implements Supplier<Edition> {
         return new Upgrade(state.get()).level() >= Levels.SECOND;
     }
 
+    /** An earlier release would give a rule another key. */
+    boolean mayKeepRuleKeys() {
+        return new Upgrade(state.get()).level() >= Levels.THIRD;
+    }
+
     /** True also for a zone that has yet to be indexed. */
     boolean mayMeet(String key, Bbox box) {
         return !(orders.get(key) instanceof Zone zone) || zone.shape().box(0).intersects(box);

@@ -1,15 +1,12 @@
 package harborwatch.api.zones;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import harborwatch.alerts.rules.Figure;
 import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Order.WatchList;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
-import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.alerts.rules.Shape;
-import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.Cause;
@@ -25,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -32,11 +30,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads zones and watch lists. A {@link FormatException} says what is wrong with one. */
 public final class OrderJson {
     private static final int MOST_RULES = 100;
-    private static final String IMO = "imo:";
     private static final int MOST_IDENTITIES = 20_000;
     private static final int LONGEST_IDENTITY = 128;
     private static final List<Cause> CAUSES = Arrays.stream(Cause.values())
@@ -45,14 +44,27 @@ public final class OrderJson {
 
     private OrderJson() {}
 
+    /** For one that is entered. It also puts the JSON's identities into their form. */
     public static Zone zone(String id, JsonNode json) {
+        for (Fields rule : new Fields(id, json).object("properties").objects("rules", MOST_RULES)) {
+            List<String> except = rule.texts("except", MOST_IDENTITIES, LONGEST_IDENTITY);
+            for (int i = 0; i < except.size(); i++) {
+                ((ArrayNode) rule.json().get("except")).set(i, ListedIdentities.ofException(except.get(i), rule));
+            }
+        }
+        Zone zone = storedZone(id, json, RuleKeys.of(id, json));
+        Figure.check(zone.shape().figures());
+        return zone;
+    }
+
+    /** It takes all that any release has stored. */
+    static Zone storedZone(String id, JsonNode json, List<Long> ruleKeys) {
         var feature = new Fields(id, json);
         var _ = feature.oneOf("type", List.of("Feature"), type -> type);
         Fields properties = feature.object("properties");
         Shape shape = ShapeJson.read(feature.object("geometry"), properties);
         Schedule schedule = schedule(properties.object("schedule"));
         var rules = new ArrayList<Rule>();
-        Multiset<Long> alike = HashMultiset.create();
         for (Fields given : properties.objects("rules", MOST_RULES)) {
             Cause on = given.oneOf("on", CAUSES, Cause::label);
             if (on == Cause.CROSS && !shape.isLine()) {
@@ -61,12 +73,25 @@ public final class OrderJson {
             if (on != Cause.CROSS && !shape.hasArea()) {
                 throw given.wrong("on", "cross, not %s, since the line has no radius_m".formatted(on.label()));
             }
-            rules.add(rule(id, on, given, schedule, alike));
+            rules.add(rule(ruleKeys.get(rules.size()), id, on, given, schedule));
         }
         return new Zone(id, shape, List.copyOf(rules));
     }
 
-    static WatchList watchList(String id, JsonNode json) {
+    /** Checks one that is entered, and puts its identities into their form. */
+    static void checkWatchList(String id, JsonNode json) {
+        var listed = new HashSet<String>();
+        for (Fields entry : new Fields(id, json).objects("entries", MOST_IDENTITIES)) {
+            String identity = ListedIdentities.ofEntry(entry.text("identity", LONGEST_IDENTITY), entry);
+            if (!listed.add(identity)) {
+                throw entry.wrong("identity", "listed only once");
+            }
+            ((ObjectNode) entry.json()).put("identity", identity);
+        }
+        var _ = storedWatchList(id, json);
+    }
+
+    static WatchList storedWatchList(String id, JsonNode json) {
         var list = new Fields(id, json);
         list.allowOnly(List.of("id", "name", "priority", "entries"));
         Priority priority = priority(list, Cause.LISTED);
@@ -84,15 +109,12 @@ public final class OrderJson {
                     LongSet.of(),
                     Map.of(),
                     entry.has("reason") ? entry.text("reason", AlertCommand.LONGEST_TEXT) : null);
-            if (rules.put(listedKeyOf(identity, entry), rule) != null) {
-                throw entry.wrong("identity", "listed only once");
-            }
+            rules.putIfAbsent(ListedIdentities.keyOf(identity), rule);
         }
         return new WatchList(rules);
     }
 
-    /** {@code alike} has the prints of the zone's earlier rules, since two equal ones each have their own alerts. */
-    private static Rule rule(String zone, Cause on, Fields given, Schedule schedule, Multiset<Long> alike) {
+    private static Rule rule(long key, String zone, Cause on, Fields given, Schedule schedule) {
         given.allowOnly(Stream.concat(
                         Stream.of("on", "kinds", "except", "priority"),
                         Limit.of(on).stream().map(Limit::label))
@@ -105,30 +127,10 @@ public final class OrderJson {
         }
         var except = new LongOpenHashSet(0);
         given.texts("except", MOST_IDENTITIES, LONGEST_IDENTITY)
-                .forEach(text -> except.add(keyOf(text, given, "except")));
+                .forEach(text -> except.add(ListedIdentities.keyOf(text)));
         Set<Kind> kinds = given.someOf("kinds", Rule.ALL_KINDS.stream().sorted().toList(), Kind::label);
         Priority priority = priority(given, on);
-        long print = Fields.print(given.json());
-        long key = Fields.print(zone + " " + print + " " + alike.add(print, 1));
         return new Rule(key, zone, on, priority, schedule, EnumSet.copyOf(kinds), except, limits, null);
-    }
-
-    /** A bare number would match nothing, and nobody would notice. */
-    private static long listedKeyOf(String identity, Fields entry) {
-        if (!identity.startsWith(IMO)) {
-            return keyOf(identity, entry, "identity");
-        }
-        if (!identity.matches(IMO + "[1-9]\\d{6}")) {
-            throw entry.wrong("identity", "an IMO number of seven digits, not " + identity);
-        }
-        return Rulebook.keyOfImo(Integer.parseInt(identity.substring(IMO.length())));
-    }
-
-    private static long keyOf(String identity, Fields in, String key) {
-        if (!identity.contains(":")) {
-            throw in.wrong(key, "written as in reports, such as mmsi:240000123, not " + identity);
-        }
-        return Identity.keyOf(identity);
     }
 
     private static Priority priority(Fields given, Cause on) {

@@ -34,6 +34,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /** Reads and writes zones and watch lists. A write is answered once every shard has committed to judging by it. */
 public final class ZoneEndpoints implements Endpoints {
@@ -120,7 +121,7 @@ public final class ZoneEndpoints implements Endpoints {
 
     private void put(RoutingContext request, Shelf shelf, String id) {
         String key = shelf.keyOf(id);
-        save(request, () -> Map.of(key, shelf.pack(id, Params.jsonBody(request))));
+        save(request, () -> Map.of(key, pack(shelf, id, Params.jsonBody(request))));
     }
 
     private void putAll(RoutingContext request) {
@@ -131,7 +132,7 @@ public final class ZoneEndpoints implements Endpoints {
             for (Fields feature : collection.objects("features", MOST_ORDERS)) {
                 String id = feature.json().path("id").asString("");
                 if (!feature.has("id")
-                        || puts.put(Shelf.ZONES.keyOf(id), Shelf.ZONES.pack(id, feature.json())) != null) {
+                        || puts.put(Shelf.ZONES.keyOf(id), pack(Shelf.ZONES, id, feature.json())) != null) {
                     throw feature.wrong("id", "given, and unlike the others");
                 }
             }
@@ -139,15 +140,26 @@ public final class ZoneEndpoints implements Endpoints {
         });
     }
 
+    private String pack(Shelf shelf, String id, JsonNode json) {
+        String former = registry.table(Tables.ORDERS).get(shelf.keyOf(id));
+        if (former == null) {
+            Shelf.checkNew(id);
+        }
+        return shelf.pack(id, json, editions.mayKeepRuleKeys() ? former : null);
+    }
+
     private void save(RoutingContext request, Supplier<Map<String, String>> checked) {
-        Replies.after(
+        Replies.when(
                 request,
-                Replies.IN_TURN,
-                checked,
-                puts -> Replies.when(
+                registry.sync(),
+                _ -> Replies.after(
                         request,
-                        write(request, puts, Set.of()),
-                        _ -> Replies.json(request, Map.of("saved", puts.size()))));
+                        Replies.IN_TURN,
+                        checked,
+                        puts -> Replies.when(
+                                request,
+                                write(request, puts, Set.of()),
+                                _ -> Replies.json(request, Map.of("saved", puts.size())))));
     }
 
     private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {

@@ -4,22 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.geometry.S2LatLng;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Figure;
 import harborwatch.alerts.rules.Globe;
+import harborwatch.alerts.rules.Order.WatchList;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.alerts.rules.Shape;
 import harborwatch.api.http.Replies;
 import harborwatch.model.FormatException;
+import harborwatch.model.Identity;
 import harborwatch.model.Rfc3339;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 final class OrderJsonTest {
     private static final String SQUARE = "[[[0,0],[1,0],[1,1],[0,1],[0,0]]]";
@@ -47,6 +56,10 @@ final class OrderJsonTest {
             LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','after_s':-1}]}       | after_s
             LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','kinds':['ship']}]}   | ship
             LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','except':['2400']}]}  | mmsi:
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','except':['imo:9074729']}]}   | MMSI
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','except':['mmsi:2400001']}]}  | nine digits
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','except':['uas:a, uas:b']}]}  | one identity
+            LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','except':['mmsi:243000006 mmsi:243000007']}]} | one identity
             LineString | [[0,0],[1,1]] | {'rules':[{'on':'cross','priority':'high'}]}  | high
             LineString | [[0,0],[1,1]] | {'schedule':{'from':'25:00'}}                 | from
             LineString | [[0,0],[1,1]] | {'schedule':{'time_zone':'Mars'}}             | time_zone
@@ -69,6 +82,73 @@ final class OrderJsonTest {
 
         assertThat(after.get(1).key()).isEqualTo(before.getFirst().key());
         assertThat(after).extracting(Rule::key).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "MMSI:240000123, mmsi:240000123",
+        "'mmsi: 240 000 123 ', mmsi:240000123",
+        "240000123, mmsi:240000123",
+        "icao:4CA123, icao:4ca123",
+        "IMO 9074729, imo:9074729",
+        "UAS: Ab1, uas:Ab1"
+    })
+    void aTypedIdentityIsStoredAndMatchedInItsOneForm(String typed, String form) {
+        String value = Shelf.WATCH_LISTS.pack("w", json("{'entries':[{'identity':'%s'}]}".formatted(typed)), null);
+
+        assertThat(Shelf.jsonOf(value)).asString(StandardCharsets.UTF_8).contains('"' + form + '"');
+        assertThat(((WatchList) Shelf.orderOf("list/w", value)).byIdentity())
+                .containsOnlyKeys(form.startsWith("imo:") ? 9074729 : Identity.keyOf(form));
+    }
+
+    @Test
+    void aListThatAnEarlierReleaseStoredAsTypedHoldsAsFarAsItCan() {
+        WatchList list = OrderJson.storedWatchList(
+                "w",
+                json("{'entries':[{'identity':'mmsi:24'},{'identity':'icao:4CA123'},{'identity':'ICAO:4ca123'}]}"));
+
+        assertThat(list.byIdentity()).containsKey(Identity.keyOf("icao:4ca123"));
+    }
+
+    @Test
+    void aRuleKeepsItsKeyWhileOnlyItsExceptionsChange() {
+        String first = packed("{'on':'enter'},{'on':'exit'}", null);
+        String second = packed("{'on':'exit'},{'on':'enter','except':['uas:1']}", first);
+        String third = packed("{'on':'enter'},{'on':'enter','except':['uas:1']},{'on':'exit','after_s':1}", second);
+
+        assertThat(keysIn(second)).isEqualTo(keysIn(first).reversed());
+        assertThat(keysIn(third))
+                .doesNotHaveDuplicates()
+                .doesNotContain(keysIn(first).getLast());
+        assertThat(keysIn(third).get(1)).isEqualTo(keysIn(first).getFirst());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".", "..", "a\ud83d", "a\u0085"})
+    void anIdThatCouldNotBeKeptOrDeletedIsRefused(String id) {
+        assertThatThrownBy(() -> Shelf.checkNew(id)).isInstanceOf(FormatException.class);
+    }
+
+    @Test
+    void aStarThatWouldTakeLongToCheckIsRefusedAndACircleAsDetailedIsNot() {
+        assertThatThrownBy(() -> star(0.01)).hasMessageContaining("simplify");
+        assertThat(star(1).shape().hasArea()).isTrue();
+    }
+
+    private static Zone star(double innerDegrees) {
+        String ring = IntStream.rangeClosed(0, 20_000)
+                .mapToObj(at -> new S2LatLng(around(at % 2 == 0 ? 1 : innerDegrees, at % 20_000 / 20_000.0)))
+                .map(corner -> "[" + corner.lngDegrees() + "," + corner.latDegrees() + "]")
+                .collect(Collectors.joining(",", "[[", "]]"));
+        return zone("Polygon", ring, "{}");
+    }
+
+    private static String packed(String rules, @Nullable String former) {
+        return Shelf.ZONES.pack("z", feature("Polygon", SQUARE, "{'rules':[" + rules + "]}"), former);
+    }
+
+    private static List<Long> keysIn(String value) {
+        return Shelf.orderOf("zone/z", value).rules().stream().map(Rule::key).toList();
     }
 
     @Test
@@ -117,8 +197,15 @@ final class OrderJsonTest {
     }
 
     static Zone zone(String type, String coordinates, String properties) {
-        String json = "{'type':'Feature','geometry':{'type':'%s','coordinates':%s},'properties':%s}"
-                .formatted(type, coordinates, properties);
-        return OrderJson.zone("z", Replies.JSON.readTree(json.replace('\'', '"')));
+        return OrderJson.zone("z", feature(type, coordinates, properties));
+    }
+
+    private static JsonNode feature(String type, String coordinates, String properties) {
+        return json("{'type':'Feature','geometry':{'type':'%s','coordinates':%s},'properties':%s}"
+                .formatted(type, coordinates, properties));
+    }
+
+    private static JsonNode json(String text) {
+        return Replies.JSON.readTree(text.replace('\'', '"'));
     }
 }

@@ -1,0 +1,42 @@
+package harborwatch.api.zones;
+
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.model.Identity;
+import harborwatch.model.ObservationRules;
+import harborwatch.model.TypedIdentity;
+
+/** The identities in watch lists and exceptions. One that could match no craft is refused, since nobody would notice. */
+final class ListedIdentities {
+    private static final String IMO = "imo:";
+
+    private ListedIdentities() {}
+
+    static String ofEntry(String typed, Fields entry) {
+        return inForm(typed, entry, "identity");
+    }
+
+    /** Any ship can state any IMO number, and states it only minutes after its first position. */
+    static String ofException(String typed, Fields rule) {
+        String identity = inForm(typed, rule, "except");
+        if (identity.startsWith(IMO)) {
+            throw rule.wrong("except", "a ship's MMSI, not its IMO number " + identity);
+        }
+        return identity;
+    }
+
+    /** Earlier releases have stored identities as they were typed. */
+    static long keyOf(String stored) {
+        String identity = TypedIdentity.read(stored).orElse("");
+        return identity.startsWith(IMO)
+                ? Rulebook.keyOfImo(Integer.parseInt(identity.substring(IMO.length())))
+                : Identity.keyOf(identity.isEmpty() ? stored : identity);
+    }
+
+    private static String inForm(String typed, Fields in, String key) {
+        String identity = TypedIdentity.read(typed)
+                .filter(text -> text.contains(":"))
+                .orElseThrow(() -> in.wrong(key, TypedIdentity.WANTED + ", not " + typed));
+        ObservationRules.checkText(in.path() + "." + key, identity);
+        return identity;
+    }
+}
