@@ -5,23 +5,30 @@ import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.Probation;
 import harborwatch.control.plan.WorkerSpread;
 import harborwatch.control.registry.Tables;
+import harborwatch.control.state.Assembly;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
+import harborwatch.control.state.Leaps;
+import harborwatch.control.state.Piece;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.state.TopologyEdit;
 import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -58,6 +65,9 @@ public final class Controller implements LogMachine {
     /** For a clock that is behind the last leap: more changes than a node that is away can be ahead by. */
     private static final long LEAP = 1 << 24;
 
+    /** A leap lands anywhere within so many versions, so that two from one old disk differ whatever the clocks say. */
+    private static final long SCATTER = 1L << 32;
+
     /**
      * The world outside the log.
      *
@@ -78,6 +88,8 @@ public final class Controller implements LogMachine {
 
     private final ReplicatedLog log;
     private final Context context;
+    private final Assembly assembly = new Assembly();
+    private final Receipts receipts = new Receipts();
     private ClusterState state;
     private @Nullable Term leading;
     /** Only a restart or a vouch can rewind the log, so it is known to be whole while this era lasts. */
@@ -102,17 +114,27 @@ public final class Controller implements LogMachine {
 
     @Override
     public void onCommitted(long index, long term, ByteBuffer bytes) {
-        Entry entry = Entry.read(new ByteReader(bytes));
+        var in = new ByteReader(bytes);
+        Entry entry = Entry.read(in);
         if (entry.follows() != state.version()) {
             return;
         }
-        if (entry.change() instanceof Change.Barrier) {
+        if (entry.change() instanceof Piece piece) {
+            entry = assembly.add(piece).map(ByteReader::new).map(Entry::read).orElse(entry);
+        }
+        if (entry.change() instanceof Change.Barrier || entry.change() instanceof Piece) {
             if (leading != null && leading.awaits(bytes)) {
-                leading.onApplied(bytes);
+                leading.onApplied(bytes, entry.change());
             }
             return;
         }
+        assembly.clear();
         state = state.after(entry);
+        if (in.remaining() == 0) {
+            receipts.knowNothingUpTo(state.version());
+        } else {
+            receipts.add(in.getLong(), state.version());
+        }
         context.copy().apply(entry);
         context.copy().install(state);
         if (leading != null) {
@@ -120,7 +142,7 @@ public final class Controller implements LogMachine {
                 // The state may have another number of shards than this leader began with.
                 leading.cellMover = leading.newCellMover();
             }
-            leading.onApplied(bytes);
+            leading.onApplied(bytes, entry.change());
         }
     }
 
@@ -149,12 +171,29 @@ public final class Controller implements LogMachine {
 
     @Override
     public byte[] checkpoint() {
-        return state.toBytes();
+        return ByteWriter.bytesOf(capture());
+    }
+
+    @Override
+    public Consumer<ByteWriter> capture() {
+        ClusterState captured = state;
+        Optional<Piece> begun = assembly.begun();
+        return out -> {
+            byte[] bytes = captured.toBytes();
+            out.putBytes(bytes, bytes.length);
+            begun.ifPresent(piece -> piece.write(out));
+        };
     }
 
     @Override
     public void restore(byte[] checkpoint) {
-        state = ClusterState.read(new ByteReader(checkpoint));
+        var in = new ByteReader(checkpoint);
+        state = ClusterState.read(in);
+        receipts.knowNothingUpTo(state.version());
+        assembly.clear();
+        if (in.remaining() > 0) {
+            var _ = assembly.add((Piece) Change.read(in));
+        }
         context.copy().install(state);
     }
 
@@ -164,6 +203,7 @@ public final class Controller implements LogMachine {
         private final Queue<Waiting> syncs = new ArrayDeque<>();
         private final Queue<Waiting> urgent = new ArrayDeque<>();
         private final Queue<Waiting> others = new ArrayDeque<>();
+        private final Queue<Piece> pieces = new ArrayDeque<>();
         private final Probation probation = new Probation();
         private CellMover cellMover;
         private @Nullable Appended appended;
@@ -179,6 +219,9 @@ public final class Controller implements LogMachine {
         }
 
         Queue<Waiting> queueFor(Request request) {
+            if (request instanceof Request.Once once) {
+                return queueFor(once.request());
+            }
             if (request instanceof Request.EditTable table) {
                 return Tables.URGENT.contains(table.edit().table()) ? urgent : others;
             }
@@ -187,16 +230,19 @@ public final class Controller implements LogMachine {
 
         void poll(long nowMs) {
             if (appended != null) {
-                if (nowMs - appended.atMs() > STALL_MS) {
+                if (nowMs - appended.atMs() > STALL_MS + SlowLink.msFor(appended.entry())) {
                     onFollower();
                     log.resign(term);
                 }
                 return;
             }
-            ClusterState known = context.copy().get();
+            if (!pieces.isEmpty()) {
+                append(pieces.remove(), new CompletableFuture<>(), nowMs);
+                return;
+            }
             boolean mayBeRewound = state.version() > 0 && wholeInEra != era();
-            if (known.version() > state.version() || mayBeRewound) {
-                resume(known, nowMs);
+            if (context.copy().highestVersionMet() > state.version() || mayBeRewound) {
+                append(resume(nowMs), new CompletableFuture<>(), nowMs);
                 return;
             }
             Topology next = plan(nowMs);
@@ -221,10 +267,22 @@ public final class Controller implements LogMachine {
                     continue;
                 }
                 try {
-                    append(first.request().decide(state), first.version(), nowMs);
+                    decide(first, nowMs);
                 } catch (Refusal refusal) {
                     first.version().completeExceptionally(refusal);
                 }
+            }
+        }
+
+        private void decide(Waiting waiting, long nowMs) {
+            if (!(waiting.request() instanceof Request.Once once)) {
+                append(waiting.request().decide(state), waiting.version(), nowMs);
+            } else if (receipts.has(once)) {
+                waiting.version().complete(state.version());
+            } else if (receipts.mayLack(once)) {
+                waiting.version().completeExceptionally(new IOException("an earlier leader may have made this change"));
+            } else {
+                append(once.decide(state), once.id(), waiting.version(), nowMs);
             }
         }
 
@@ -247,16 +305,41 @@ public final class Controller implements LogMachine {
          * A log that may have lost entries goes on from the newest state at hand. Its version leaps, so that a node which
          * returns with what was lost takes this state whole, and never adds new entries to its own. No vouch need show
          * the loss: all replicas may have started from old disks. A leader that is behind only because it was deposed
-         * cannot commit this.
+         * cannot commit this. A state of another history is leapt over, however high its version.
          */
-        private void resume(ClusterState known, long nowMs) {
+        private Change resume(long nowMs) {
+            ClusterState known = context.copy().get();
+            long highest = Math.max(state.version(), context.copy().highestVersionMet());
             long second = Math.clamp(context.epochMs().getAsLong() / 1000, 0, LAST_SECOND);
-            long version = Math.max(second << CHANGE_BITS, known.version() + LEAP);
-            if (known.version() > state.version()) {
-                logger.warn("controller-resuming log_version={} known_version={}", state.version(), known.version());
+            // From level 3, no two histories share a term.
+            long version = Math.max(second << CHANGE_BITS, highest + LEAP)
+                    + new SplittableRandom(term ^ Long.reverse(nowMs)).nextLong(SCATTER);
+            boolean isBehind = known.version() > state.version() && new Leaps(known).descendFrom(state);
+            if (highest > state.version()) {
+                logger.warn(
+                        "controller-resuming log_version={} known_version={} same_history={}",
+                        state.version(),
+                        highest,
+                        isBehind);
             }
-            var whole = new ClusterState(version, known.topology(), known.tables());
-            append(new Change.Resume(whole), new CompletableFuture<>(), nowMs);
+            boolean isFinalized = new Upgrade(known).level() >= Levels.THIRD;
+            if (isFinalized && !isBehind) {
+                return new Change.Leap(version);
+            }
+            var whole = new Change.Resume(new Leaps(isBehind ? known : state).to(version));
+            byte[] bytes = ByteWriter.bytesOf(new Entry(state.version(), whole)::write);
+            if (!isFinalized && bytes.length + Long.BYTES <= ReplicatedLog.MAX_ENTRY_BYTES) {
+                return whole;
+            }
+            if (highest == state.version()) {
+                logger.warn("controller-state-too-large bytes={} fix=\"run harbor-watch finalize\"", bytes.length);
+                return new Change.Barrier(term, barriers++);
+            }
+            // Below level 3 too, if nothing else would mend the log: no earlier release can lead with so large a state.
+            for (int offset = 0; offset < bytes.length; offset += Piece.BYTES) {
+                pieces.add(Piece.of(version, bytes, offset));
+            }
+            return pieces.remove();
         }
 
         private long era() {
@@ -267,9 +350,12 @@ public final class Controller implements LogMachine {
             return appended != null && appended.entry().equals(entry);
         }
 
-        void onApplied(ByteBuffer entry) {
+        void onApplied(ByteBuffer entry, Change change) {
+            if (!(change instanceof Piece)) {
+                pieces.clear();
+            }
             if (appended != null && appended.entry().equals(entry)) {
-                wholeInEra = era();
+                wholeInEra = change instanceof Piece ? wholeInEra : era();
                 appended.version().complete(state.version());
             } else if (appended != null) {
                 appended.version().completeExceptionally(new IOException("an earlier leader's change came first"));
@@ -319,12 +405,18 @@ public final class Controller implements LogMachine {
         }
 
         private void append(Change change, CompletableFuture<Long> version, long nowMs) {
+            append(change, 0, version, nowMs);
+        }
+
+        /** The request's id follows the entry, where releases up to 0.12.0 pass over it. */
+        private void append(Change change, long requestId, CompletableFuture<Long> version, long nowMs) {
             var out = new ByteWriter();
             // Until the first entry, each node has a topology of its own, so that one must be whole.
             Change entered = change instanceof Change.NewTopology(Topology next) && state.version() > 0
                     ? TopologyEdit.between(state.topology(), next)
                     : change;
             new Entry(state.version(), entered).write(out);
+            out.putLong(requestId);
             barrierWasLast = change instanceof Change.Barrier;
             appended = new Appended(out.view(), nowMs, version);
             log.append(term, out.view());

@@ -10,16 +10,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Takes requests from any node to the controller's leader, through elections. */
+/** Takes requests from any node to the controller's leader, through elections. Each is granted once at most. */
 public final class ControllerClient implements Registry {
     private static final String CHANNEL = "controller";
     private static final String NO_ANSWER = "the controller does not answer; most of its nodes must be up";
@@ -29,6 +33,10 @@ public final class ControllerClient implements Registry {
     private static final long GIVE_UP_AFTER_MS = 5000;
     private static final long SYNC_WITHIN_MS = 2000;
     private static final long SYNC_EVERY_MS = 100;
+
+    /** How the links and the controller, that of 0.12.0 too, fail a request that never reached the log. Only words cross a link. */
+    private static final Pattern NOT_TAKEN = Pattern.compile(
+            "link to node \\d+ is down|not ready for|the controller is (not taking requests here|not on this node|busy)");
 
     private final Peers peers;
     private final StateCopy copy;
@@ -89,9 +97,19 @@ public final class ControllerClient implements Registry {
     }
 
     private CompletableFuture<Void> ask(Request request, long giveUpAfterMs) {
+        long id = ThreadLocalRandom.current().nextLong();
+        var firstSentAt = OptionalLong.of(copy.get().version());
+        boolean isHarmless = request instanceof Request.Sync;
+        ByteBuffer first = encode(isHarmless ? request : new Request.Once(request, id, OptionalLong.empty()));
+        Supplier<ByteBuffer> repeat = () -> isHarmless ? first : encode(new Request.Once(request, id, firstSentAt));
+        return attempt(first, repeat, isHarmless ? () -> true : mayAsk, after(giveUpAfterMs))
+                .thenCompose(this::onReply);
+    }
+
+    private static ByteBuffer encode(Request request) {
         var out = new ByteWriter().putByte(VERSION);
         request.write(out);
-        return attempt(out.view(), after(giveUpAfterMs)).thenCompose(this::onReply);
+        return out.view();
     }
 
     private static CompletableFuture<Boolean> after(long ms) {
@@ -120,16 +138,25 @@ public final class ControllerClient implements Registry {
         });
     }
 
-    private CompletableFuture<ByteBuffer> attempt(ByteBuffer request, CompletableFuture<Boolean> timeIsUp) {
-        return peers.request(leader.getAsInt(), CHANNEL, request, TIMEOUT_MS)
-                .exceptionallyComposeAsync(
-                        failure -> {
-                            if (timeIsUp.isDone()) {
-                                throw new CompletionException(new IOException(NO_ANSWER, failure));
-                            }
-                            return attempt(request, timeIsUp);
-                        },
-                        CompletableFuture.delayedExecutor(RETRY_AFTER_MS, TimeUnit.MILLISECONDS));
+    private CompletableFuture<ByteBuffer> attempt(
+            ByteBuffer request,
+            Supplier<ByteBuffer> repeat,
+            BooleanSupplier maySend,
+            CompletableFuture<Boolean> timeIsUp) {
+        boolean isSent = maySend.getAsBoolean();
+        CompletableFuture<ByteBuffer> reply = isSent
+                ? peers.request(leader.getAsInt(), CHANNEL, request, TIMEOUT_MS + SlowLink.msFor(request))
+                : CompletableFuture.failedFuture(new IOException("this node is out of touch"));
+        return reply.exceptionallyComposeAsync(
+                failure -> {
+                    if (timeIsUp.isDone()) {
+                        throw new CompletionException(new IOException(NO_ANSWER, failure));
+                    }
+                    boolean mayBeGranted =
+                            isSent && !NOT_TAKEN.matcher(failure.toString()).find();
+                    return attempt(mayBeGranted ? repeat.get() : request, repeat, maySend, timeIsUp);
+                },
+                CompletableFuture.delayedExecutor(RETRY_AFTER_MS, TimeUnit.MILLISECONDS));
     }
 
     private CompletableFuture<Void> onReply(ByteBuffer bytes) {

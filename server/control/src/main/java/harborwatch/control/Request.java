@@ -1,13 +1,9 @@
 package harborwatch.control;
 
 import harborwatch.control.plan.Placer;
-import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
-import harborwatch.control.registry.Table;
-import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
-import harborwatch.control.state.Entry;
 import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Member;
@@ -20,9 +16,10 @@ import harborwatch.model.Levels;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
-/** Something that a node or an operator asks of the controller. Asking twice does no more than asking once. */
+/** Something that a node or an operator asks of the controller. */
 public sealed interface Request {
     /** The change that grants this request. Throws {@link Refusal} if none should. */
     Change decide(ClusterState state);
@@ -31,6 +28,15 @@ public sealed interface Request {
 
     static Request read(ByteReader in) {
         int tag = in.getByte();
+        if (tag == Once.REPEAT_TAG) {
+            var firstSentAt = OptionalLong.of(in.getVarint());
+            return new Once(read(in.getByte(), in), in.getLong(), firstSentAt);
+        }
+        Request request = read(tag, in);
+        return in.remaining() == 0 ? request : new Once(request, in.getLong(), OptionalLong.empty());
+    }
+
+    private static Request read(int tag, ByteReader in) {
         return switch (tag) {
             case Join.TAG -> new Join(Member.read(in), in.getVarintAsInt());
             case SetStanding.TAG -> new SetStanding(in.getVarintAsInt(), Standing.values()[in.getByte()]);
@@ -44,6 +50,28 @@ public sealed interface Request {
             case RaiseLevel.TAG -> new RaiseLevel(in.getVarintAsInt());
             default -> throw new FormatException("unknown kind of request " + tag);
         };
+    }
+
+    /**
+     * A request that is granted once at most, however often it is sent. Releases up to 0.12.0 pass over the id, and cannot read
+     * a repeat.
+     *
+     * @param firstSentAt in a repeat, the version that the asker had before it first asked
+     */
+    record Once(Request request, long id, OptionalLong firstSentAt) implements Request {
+        static final int REPEAT_TAG = 7;
+
+        @Override
+        public Change decide(ClusterState state) {
+            return request.decide(state);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            firstSentAt.ifPresent(version -> out.putByte(REPEAT_TAG).putVarint(version));
+            request.write(out);
+            out.putLong(id);
+        }
     }
 
     /**
@@ -191,15 +219,7 @@ public sealed interface Request {
                     throw new Refusal("the cluster's " + one.table() + " changed meanwhile; ask again");
                 }
             }
-            ClusterState after = state.after(new Entry(state.version(), edit));
-            long ofOrders = Table.copyOf(after.table(Tables.ORDERS)).chars();
-            if (ofOrders > Registry.MAX_CHARS_OF_ORDERS) {
-                throw new Refusal(
-                        "there is no room for more zones and watch lists; delete some, or give them fewer vertices");
-            }
-            if (after.tableChars() - ofOrders > Registry.MAX_CHARS) {
-                throw new Refusal("the registry is full: it holds " + Registry.MAX_CHARS + " characters");
-            }
+            Room.check(state, edit);
             return edit;
         }
 

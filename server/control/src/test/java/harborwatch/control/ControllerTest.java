@@ -16,11 +16,13 @@ import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
+import harborwatch.model.Levels;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.shard.ShardReport;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,11 +32,17 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 holds the controller's only replica, on a log that commits when the test says so. */
 final class ControllerTest implements ReplicatedLog, Workers {
@@ -48,6 +56,9 @@ final class ControllerTest implements ReplicatedLog, Workers {
     private final Map<Integer, ShardReport> reports = new HashMap<>();
     private final Queue<ByteBuffer> appended = new ArrayDeque<>();
     private final List<Long> resigned = new ArrayList<>();
+    private final List<Integer> entryBytes = new ArrayList<>();
+    private final List<Integer> replyBytes = new ArrayList<>();
+    private Executor link = Runnable::run;
     private final StateCopy copy = copyOn(1);
     private long nowMs;
     private Controller controller = controllerBeside(copy);
@@ -150,12 +161,172 @@ final class ControllerTest implements ReplicatedLog, Workers {
                 .allSatisfy(each -> assertThat(each.get().table("t")).containsOnlyKeys("a", "b", "c"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 2, 2", "0, 60, 2", "86400000, 2, 2", "0, 2, 3", "0, 3, 3", "0, 60, 3", "86400000, 2, 3"})
+    void twoHistoriesFromOneOldDiskAreNeverMixedWhateverTheClockSays(long setBackMs, int lostChanges, int level) {
+        byte[] old = stateAt(level, Map.of()).toBytes();
+        StateCopy abandoned = restartFrom(old, 100_001);
+        IntStream.range(0, lostChanges).forEach(change -> make(put("lost " + change, "")));
+        StateCopy away = copyOn(2);
+        away.install(abandoned.get());
+
+        nowMs -= setBackMs;
+        StateCopy current = restartFrom(old, 700_001);
+        for (String key : List.of("a", "b", "c")) {
+            current.fetch(1, make(put(key, ""))).join();
+        }
+        for (int heartbeat = 0; heartbeat < 2; heartbeat++) {
+            current.onPeerAt(2, away.get().version());
+            assertThat(current.get().table("t")).containsOnlyKeys("a", "b", "c");
+            away.onPeerAt(1, current.get().version());
+            run();
+        }
+
+        assertThat(away.get().table("t")).containsOnlyKeys("a", "b", "c");
+    }
+
+    @Test
+    void aCopyOfAnAbandonedHistoryIsNotConfirmedForItsHigherVersion() {
+        byte[] old = controller.checkpoint();
+        StateCopy away = copyOn(2);
+        away.install(restartFrom(old, 100_001).get());
+        nowMs -= 86_400_000;
+        restartFrom(old, 700_001);
+
+        assertThat(away.fetch(1, make(put("a", "")))).isCompletedExceptionally();
+        assertThat(away.fetch(1, make(new Request.Sync()))).isCompleted();
+        assertThat(away.get().table("t")).containsOnlyKeys("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.SECOND, Levels.THIRD})
+    void aRestartLogsLittleHoweverLargeTheState(int level) {
+        entryBytes.clear();
+        StateCopy restarted =
+                restartFrom(stateAt(level, Map.of(Tables.ORDERS, mebibytes(40))).toBytes());
+        make(put("key", ""));
+
+        assertThat(restarted.get().table(Tables.ORDERS)).hasSize(40);
+        assertThat(entryBytes).allMatch(bytes -> bytes < 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.SECOND, Levels.THIRD})
+    void aLogThatHasLostALargeStateTakesItInPiecesAndAllAtOnce(int level) {
+        copy.install(stateAt(level, Map.of(Tables.ORDERS, mebibytes(40))));
+        for (int piece = 0; piece < 3; piece++) {
+            controller.poll();
+            controller.onCommitted(0, 1, appended.remove());
+        }
+        StateCopy beside = copyOn(2);
+        Controller follower = controllerBeside(beside);
+        follower.restore(controller.checkpoint());
+
+        for (controller.poll(); !appended.isEmpty(); controller.poll()) {
+            assertThat(beside.get().table(Tables.ORDERS).keySet()).isEmpty();
+            follower.onCommitted(0, 1, appended.element());
+            controller.onCommitted(0, 1, appended.remove());
+        }
+
+        assertThat(beside.get().table(Tables.ORDERS).keySet()).hasSize(40);
+        assertThat(beside.get().version()).isEqualTo(copy.get().version());
+        assertThat(entryBytes).allMatch(bytes -> bytes < 1 << 20);
+    }
+
+    @Test
+    void aLargeEntryHasTimeToCrossASlowLink() {
+        var change = controller.submit(edit(Tables.ORDERS, mebibytes(8)));
+        controller.poll();
+        nowMs += 15_000;
+        run();
+
+        assertThat(resigned).isEmpty();
+        assertThat(change).isCompleted();
+    }
+
+    @Test
+    void aLargeStateIsCopiedOnceAndInPiecesHoweverManyAskForIt() {
+        copy.install(stateAt(Levels.THIRD, Map.of(Tables.ORDERS, mebibytes(20))));
+        StateCopy empty = copyOn(2);
+        var underWay = new ArrayDeque<Runnable>();
+        link = underWay::add;
+
+        var fetches = new ArrayList<CompletableFuture<Void>>();
+        fetches.add(empty.fetch(1, copy.get().version()));
+        while (!underWay.isEmpty()) {
+            empty.onPeerAt(1, copy.get().version());
+            fetches.add(empty.fetch(1, copy.get().version()));
+            underWay.remove().run();
+        }
+
+        assertThat(fetches).allSatisfy(fetch -> assertThat(fetch).isCompleted());
+        assertThat(empty.get().table(Tables.ORDERS).keySet()).hasSize(20);
+        assertThat(replyBytes).allMatch(bytes -> bytes < 1 << 20);
+        assertThat(replyBytes.stream().mapToInt(bytes -> bytes).sum()).isLessThan(22 << 20);
+    }
+
+    @Test
+    void aCopyThatMissedManySmallEditsAndARestartDoesNotNeedTheWholeState() {
+        make(edit(Tables.ORDERS, mebibytes(2)));
+        StateCopy other = copyOn(2);
+        other.install(copy.get());
+        controller.onLeader(100_001);
+        IntStream.range(0, 500).forEach(change -> make(put("key " + change, "")));
+
+        other.onPeerAt(1, copy.get().version());
+
+        assertThat(other.get().table("t")).hasSize(500);
+        assertThat(replyBytes).allMatch(bytes -> bytes < 50_000);
+    }
+
+    @Test
+    void untilTheUpgradeIsFinalZonesAreKeptWithinWhatTheLastReleaseCanLog() {
+        restartFrom(stateAt(Levels.SECOND, Map.of(Tables.ORDERS, mebibytes(27))).toBytes());
+
+        assertThatThrownBy(() -> make(edit(Tables.ORDERS, Map.of("more", "x".repeat(5 << 20)))))
+                .hasMessageContaining("finalize");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Levels.SECOND, Levels.THIRD})
+    void noFullTableKeepsATokenFromBeingRevokedOrThatDeedFromBeingLogged(int level) {
+        String brim = "x".repeat(Registry.MAX_CHARS - 1);
+        copy.install(stateAt(level, Map.of(Tables.TOKENS, Map.of("a", brim))));
+
+        make(edit("audit", Map.of("deed", "revoke a")));
+        make(edit(Tables.TOKENS, Map.of("a", "!" + brim)));
+
+        assertThatThrownBy(() -> make(edit(Tables.TOKENS, Map.of("b", "")))).hasCauseInstanceOf(Refusal.class);
+    }
+
+    private ClusterState stateAt(int level, Map<String, Map<String, String>> tables) {
+        var all = new HashMap<>(tables);
+        all.put(Tables.LEVELS, Map.of("cluster", Integer.toString(level)));
+        return new ClusterState(9, founding, all);
+    }
+
+    private static Map<String, String> mebibytes(int count) {
+        String one = "x".repeat(1 << 20);
+        return IntStream.range(0, count).boxed().collect(Collectors.toMap(String::valueOf, _ -> one));
+    }
+
+    private long make(Request request) {
+        var version = controller.submit(request);
+        run();
+        assertThat(version).isDone();
+        return version.join();
+    }
+
     private StateCopy restartFrom(byte[] checkpoint) {
         nowMs += 5000;
+        return restartFrom(checkpoint, 2);
+    }
+
+    private StateCopy restartFrom(byte[] checkpoint, long term) {
         StateCopy fresh = copyOn(1);
         controller = controllerBeside(fresh);
         controller.restore(checkpoint);
-        controller.onLeader(2);
+        controller.onLeader(term);
         run();
         return fresh;
     }
@@ -219,6 +390,37 @@ final class ControllerTest implements ReplicatedLog, Workers {
         assertThat(copy.get().table("t")).containsEntry("key", "first");
     }
 
+    /** A leader that began from a later checkpoint cannot tell whether the change was made, and so does not make it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeWhoseReplyIsLostIsNotMadeAgainOverALaterOne(boolean isLeaderNew) {
+        var isFirst = new AtomicBoolean(true);
+        var secondAnswer = new CompletableFuture<Future.State>();
+        ControllerClient.serve(peersOf(1), request -> {
+            var version = controller.submit(request);
+            run();
+            if (!isFirst.getAndSet(false)) {
+                secondAnswer.complete(version.state());
+                return version;
+            }
+            make(new Request.EditTable(new TableEdit("t", Map.of(), Set.of("zone"))));
+            if (isLeaderNew) {
+                byte[] checkpoint = controller.checkpoint();
+                controller = controllerBeside(copy);
+                controller.restore(checkpoint);
+                controller.onLeader(2);
+            }
+            return CompletableFuture.failedFuture(new TimeoutException());
+        });
+
+        var _ = new ControllerClient(peersOf(1), copy, () -> 1, () -> !secondAnswer.isDone()).submit(put("zone", ""));
+
+        assertThat(secondAnswer)
+                .succeedsWithin(Duration.ofSeconds(30))
+                .isEqualTo(isLeaderNew ? Future.State.FAILED : Future.State.SUCCESS);
+        assertThat(copy.get().table("t")).isEmpty();
+    }
+
     @Test
     void aChangeOfTopologyIsLoggedAsAnEdit() {
         var member = new Member(3, "east", "https://east:1", "east:2");
@@ -276,6 +478,8 @@ final class ControllerTest implements ReplicatedLog, Workers {
 
     @Override
     public void append(long term, ByteBuffer entry) {
+        assertThat(entry.remaining()).isLessThanOrEqualTo(MAX_ENTRY_BYTES);
+        entryBytes.add(entry.remaining());
         appended.add(entry);
     }
 
@@ -311,11 +515,19 @@ final class ControllerTest implements ReplicatedLog, Workers {
     }
 
     private static Request put(String key, String value) {
-        return new Request.EditTable(new TableEdit("t", Map.of(key, value), Set.of()));
+        return edit("t", Map.of(key, value));
+    }
+
+    private static Request edit(String table, Map<String, String> puts) {
+        return new Request.EditTable(new TableEdit(table, puts, Set.of()));
     }
 
     private StateCopy copyOn(int self) {
-        var peers = new Peers() {
+        return new StateCopy(ClusterState.initial(founding), peersOf(self), Runnable::run);
+    }
+
+    private Peers peersOf(int self) {
+        return new Peers() {
             @Override
             public int self() {
                 return self;
@@ -329,7 +541,14 @@ final class ControllerTest implements ReplicatedLog, Workers {
 
             @Override
             public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
-                return Objects.requireNonNull(responders.get(node + channel)).onRequest(self, request);
+                return Objects.requireNonNull(responders.get(node + channel))
+                        .onRequest(self, request)
+                        .thenApplyAsync(
+                                reply -> {
+                                    replyBytes.add(reply.remaining());
+                                    return reply;
+                                },
+                                link);
             }
 
             @Override
@@ -337,6 +556,5 @@ final class ControllerTest implements ReplicatedLog, Workers {
                 responders.put(self + channel, responder);
             }
         };
-        return new StateCopy(ClusterState.initial(founding), peers, Runnable::run);
     }
 }

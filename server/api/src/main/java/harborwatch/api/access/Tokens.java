@@ -14,6 +14,7 @@ import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import java.security.SecureRandom;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -128,12 +129,12 @@ public final class Tokens {
     }
 
     public CompletableFuture<Void> add(Grant grant) {
-        return registry.update(TOKENS, Map.of(grant.hash(), grant.encode()), Set.of());
+        return put(Map.of(grant.hash(), grant.encode()), List.of());
     }
 
     /** Refused if the issuer's own token is revoked first. */
     public CompletableFuture<Void> add(Grant grant, Grant issuer) {
-        return registry.update(TOKENS, Map.of(grant.hash(), grant.encode()), Set.of(), stillValid(issuer));
+        return put(Map.of(grant.hash(), grant.encode()), stillValid(issuer.hash()));
     }
 
     /** Every valid token's grant by its hash, the founding one's too, for a backup. No provider would vouch for a restored session. */
@@ -161,7 +162,7 @@ public final class Tokens {
                     "no token was restored: this cluster does not remember every revocation, so these may have been revoked here."
                             + " Issue new ones for those that are still needed: " + String.join(",", unknown));
         }
-        return registry.update(TOKENS, others, Set.of());
+        return put(others, List.of());
     }
 
     public CompletableFuture<Confirmation> revoke(Grant grant) {
@@ -170,7 +171,7 @@ public final class Tokens {
 
     /** Refused if the revoker's own token is revoked first, so two admins cannot lock each other out. */
     public CompletableFuture<Confirmation> revoke(Grant grant, Grant revoker) {
-        return revoke(grant, stillValid(revoker));
+        return revoke(grant, stillValid(revoker.hash()));
     }
 
     /** Puts another grant for the same token in the place of one, unless that has changed or been revoked meanwhile. */
@@ -209,11 +210,18 @@ public final class Tokens {
         return everIssued().map(Grant::hash).filter(this::isRevoked).toList();
     }
 
-    private List<Expected> stillValid(Grant grant) {
-        String stored = registry.table(TOKENS).get(grant.hash());
+    /** Refused if any of them is revoked first. */
+    private CompletableFuture<Void> put(Map<String, String> grants, List<Expected> alsoExpected) {
+        var expected = new ArrayList<>(alsoExpected);
+        grants.keySet().forEach(hash -> expected.addAll(stillValid(hash)));
+        return registry.update(TOKENS, grants, Set.of(), expected);
+    }
+
+    private List<Expected> stillValid(String hash) {
+        String stored = registry.table(TOKENS).get(hash);
         return List.of(
-                new Expected(TOKENS, grant.hash(), stored == null ? null : unmarked(stored)),
-                new Expected(REVOKED_FOUNDING_TOKENS, grant.hash(), null));
+                new Expected(TOKENS, hash, stored == null ? null : unmarked(stored)),
+                new Expected(REVOKED_FOUNDING_TOKENS, hash, null));
     }
 
     private Stream<Grant> everIssued() {

@@ -103,6 +103,16 @@ final class TokensTest {
     }
 
     @Test
+    void aTokenThatIsAddedAgainStaysRevoked() {
+        Tokens tokens = start(1, NEW);
+        tokens.add(admin(0)).join();
+        tokens.revoke(admin(0)).join();
+
+        assertThat(tokens.add(admin(0))).isCompletedExceptionally();
+        assertThat(tokens.isValid(admin(0).hash())).isFalse();
+    }
+
+    @Test
     void revokedTokensDoNotFillTheRegistry() {
         Tokens tokens = start(1, NEW);
         for (int i = 0; i < 1010; i++) {

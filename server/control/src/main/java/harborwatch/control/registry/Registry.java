@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * disk, so reads work while the controller is down. Thread-safe, and no call blocks.
  */
 public interface Registry {
-    /** The most that all keys and values together may hold, in characters. */
+    /** The most that a table's keys and values may hold, in characters. */
     int MAX_CHARS = 24 << 20;
 
-    /** The same for {@link Tables#ORDERS}, which does not count toward that. */
+    /** The same for {@link Tables#ORDERS}. */
     int MAX_CHARS_OF_ORDERS = 64 << 20;
 
     /** What a key must hold when a change is decided. A null value means that it must be absent. */

@@ -11,7 +11,10 @@ public final class Tables {
     public static final String LEVELS = "levels";
 
     public static final String LAYOUT = "layout";
-    /** Zones and watch lists. They have room of their own, so that they cannot crowd out a token. */
+    public static final String LEAPS = "leaps";
+    public static final String AUDIT = "audit";
+
+    /** Zones and watch lists. */
     public static final String ORDERS = "orders";
 
     /** A change to these waits behind no other table's, and each node saves it at once. */

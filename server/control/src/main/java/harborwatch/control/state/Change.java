@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** One step from a {@link ClusterState} to the next. */
 public sealed interface Change
-        permits Change.NewTopology, Change.TableEdit, Change.Barrier, Change.Resume, TopologyEdit {
+        permits Change.NewTopology, Change.TableEdit, Change.Barrier, Change.Resume, Change.Leap, Piece, TopologyEdit {
     void write(ByteWriter out);
 
     static Change read(ByteReader in) {
@@ -24,6 +24,8 @@ public sealed interface Change
                 new TableEdit(in.getString(), readTable(in), new HashSet<>(Lists.read(in, ByteReader::getString)));
             case Barrier.TAG -> new Barrier(in.getVarint(), in.getVarint());
             case Resume.TAG -> new Resume(ClusterState.read(new ByteReader(in.getBlob())));
+            case Leap.TAG -> new Leap(in.getVarint());
+            case Piece.TAG -> Piece.read(in);
             default -> throw new UnknownFormatException("unknown kind of change " + tag);
         };
     }
@@ -80,6 +82,16 @@ public sealed interface Change
         @Override
         public void write(ByteWriter out) {
             out.putByte(TAG).putBlob(state.toBytes());
+        }
+    }
+
+    /** The same from the log's own state. From level 3. */
+    record Leap(long version) implements Change {
+        static final int TAG = 5;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putVarint(version);
         }
     }
 }

@@ -50,7 +50,8 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
         }
         return switch (entry.change()) {
             case Change.NewTopology(Topology next) -> new ClusterState(version + 1, next, tables);
-            case Change.Barrier _ -> this;
+            case Change.Barrier _, Piece _ -> this;
+            case Change.Leap(long to) -> new Leaps(this).to(to);
             case Change.Resume(ClusterState whole) -> whole;
             case TopologyEdit edit -> new ClusterState(version + 1, edit.applyTo(topology), tables);
             case Change.TableEdit edit -> {

@@ -4,11 +4,11 @@ import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.cluster.Peers;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -19,30 +19,43 @@ import java.util.function.Predicate;
 
 /**
  * One node's copy of the {@link ClusterState}. It holds only committed states and never goes back. Any node serves
- * any other that is behind, so a copy catches up even while the controller is down. Thread-safe.
+ * any other that is behind, so a copy catches up even while the controller is down. But once the controller has confirmed
+ * a copy, only the controller can give it a state of another history. Thread-safe.
  */
 public final class StateCopy {
     private static final String PULL = "state";
     private static final String NEWS = "state-news";
     private static final int VERSION = 1;
-    private static final int RECENT_ENTRIES = 64;
+    private static final int IN_PIECES = 2;
     private static final long PULL_TIMEOUT_MS = 3000;
+
+    /** A piece may wait behind copies of logs. A dead or frozen node is known by its link. */
+    private static final long PIECE_TIMEOUT_MS = 60_000;
+
     private static final long NEWS_TIMEOUT_MS = 300;
 
     private final Peers peers;
     private final Executor executor;
-    private final Deque<Entry> recent = new ArrayDeque<>();
+    private final Updates updates;
     private final List<BiConsumer<ClusterState, ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean pulling = new AtomicBoolean();
+    private volatile CompletableFuture<Void> longPull = CompletableFuture.allOf();
     private volatile ClusterState state;
+    private volatile boolean isConfirmed;
+    private volatile long rivalVersion;
 
     /** {@code executor} does the encoding, which is too slow for a network thread. */
     public StateCopy(ClusterState initial, Peers peers, Executor executor) {
         state = initial;
+        updates = new Updates(initial);
         this.peers = peers;
         this.executor = executor;
-        peers.respond(PULL, (_, request) -> CompletableFuture.supplyAsync(() -> since(versionIn(request)), executor));
-        peers.respond(NEWS, (from, news) -> fetch(from, versionIn(news)).thenApply(_ -> news));
+        peers.respond(PULL, (from, request) -> CompletableFuture.supplyAsync(() -> answer(from, request), executor));
+        peers.respond(
+                NEWS,
+                (from, news) -> new Pull(from, versionIn(new ByteReader(news)), false)
+                        .run()
+                        .thenApply(_ -> news));
     }
 
     public ClusterState get() {
@@ -67,25 +80,39 @@ public final class StateCopy {
         return reached.orTimeout(timeoutMs, TimeUnit.MILLISECONDS).whenComplete((_, _) -> listeners.remove(check));
     }
 
+    /** That of this copy, or a higher one of another history, which the controller must then leap over. */
+    public long highestVersionMet() {
+        return Math.max(state.version(), rivalVersion);
+    }
+
+    /** Whether the controller has yet to settle between this copy's history and another node's. */
+    public boolean hasRival() {
+        return rivalVersion > state.version();
+    }
+
     /** Fetches from a node that is said to be at {@code version}, if that is news. */
     public void onPeerAt(int node, long version) {
-        if (version > state.version() && pulling.compareAndSet(false, true)) {
-            var _ = fetch(node, version).whenComplete((_, _) -> pulling.set(false));
+        if (version > state.version() && version != rivalVersion && pulling.compareAndSet(false, true)) {
+            var _ = new Pull(node, version, false).run().whenComplete((_, _) -> pulling.set(false));
         }
     }
 
-    /** Completes once this copy has what {@code node} has, which is {@code version} or later. */
-    public CompletableFuture<Void> fetch(int node, long version) {
-        return state.version() >= version
-                ? CompletableFuture.completedFuture(null)
-                : peers.request(node, PULL, ownVersion(), PULL_TIMEOUT_MS).thenAcceptAsync(this::take, executor);
+    /** Completes once this copy holds {@code version}, which the controller's leader has just given as its own. */
+    public CompletableFuture<Void> fetch(int leader, long version) {
+        return new Pull(leader, version, true).run().thenRun(() -> {
+            if (new Leaps(state).skip(version)) {
+                var _ = peers.request(leader, NEWS, ownVersion().view(), NEWS_TIMEOUT_MS);
+                throw new CompletionException(new IOException("this node's state is not of the controller's history"));
+            }
+            isConfirmed = true;
+        });
     }
 
     /** Has the other nodes catch up with this copy now, and gives those that did not. Heartbeats reach them. */
     public CompletableFuture<List<Integer>> spread() {
         var behind = new ConcurrentSkipListSet<>(state.topology().members().keySet());
         return CompletableFuture.allOf(List.copyOf(behind).stream()
-                        .map(node -> peers.request(node, NEWS, ownVersion(), NEWS_TIMEOUT_MS)
+                        .map(node -> peers.request(node, NEWS, ownVersion().view(), NEWS_TIMEOUT_MS)
                                 .thenRun(() -> behind.remove(node)))
                         .toArray(CompletableFuture[]::new))
                 .handle((_, _) -> List.copyOf(behind));
@@ -93,19 +120,22 @@ public final class StateCopy {
 
     /** Takes a committed entry. */
     public synchronized void apply(Entry entry) {
-        if (entry.follows() == state.version()) {
-            recent.addLast(entry);
-            if (recent.size() > RECENT_ENTRIES) {
-                recent.removeFirst();
-            }
-            advanceTo(state.after(entry));
+        if (entry.follows() != state.version()) {
+            return;
+        }
+        ClusterState next = state.after(entry);
+        if (entry.change() instanceof Change.Resume) {
+            install(next);
+        } else {
+            updates.add(entry, next);
+            advanceTo(next);
         }
     }
 
     /** Takes a committed state. */
     public synchronized void install(ClusterState committed) {
         if (committed.version() > state.version()) {
-            recent.clear();
+            updates.beginAt(committed);
             advanceTo(committed);
         }
     }
@@ -116,35 +146,116 @@ public final class StateCopy {
         listeners.forEach(listener -> listener.accept(before, next));
     }
 
-    /** The entries after a version if they are still at hand, or else the whole state. */
-    private synchronized ByteBuffer since(long version) {
-        boolean whole = version < state.version() - recent.size();
-        var out = new ByteWriter().putByte(VERSION).putBlob(whole ? state.toBytes() : new byte[0]);
-        Lists.write(
-                out,
-                recent.stream()
-                        .filter(entry -> !whole && entry.follows() >= version)
-                        .toList(),
-                Entry::write);
+    /** Releases up to 0.12.0 name no piece, and pass over the name of one. */
+    private ByteBuffer answer(int node, ByteBuffer request) {
+        var in = new ByteReader(request);
+        long version = versionIn(in);
+        if (in.remaining() == 0) {
+            return ByteBuffer.wrap(updates.allSince(version));
+        }
+        var out = new ByteWriter().putByte(IN_PIECES);
+        updates.pieceFor(node, version, in.getLong(), in.getVarintAsInt()).write(out);
         return out.view();
     }
 
-    private ByteBuffer ownVersion() {
-        return new ByteWriter(16).putByte(VERSION).putVarint(state.version()).view();
+    private ByteWriter ownVersion() {
+        return new ByteWriter(32).putByte(VERSION).putVarint(state.version());
     }
 
-    private static long versionIn(ByteBuffer message) {
-        return new ByteReader(message)
-                .expectVersion("a peer's version", VERSION)
-                .getVarint();
+    private static long versionIn(ByteReader message) {
+        return message.expectVersion("a peer's version", VERSION).getVarint();
     }
 
-    private void take(ByteBuffer reply) {
-        var in = new ByteReader(reply).expectVersion("a peer's state", VERSION);
-        byte[] whole = in.getBlob();
-        if (whole.length > 0) {
-            install(ClusterState.read(new ByteReader(whole)));
+    /** Brings this copy to a version that a node has. It lasts while pieces arrive, and only one at a time takes several. */
+    private final class Pull {
+        private final int node;
+        private final long version;
+        private final boolean isFromController;
+        private final Assembly assembly = new Assembly();
+
+        Pull(int node, long version, boolean isFromController) {
+            this.node = node;
+            this.version = version;
+            this.isFromController = isFromController;
         }
-        Lists.read(in, Entry::read).forEach(this::apply);
+
+        CompletableFuture<Void> run() {
+            long before = state.version();
+            if (before >= version) {
+                return CompletableFuture.allOf();
+            }
+            CompletableFuture<Void> other = longPull;
+            if (!other.isDone()) {
+                return runAfter(other);
+            }
+            return ask(0, 0, PULL_TIMEOUT_MS)
+                    .thenComposeAsync(this::onFirstReply, executor)
+                    .thenCompose(_ -> state.version() > before
+                            ? run()
+                            : CompletableFuture.failedFuture(
+                                    new IOException("node " + node + " has no state that follows this node's")));
+        }
+
+        private CompletableFuture<Void> runAfter(CompletableFuture<Void> other) {
+            return other.handle((_, _) -> true).thenCompose(_ -> run());
+        }
+
+        private CompletableFuture<ByteBuffer> ask(long id, int offset, long timeoutMs) {
+            return peers.request(
+                    node, PULL, ownVersion().putLong(id).putVarint(offset).view(), timeoutMs);
+        }
+
+        private CompletableFuture<Void> onFirstReply(ByteBuffer reply) {
+            if (reply.get(reply.position()) != IN_PIECES) {
+                take(reply);
+                return CompletableFuture.allOf();
+            }
+            Piece first = pieceIn(reply);
+            if (first.isLast()) {
+                return onPiece(first);
+            }
+            var own = new CompletableFuture<Void>();
+            synchronized (StateCopy.this) {
+                if (!longPull.isDone()) {
+                    return runAfter(longPull);
+                }
+                longPull = own;
+            }
+            return CompletableFuture.completedFuture(first)
+                    .thenCompose(this::onPiece)
+                    .whenComplete((_, _) -> own.complete(null));
+        }
+
+        private CompletableFuture<Void> onPiece(Piece piece) {
+            assembly.add(piece).ifPresent(this::take);
+            // This node's own replica of the controller may have been quicker.
+            return piece.isLast() || state.version() >= version
+                    ? CompletableFuture.allOf()
+                    : ask(piece.whole(), piece.end(), PIECE_TIMEOUT_MS)
+                            .thenComposeAsync(reply -> onPiece(pieceIn(reply)), executor);
+        }
+
+        private static Piece pieceIn(ByteBuffer reply) {
+            return (Piece) Change.read(new ByteReader(reply).expectVersion("a piece of a peer's state", IN_PIECES));
+        }
+
+        private void take(ByteBuffer update) {
+            var in = new ByteReader(update).expectVersion("a peer's state", Updates.VERSION);
+            byte[] bytes = in.getBlob();
+            if (bytes.length > 0) {
+                takeWhole(ClusterState.read(new ByteReader(bytes)));
+            }
+            Lists.read(in, Entry::read).forEach(StateCopy.this::apply);
+        }
+
+        private void takeWhole(ClusterState whole) {
+            synchronized (StateCopy.this) {
+                if (isFromController || !isConfirmed || new Leaps(whole).descendFrom(state)) {
+                    install(whole);
+                } else {
+                    rivalVersion = Math.max(rivalVersion, whole.version());
+                }
+            }
+        }
     }
 }

@@ -82,7 +82,7 @@ public final class Contact implements Freshness {
         cutOff = !inTouch;
         withoutController = !withController;
         reviewedAtMs = nowMs;
-        if (!isConfirmed() && inTouch && confirming.isDone()) {
+        if ((!isConfirmed() || copy.hasRival()) && inTouch && confirming.isDone()) {
             confirming = confirm();
         }
     }

@@ -1,0 +1,54 @@
+package harborwatch.control.state;
+
+import harborwatch.control.registry.Table;
+import harborwatch.control.registry.Tables;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Where a state's version has leapt. Each history that goes on from an old disk begins with a leap of its own, so these tell
+ * an ancestor from a rival, which versions alone cannot. They are rows of a table, so every release carries them on.
+ */
+public record Leaps(ClusterState state) {
+    private static final int KEPT = 256;
+
+    /** The same state at a later version. */
+    public ClusterState to(long version) {
+        NavigableMap<Long, Long> leaps = startsByEnd();
+        var tables = new HashMap<>(state.tables());
+        tables.put(
+                Tables.LEAPS,
+                Table.copyOf(state.table(Tables.LEAPS))
+                        .after(
+                                Map.of(Long.toString(version), Long.toString(state.version())),
+                                leaps.size() < KEPT
+                                        ? Set.of()
+                                        : Set.of(leaps.firstKey().toString())));
+        return new ClusterState(version, state.topology(), Map.copyOf(tables));
+    }
+
+    /** Whether a version can only be of another history. */
+    boolean skip(long version) {
+        Map.Entry<Long, Long> next = startsByEnd().higherEntry(version);
+        return next != null && next.getValue() < version;
+    }
+
+    /** Whether this state went on from one with a lower version. */
+    public boolean descendFrom(ClusterState earlier) {
+        NavigableMap<Long, Long> own = startsByEnd();
+        Map.Entry<Long, Long> theirLast = new Leaps(earlier).startsByEnd().lastEntry();
+        return !skip(earlier.version())
+                && (theirLast == null
+                        || own.containsKey(theirLast.getKey())
+                        || (own.size() >= KEPT && theirLast.getKey() < own.firstKey()));
+    }
+
+    private NavigableMap<Long, Long> startsByEnd() {
+        var leaps = new TreeMap<Long, Long>();
+        state.table(Tables.LEAPS).forEach((end, start) -> leaps.put(Long.valueOf(end), Long.valueOf(start)));
+        return leaps;
+    }
+}
