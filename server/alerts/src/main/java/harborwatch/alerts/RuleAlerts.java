@@ -10,6 +10,7 @@ import harborwatch.alerts.patrol.Patrol;
 import harborwatch.alerts.patrol.Pose;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.model.Tables;
+import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Origin;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Fleet;
@@ -119,6 +120,9 @@ final class RuleAlerts implements Alerter {
     public void describe(Pose subject) {
         for (Case one : cases.onTrack(subject.track())) {
             if (one.isActive() && subject.identity() != null) {
+                if (one.alert.identity != null && !one.alert.identity.equals(subject.identity())) {
+                    one.note(Alert.SYSTEM, "Its identity was %s.".formatted(one.alert.identity), nowMs);
+                }
                 one.alert.identity = subject.identity();
                 cases.touchLazily(one);
             }
@@ -199,7 +203,7 @@ final class RuleAlerts implements Alerter {
                     oldest.put(occurrence, one);
                 }
                 if (one.isActive()) {
-                    patrol.noteRaised(occurrence, one.edition, one.alert.raisedMs);
+                    patrol.noteRaised(occurrence, one.edition, one.alert.raisedMs, one.alert.identity);
                 }
             }
         }

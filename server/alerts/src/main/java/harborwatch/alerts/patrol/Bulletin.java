@@ -12,10 +12,12 @@ final class Bulletin {
     static final int QUESTIONS = 3;
     static final int RECEPTION = 4;
     static final int RECEIPT = 5;
+    static final int REMARKS = Sections.FIRST_OPTIONAL;
 
     /** Tracks that may come near the receiver's, and the ids of such tracks that have ended. */
     final ByteWriter targets = new ByteWriter();
 
+    final ByteWriter remarks = new ByteWriter();
     final ByteWriter ended = new ByteWriter();
 
     /** The sensors whose reception the sender asks after, and its answers to the receiver's questions. */
@@ -33,6 +35,7 @@ final class Bulletin {
                 .putSection(QUESTIONS, questions.view())
                 .putSection(RECEPTION, reception.view())
                 .putSection(RECEIPT, ByteBuffer.allocate(isAnswer ? 1 : 0))
+                .putSection(REMARKS, remarks.view())
                 .toBytes();
     }
 

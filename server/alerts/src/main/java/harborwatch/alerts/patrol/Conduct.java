@@ -4,22 +4,18 @@ import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Rule;
-import harborwatch.alerts.rules.Rulebook;
-import harborwatch.model.Hull;
+import harborwatch.alerts.rules.Schedule;
+import harborwatch.alerts.rules.Shape;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The rules about where one track is, and how it moves. */
 final class Conduct {
     static final double RESTING_MPS = 0.5;
 
-    private static final double SAILING_MPS = 2.5;
-    /** A minute, less the reports that a new track needs to be live. */
-    private static final long RESTED_MS = 55_000;
-
-    private static final double USUAL_LENGTH_M = 50;
-    private static final double CABLE_M = 50;
     private static final double LOITERING_M = 500;
-    private static final double LOITERING_S = 1_800;
+    private static final long LOITERING_S = 1_800;
 
     private final Holds holds;
 
@@ -28,7 +24,7 @@ final class Conduct {
     }
 
     void enter(Contact contact, Rule rule, Bearing bearing) {
-        if (rule.afterMs(0) == 0 && contact.hold(rule.key(), 0) == null && bearing.hasTouched()) {
+        if (rule.afterMs(0) == 0 && contact.hold(rule.key(), 0) == null && bearing.hasTouched(rule.schedule())) {
             follow(contact, rule, Truth.YES, 0);
         }
         follow(contact, rule, presence(bearing), 0);
@@ -41,16 +37,37 @@ final class Conduct {
     }
 
     void loiter(Contact contact, Rule rule, Bearing bearing) {
+        Pose pose = contact.pose;
+        Truth truth = presence(bearing);
+        double withinM = rule.limit(Limit.WITHIN_M, LOITERING_M);
+        long afterMs = rule.afterMs(LOITERING_S);
+        holds.follow(contact, rule, null, truth, pose.timeMs, Long.MAX_VALUE);
         Hold hold = contact.hold(rule.key(), 0);
-        if (hold != null && hold.isFurtherThan(rule.limit(Limit.WITHIN_M, LOITERING_M), contact.pose)) {
-            holds.drop(contact, hold, false);
+        if (hold == null) {
+            return;
         }
-        follow(contact, rule, presence(bearing), LOITERING_S);
+        Haunt haunt = Objects.requireNonNullElseGet(hold.haunt, Haunt::new);
+        hold.haunt = haunt;
+        if (haunt.visit(pose, withinM)) {
+            hold.anchorAt(pose);
+            holds.touch(contact);
+            long leftMs = haunt.fitInto(withinM + (hold.isRaised ? pose.marginM() : pose.sureM()), pose);
+            if (hold.isRaised && pose.timeMs - leftMs < Math.max(afterMs, 1_000 * LOITERING_S)) {
+                holds.drop(contact, hold, false);
+            }
+            hold.sinceMs = Math.max(hold.sinceMs, leftMs);
+        }
+        if (!hold.isRaised
+                && truth == Truth.YES
+                && pose.timeMs - hold.sinceMs >= afterMs
+                && !haunt.isPassage(pose.timeMs - afterMs, withinM, pose)) {
+            holds.raise(contact, rule, hold, null);
+        }
     }
 
     void exit(Contact contact, Rule rule, Bearing bearing) {
         Hold hold = holdOnShape(contact, rule, bearing);
-        if (hold == null && bearing.hasTouched()) {
+        if (hold == null && bearing.hasTouched(rule.schedule())) {
             hold = beginOnShape(contact, rule, bearing);
         }
         if (hold != null && presence(bearing) != Truth.AT_THE_EDGE) {
@@ -61,8 +78,8 @@ final class Conduct {
     /** A track has a hold while it is at the line, which counts its crossings until it is clear again. */
     void cross(Contact contact, Rule rule, Bearing bearing) {
         boolean isClear = bearing.metresFromLine() > contact.pose.marginM();
-        double sureM = Math.min(contact.pose.marginM(), 10 + 3 * contact.pose.errM);
-        int crossings = bearing.crossings();
+        double sureM = contact.pose.sureM();
+        int crossings = bearing.crossings(rule.schedule());
         Hold hold = holdOnShape(contact, rule, bearing);
         if (hold == null) {
             if (isClear && crossings == 0) {
@@ -85,56 +102,30 @@ final class Conduct {
         }
     }
 
-    void drag(Contact contact, Rule rule, Bearing bearing, Rulebook book) {
-        Pose pose = contact.pose;
-        Hold hold = contact.hold(rule.key(), 0);
-        if (hold == null) {
-            if (bearing.isInside() && pose.speedMps() < RESTING_MPS) {
-                holds.begin(contact, rule.key(), 0).quietMs = pose.timeMs;
-            }
-        } else if (!hold.isArmed) {
-            awaitRest(contact, hold, bearing);
-        } else if (pose.speedMps() > SAILING_MPS + pose.swingMps) {
-            holds.drop(contact, hold, false);
-        } else if (hold.isRaised) {
-            awaitRestAgain(contact, hold, bearing);
-        } else {
-            boolean isAdrift = pose.speedMps() <= SAILING_MPS
-                    && hold.isFurtherThan(swingM(rule, book.hullOf(pose.identity)) + pose.errM, pose);
-            if (holds.hasLasted(contact, hold, isAdrift, pose.timeMs, rule.afterMs(0))) {
-                hold.quietMs = 0;
-                holds.raise(contact, rule, hold, null);
-            }
-        }
-    }
-
-    /** A ship can swing from one side of its anchor to the other. */
-    private static double swingM(Rule rule, Hull hull) {
-        return rule.limit(Limit.SWING_M, 2 * (CABLE_M + (hull.lengthM() == 0 ? USUAL_LENGTH_M : hull.lengthM())));
-    }
-
-    private void awaitRest(Contact contact, Hold hold, Bearing bearing) {
-        Pose pose = contact.pose;
-        // Rough plots give a ship at rest some speed.
-        if (pose.speedMps() > RESTING_MPS + Math.max(pose.swingMps, pose.errM / 50) || bearing.isClearlyOutside()) {
-            holds.drop(contact, hold, false);
-        } else if (pose.timeMs - hold.quietMs >= RESTED_MS) {
-            hold.isArmed = true;
-            hold.anchorAt(pose);
-            holds.touch(contact);
-        }
-    }
-
-    private void awaitRestAgain(Contact contact, Hold hold, Bearing bearing) {
-        boolean rests = contact.pose.speedMps() < RESTING_MPS;
-        if (rests != (hold.quietMs != 0)) {
-            hold.quietMs = rests ? contact.pose.timeMs : 0;
-            holds.touch(contact);
-        } else if (rests && contact.pose.timeMs - hold.quietMs >= RESTED_MS) {
-            holds.drop(contact, hold, false);
-            if (bearing.isInside()) {
-                holds.begin(contact, hold.rule, 0).isArmed = true;
-            }
+    /** Ends the hold. What a track did in a zone's last minutes may be reported only now. */
+    void judgeAfterHours(Contact contact, Rule rule, Bearing bearing) {
+        Schedule hours = rule.schedule();
+        Shape shape = bearing.zone.shape();
+        Hold hold =
+                rule.isAboutAMoment() && bearing.wasJudgedWithin(hours) ? holdOnShape(contact, rule, bearing) : null;
+        Optional<Leg> leg = bearing.legIn(hours);
+        boolean hasTouched = leg.filter(part -> part.touches(shape)).isPresent();
+        boolean hasOccurred = switch (rule.on()) {
+            case ENTER -> hasTouched && !bearing.wasInside(hours);
+            case EXIT ->
+                (hasTouched || hold != null)
+                        && bearing.isClearlyOutside()
+                        && leg.filter(part -> part.endsInside(shape)).isEmpty();
+            case CROSS ->
+                bearing.metresFromLine() > contact.pose.sureM()
+                        && (hold == null
+                                ? bearing.crossings(hours) > 0
+                                : hold.isArmed && hold.isAcross == (bearing.crossings(hours) % 2 == 0));
+            default -> false;
+        };
+        holds.drop(contact, contact.hold(rule.key(), 0), false);
+        if (hasOccurred && rule.afterMs(0) == 0) {
+            raiseIfLasting(contact, rule, holds.begin(contact, rule.key(), 0), true);
         }
     }
 

@@ -4,15 +4,18 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Kind;
 import harborwatch.model.Sections;
+import harborwatch.model.TrackRows;
 import harborwatch.model.alert.AlertCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One of the shard's tracks that is or has been on the screen. Only its holds, its way and its receiver outlast a worker. */
 final class Contact {
     private static final int HOLDS = 1;
     private static final int RECEIVER = 2;
+    private static final int PARTICULARS = Sections.FIRST_OPTIONAL;
 
     final Pose pose;
     final Whereabouts whereabouts;
@@ -22,6 +25,7 @@ final class Contact {
 
     // What it was when it was last judged.
     long judgedIdentity;
+    boolean wasCorrected;
     Kind judgedKind = Kind.UNKNOWN;
 
     /** It has been reported for so long that it is judged though it is unconfirmed. */
@@ -32,6 +36,10 @@ final class Contact {
     String receiver;
 
     long receivedMs;
+    /** How often others have named it since. */
+    int namingsByOthers;
+
+    private @Nullable Climb climb;
 
     /** The last track that it has taken the place of, or 0. */
     long former;
@@ -54,6 +62,15 @@ final class Contact {
         return null;
     }
 
+    void update(TrackRows rows, int row) {
+        boolean isLater = rows.time(row) > pose.timeMs;
+        pose.set(rows, row);
+        if (isLater && pose.kind != Kind.VESSEL && !Float.isNaN(pose.altM)) {
+            climb = Objects.requireNonNullElseGet(climb, Climb::new);
+            pose.climbMps = climb.add(pose.timeMs, pose.altM);
+        }
+    }
+
     /** To the {@link Budget}: each rule looks for its hold. */
     long costOfARule() {
         return 1L + holds.size() / 16;
@@ -64,6 +81,13 @@ final class Contact {
         var out = new ByteWriter();
         out.putSection(HOLDS, body -> holds.forEach(hold -> hold.write(body)));
         AlertCodec.putText(out, RECEIVER, receiver);
+        out.putSection(PARTICULARS, body -> {
+            for (int i = 0; i < holds.size(); i++) {
+                if (holds.get(i).hasParticulars()) {
+                    holds.get(i).writeParticulars(body.putVarint(i));
+                }
+            }
+        });
         return out.toBytes();
     }
 
@@ -73,6 +97,10 @@ final class Contact {
         for (ByteReader in = sections.reader(HOLDS); in.remaining() > 0; ) {
             holds.add(Hold.read(in));
         }
+        for (ByteReader in = sections.reader(PARTICULARS); in.remaining() > 0; ) {
+            holds.get(in.getVarintAsInt()).readParticulars(in);
+        }
         receiver = AlertCodec.text(sections, RECEIVER);
+        receivedMs = receiver == null ? 0 : pose.heardMs;
     }
 }

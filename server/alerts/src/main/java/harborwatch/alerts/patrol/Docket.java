@@ -65,7 +65,7 @@ final class Docket {
         Pose pose = contact.pose;
         boolean hasMoved =
                 pose.timeMs != rows.time(row) || pose.latE7 != rows.latE7(row) || pose.lonE7 != rows.lonE7(row);
-        pose.set(rows, row);
+        contact.update(rows, row);
         contact.isBelieved &= rows.isUnconfirmed(row);
         boolean mayJudge = rows.status(row) == Status.LIVE || contact.isBelieved;
         if (mayJudge && due.isEmpty() && contact.way.isEmpty() && !budget.isSpent()) {

@@ -53,12 +53,21 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
 
     /** An alert that is raised is not ended by what a swing of velocity can explain. */
     Truth judge(Rule rule, Rulebook book, boolean isRaised) {
-        if (rule.except().contains(one.listedAs) || rule.except().contains(other.listedAs)) {
-            return Truth.NO;
-        }
         double swingMps = isRaised ? one.swingMps + other.swingMps : 0;
         Truth truth = rule.on() == Cause.COLLISION ? collides(rule, book, swingMps) : meets(rule, swingMps);
-        return truth != Truth.NO && areLevel() ? truth : Truth.NO;
+        if (truth == Truth.NO || rule.on() == Cause.MEET) {
+            return truth != Truth.NO && areLevelWithin(0, 0) ? truth : Truth.NO;
+        }
+        // They are close for a while on either side of their closest point.
+        double nearM = isLeftToUs(rule) ? hullsM(book) : rule.limit(Limit.CPA_M, 0);
+        double closeS = tcpaS
+                * Math.sqrt(Math.max(0, nearM * nearM - cpaM * cpaM) / Math.max(1, rangeM * rangeM - cpaM * cpaM));
+        double untilS = Math.min(tcpaS + closeS, Math.max(tcpaS, rule.limit(Limit.TCPA_S, DEFAULT_TCPA_S)));
+        if (areLevelWithin(Math.max(0, tcpaS - closeS), untilS)) {
+            return truth;
+        }
+        // A rate of climb is rough, and unknown for some updates after a handoff.
+        return isRaised ? Truth.DOUBTFUL : Truth.NO;
     }
 
     /** A distance that a supervisor has set is taken at its word. The defaults come from journal/zones.md. */
@@ -123,19 +132,27 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
         return excessMps >= 0 ? Truth.DOUBTFUL : beyondM > 0 ? Truth.AT_THE_EDGE : Truth.YES;
     }
 
-    /** Aircraft are kept 300 m apart in height, and a drone clears a ship by far less. */
-    private boolean areLevel() {
-        double oneM = heightM(one);
-        double otherM = heightM(other);
+    /** At any moment between two that lie ahead. Aircraft are kept 300 m apart in height, and a drone clears a ship by far less. */
+    private boolean areLevelWithin(double fromS, double untilS) {
+        double oneM = heightM(one, fromS);
+        double otherM = heightM(other, fromS);
         if (Double.isNaN(oneM) || Double.isNaN(otherM)) {
-            return oneM != 0 && otherM != 0;
+            return heightM(one, 0) != 0 && heightM(other, 0) != 0;
         }
-        return Math.abs(oneM - otherM) <= Math.clamp(30 + Math.min(oneM, otherM) / 5, 30, 150);
+        double lastGapM = heightM(one, untilS) - heightM(other, untilS);
+        return (oneM - otherM) * lastGapM <= 0
+                || Math.min(Math.abs(oneM - otherM), Math.abs(lastGapM))
+                        <= Math.clamp(30 + Math.min(oneM, otherM) / 5, 30, 150);
     }
 
     /** NaN for what flies at an unknown height. */
-    private static double heightM(Pose pose) {
-        return Float.isNaN(pose.altM) && pose.couldBe(Kind.VESSEL) ? 0 : pose.altM;
+    private static double heightM(Pose pose, double aheadS) {
+        if (Float.isNaN(pose.altM) || pose.kind == Kind.VESSEL) {
+            return pose.couldBe(Kind.VESSEL) ? 0 : Double.NaN;
+        }
+        return Float.isNaN(pose.climbMps)
+                ? pose.altM
+                : Math.max(Math.min(0, pose.altM), pose.altM + pose.climbMps * aheadS);
     }
 
     private static double level(S2Point one, S2Point other, S2Point up) {

@@ -1,8 +1,8 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.alerts.rules.Globe;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** What one rule must remember of one track, or of one pair. Times are the track's own, and 0 for none. */
 final class Hold {
@@ -21,7 +21,7 @@ final class Hold {
 
     long doubtMs;
 
-    /** Since when an anchored ship has rested, or the other of a pair has been missed. */
+    /** Since when its way has been measured, or the other of a pair has been missed. */
     long quietMs;
 
     /** Its occurrence has an alert, or was counted in a storm's. */
@@ -35,10 +35,20 @@ final class Hold {
     /** The print of the shape that the track was in or beside. */
     long shape;
 
-    /** Where it anchored, or began to loiter. */
+    /** Where it anchored, or was at {@link #quietMs}. */
     int latE7;
 
     int lonE7;
+
+    /** Once it is raised. Null if an earlier release has kept it. */
+    @Nullable
+    Parties parties;
+
+    @Nullable
+    Haunt haunt;
+
+    /** It was made for an alert that came without its hold, and gives way to that. */
+    boolean isStandIn;
 
     Hold(long rule, long other, long edition) {
         this.rule = rule;
@@ -52,8 +62,7 @@ final class Hold {
     }
 
     boolean isFurtherThan(double metres, Pose pose) {
-        return pose.mostMetresFrom(latE7, lonE7) > metres
-                && Globe.metres(Globe.atE7(latE7, lonE7), pose.position()) > metres;
+        return pose.isFurtherThan(metres, latE7, lonE7);
     }
 
     void write(ByteWriter out) {
@@ -61,6 +70,26 @@ final class Hold {
         out.putVarint(sinceMs).putVarint(doubtMs).putVarint(quietMs);
         out.putByte((isRaised ? 1 : 0) | (isArmed ? 2 : 0) | (isAcross ? 4 : 0));
         out.putSignedVarint(shape).putSignedVarint(latE7).putSignedVarint(lonE7);
+    }
+
+    boolean hasParticulars() {
+        return parties != null || haunt != null;
+    }
+
+    void writeParticulars(ByteWriter out) {
+        out.putByte((parties == null ? 0 : 1) | (haunt == null ? 0 : 2));
+        if (parties != null) {
+            parties.write(out);
+        }
+        if (haunt != null) {
+            haunt.write(out);
+        }
+    }
+
+    void readParticulars(ByteReader in) {
+        int present = in.getByte();
+        parties = (present & 1) == 0 ? null : Parties.read(in);
+        haunt = (present & 2) == 0 ? null : Haunt.read(in);
     }
 
     static Hold read(ByteReader in) {

@@ -78,6 +78,7 @@ final class Holds {
 
     void raise(Contact contact, Rule rule, Hold hold, @Nullable Pose other) {
         hold.isRaised = true;
+        hold.parties = Parties.of(contact.pose, other);
         contacts.touch(contact);
         budget.write(BYTES_OF_AN_ALERT
                 + 2L * Objects.requireNonNullElse(rule.text(), "").length());
@@ -121,11 +122,40 @@ final class Holds {
         return hold;
     }
 
+    void measureFromHere(Contact contact, Hold hold) {
+        hold.quietMs = contact.pose.timeMs;
+        hold.anchorAt(contact.pose);
+        contacts.touch(contact);
+    }
+
+    /**
+     * Drops a hold whose rule no longer applies to its tracks, unless it has an alert from which no supervisor has released them. Returns
+     * whether the rule is to judge them.
+     */
+    boolean binds(Contact contact, Rule rule, @Nullable Hold hold, @Nullable Pose other, boolean applies) {
+        boolean binds = applies;
+        if (hold != null && hold.isRaised) {
+            var now = Parties.of(contact.pose, other);
+            if (applies && !now.equals(hold.parties)) {
+                hold.parties = now;
+                contacts.touch(contact);
+            }
+            binds |= hold.parties != null && !hold.parties.areReleasedFrom(rule, now);
+        }
+        if (!binds) {
+            drop(contact, hold, false);
+        }
+        return binds;
+    }
+
     void touch(Contact contact) {
         contacts.touch(contact);
     }
 
     private static boolean hasGotFurther(Hold one, Hold other) {
+        if (other.isStandIn) {
+            return one.isRaised && !one.isStandIn;
+        }
         return !other.isRaised
                 && (one.isRaised
                         || (one.isArmed == other.isArmed

@@ -6,7 +6,6 @@ import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.alerts.rules.Schedule;
-import harborwatch.model.Identity;
 import harborwatch.model.alert.Cause;
 import java.util.List;
 
@@ -14,6 +13,7 @@ import java.util.List;
 final class Judge {
     private final Holds holds;
     private final Conduct conduct;
+    private final Anchors anchors;
     private final Transponders transponders;
     private final Alerter alerter;
     private final Budget budget;
@@ -26,6 +26,7 @@ final class Judge {
         this.alerter = alerter;
         this.budget = budget;
         conduct = new Conduct(holds);
+        anchors = new Anchors(holds);
     }
 
     void beginStep(Edition current, long stepMs) {
@@ -38,7 +39,8 @@ final class Judge {
         Pose pose = contact.pose;
         Rulebook book = edition.book();
         boolean isRenamed = pose.identity != contact.judgedIdentity;
-        if (isRenamed || pose.kind != contact.judgedKind) {
+        if (isRenamed || pose.kind != contact.judgedKind || pose.isCorrected != contact.wasCorrected) {
+            contact.wasCorrected = pose.isCorrected;
             contact.judgedIdentity = pose.identity;
             contact.judgedKind = pose.kind;
             contact.whereabouts.unsettle();
@@ -66,15 +68,19 @@ final class Judge {
             Rule rule = book.rule(hold.rule);
             boolean isRepealed = rule == null
                     ? hold.edition <= edition.version()
-                    : !rule.schedule().holdsAt(nowMs)
-                            || (rule.on() == Cause.LISTED
-                                    && contact.pose.identity != Identity.NONE
-                                    && !book.listing(contact.pose.listedAs).contains(rule));
+                    : !rule.isAboutAMoment() && !rule.schedule().holdsAt(nowMs);
             contact.mayLapse |= rule == null
                     || rule.on() == Cause.LISTED
                     || !rule.schedule().equals(Schedule.ALWAYS);
             if (isRepealed) {
                 holds.drop(contact, hold, false);
+            } else if (rule != null && rule.on() == Cause.LISTED && contact.pose.timeMs != 0) {
+                var _ = holds.binds(
+                        contact,
+                        rule,
+                        hold,
+                        null,
+                        book.listing(contact.pose.listedAs).contains(rule));
             }
         }
     }
@@ -96,8 +102,13 @@ final class Judge {
         if (rule.isAboutPairs()) {
             return;
         }
-        if (!contact.pose.isSubjectTo(rule, nowMs)) {
-            holds.drop(contact, contact.hold(rule.key(), 0), false);
+        Hold hold = contact.hold(rule.key(), 0);
+        if (!holds.binds(contact, rule, hold, null, contact.pose.isSubjectTo(rule))) {
+            return;
+        }
+        if (!rule.schedule().holdsAt(contact.pose.timeMs)
+                || !(rule.isAboutAMoment() || rule.schedule().holdsAt(nowMs))) {
+            conduct.judgeAfterHours(contact, rule, bearing);
             return;
         }
         switch (rule.on()) {
@@ -106,7 +117,7 @@ final class Judge {
             case CROSS -> conduct.cross(contact, rule, bearing);
             case DWELL -> conduct.dwell(contact, rule, bearing);
             case LOITER -> conduct.loiter(contact, rule, bearing);
-            case DRAG -> conduct.drag(contact, rule, bearing, edition.book());
+            case DRAG -> anchors.drag(contact, rule, bearing, edition.book());
             case DARK -> transponders.dark(contact, rule, bearing);
             case SPOOF -> transponders.spoof(contact, rule, bearing);
             default -> throw new IllegalStateException("a zone has a rule on " + rule.on());

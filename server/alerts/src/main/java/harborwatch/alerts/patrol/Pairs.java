@@ -113,6 +113,9 @@ final class Pairs {
             Target target = Target.read(in, sender, nowMs);
             foreign.put(target.track(), target);
         }
+        for (ByteReader in = bulletin.reader(Bulletin.REMARKS); in.remaining() > 0; ) {
+            foreign.get(in.getVarint()).pose().readRemarks(in);
+        }
         for (ByteReader in = bulletin.reader(Bulletin.ENDED); in.remaining() > 0; ) {
             ended.add(in.getVarint());
         }
@@ -212,7 +215,9 @@ final class Pairs {
         for (Bearing bearing : bearings) {
             for (Rule rule : bearing.isInside() ? bearing.zone.rules() : List.<Rule>of()) {
                 budget.spend(1);
-                if (rule.isAboutPairs() && contact.pose.isSubjectTo(rule, nowMs)) {
+                if (rule.isAboutPairs()
+                        && contact.pose.isSubjectTo(rule)
+                        && rule.schedule().holdsAt(nowMs)) {
                     rules.add(rule.key());
                 }
             }
@@ -248,6 +253,9 @@ final class Pairs {
             holds.cede(contact, hold, other.shard());
             return;
         }
+        if (!holds.binds(contact, rule, hold, other.pose(), !areExcepted(rule, own, other))) {
+            return;
+        }
         Encounter encounter = Encounter.of(own, other);
         Truth truth = encounter.judge(rule, book, hold.isRaised);
         if (truth == Truth.YES && !hold.isRaised && !applies(rule.key(), own, other)) {
@@ -262,6 +270,10 @@ final class Pairs {
         }
         budget.spend(contact.costOfARule());
         return contact.holds.stream().filter(hold -> hold.rule == rule).count() < MOST_OF_A_TRACK_AND_RULE;
+    }
+
+    private static boolean areExcepted(Rule rule, Target one, Target other) {
+        return Parties.of(one.pose(), other.pose()).areExceptedBy(rule);
     }
 
     private static boolean applies(long rule, Target one, Target other) {
@@ -332,6 +344,7 @@ final class Pairs {
         receivers.clear(shard);
         for (int other = receivers.nextSetBit(0); other >= 0; other = receivers.nextSetBit(other + 1)) {
             target.write(bulletins.apply(other).targets);
+            target.pose().writeRemarks(bulletins.apply(other).remarks);
         }
         told.or(receivers);
     }
@@ -349,6 +362,7 @@ final class Pairs {
             if (rule == null
                     || encounter.judge(rule, book, false) != Truth.YES
                     || !applies(key, own, other)
+                    || areExcepted(rule, own, other)
                     || other.claims(key, own)
                     || !rule.schedule().holdsAt(own.toldMs())) {
                 continue;

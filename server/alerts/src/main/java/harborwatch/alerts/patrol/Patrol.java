@@ -6,6 +6,7 @@ import harborwatch.alerts.patrol.Alerter.Occurrence;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.model.ByteReader;
+import harborwatch.model.Identity;
 import harborwatch.model.Sections;
 import harborwatch.model.Status;
 import harborwatch.model.Tables;
@@ -92,10 +93,12 @@ public final class Patrol {
     }
 
     /** For an active alert that has come to a track here, which may know nothing of it. */
-    public void noteRaised(Occurrence occurrence, long inEdition, long raisedMs) {
+    public void noteRaised(Occurrence occurrence, long inEdition, long raisedMs, @Nullable String identity) {
         var hold = new Hold(occurrence.rule(), occurrence.other(), inEdition);
         hold.isRaised = true;
         hold.isArmed = true;
+        hold.isStandIn = true;
+        hold.parties = new Parties(identity == null ? Identity.NONE : Pose.listedKeyOf(identity), Identity.NONE, false);
         hold.sinceMs = raisedMs;
         var _ = holds.adopt(contacts.of(occurrence.track()), hold);
     }

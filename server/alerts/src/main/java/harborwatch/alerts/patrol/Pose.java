@@ -37,6 +37,8 @@ public final class Pose {
     float swingMps;
     /** 0 for a vessel, and NaN if unknown. */
     float altM;
+    /** NaN if unknown. */
+    float climbMps = Float.NaN;
 
     Kind kind = Kind.UNKNOWN;
     long identity;
@@ -101,6 +103,7 @@ public final class Pose {
         errM = other.errM;
         swingMps = other.swingMps;
         altM = other.altM;
+        climbMps = other.climbMps;
         kind = other.kind;
         identity = other.identity;
         listedAs = other.listedAs;
@@ -154,6 +157,16 @@ public final class Pose {
         return Math.min(WIDEST_MARGIN_M, 30 + 4 * errM);
     }
 
+    /** How far noise alone seldom takes it. */
+    double sureM() {
+        return Math.min(marginM(), 10 + 3 * errM);
+    }
+
+    boolean isFurtherThan(double metres, int fromLatE7, int fromLonE7) {
+        return mostMetresFrom(fromLatE7, fromLonE7) > metres
+                && Globe.metres(Globe.atE7(fromLatE7, fromLonE7), position()) > metres;
+    }
+
     /** Never less than the distance, and far cheaper. */
     double mostMetresFrom(int otherLatE7, int otherLonE7) {
         double north = (double) latE7 - otherLatE7;
@@ -161,12 +174,12 @@ public final class Pose {
         return 0.0112 * Math.sqrt(north * north + east * east);
     }
 
-    boolean isSubjectTo(Rule rule, long nowMs) {
+    boolean isSubjectTo(Rule rule) {
         boolean isOfKind = rule.kinds().size() == Rule.ALL_KINDS.size()
                 || (kind == Kind.UNKNOWN
                         ? rule.kinds().stream().anyMatch(this::couldBe)
                         : rule.kinds().contains(kind));
-        return isOfKind && !rule.except().contains(listedAs) && rule.schedule().holdsAt(nowMs);
+        return isOfKind && !rule.except().contains(listedAs);
     }
 
     boolean couldBe(Kind some) {
@@ -200,6 +213,19 @@ public final class Pose {
         pose.isCorrected = (flags & 2) != 0;
         pose.hasParted = (flags & 4) != 0;
         return pose;
+    }
+
+    /** What a {@link Bulletin} adds for releases that read it. */
+    void writeRemarks(ByteWriter out) {
+        if (isCorrected || !Float.isNaN(climbMps)) {
+            out.putVarint(track).putFloat(climbMps).putByte(isCorrected ? 1 : 0);
+        }
+    }
+
+    /** After the id. */
+    void readRemarks(ByteReader in) {
+        climbMps = in.getFloat();
+        isCorrected = in.getByte() == 1;
     }
 
     /** As much as another shard is told. */

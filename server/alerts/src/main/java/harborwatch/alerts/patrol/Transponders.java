@@ -2,17 +2,28 @@ package harborwatch.alerts.patrol;
 
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
+import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Rule;
+import harborwatch.model.Aside;
+import harborwatch.model.Correction;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.Sources;
 import harborwatch.model.TrackedObservations;
+import org.jspecify.annotations.Nullable;
 
 /** The rules about transponders that fall silent, or lie. */
 final class Transponders {
     private static final double SILENCE_S = 180;
     /** A ship at anchor reports only every three minutes. */
     private static final double SILENCE_AT_REST_S = 600;
+
+    private static final double UNDER_WAY_MPS = 3 * Conduct.RESTING_MPS;
+    /** A silent ship's way is measured over stretches of this time. */
+    private static final long STRETCH_MS = 60_000;
+
+    /** A radio or a passing drone names a ship once or twice, and says nothing of its transponder. */
+    private static final int NAMINGS_OF_A_RECEIVER = 3;
 
     private static final long HELD_BY_RADAR_MS = 15_000;
     private static final long AGREED_MS = 6_000;
@@ -38,7 +49,9 @@ final class Transponders {
     void listen(TrackedObservations observations) {
         Observations rows = observations.rows();
         for (int row = 0; row < rows.size(); row++) {
-            if (rows.identity[row] != Identity.NONE) {
+            if (rows.identity[row] != Identity.NONE
+                    && !Aside.is(rows, row)
+                    && !rows.sensor[row].startsWith(Correction.SENSOR_PREFIX)) {
                 receivers.hear(rows.sensor[row], rows.time[row]);
                 Contact sender = contacts.find(observations.track(row));
                 if (sender != null) {
@@ -52,16 +65,16 @@ final class Transponders {
         Pose pose = contact.pose;
         long heardMs = pose.heardMs;
         Hold hold = contact.hold(rule.key(), 0);
-        if (hold != null) {
+        if (hold != null && hold.isRaised) {
             if (heardMs > hold.sinceMs) {
                 holds.drop(contact, hold, false);
             }
             return;
         }
         String receiver = contact.receiver;
+        boolean isUnderWay = !rule.limits().containsKey(Limit.AFTER_S) && isUnderWay(contact, rule, hold, bearing);
         // The row's time of hearing is cut to the second.
-        long afterMs = Math.max(
-                2_000, rule.afterMs(pose.speedMps() < 3 * Conduct.RESTING_MPS ? SILENCE_AT_REST_S : SILENCE_S));
+        long afterMs = Math.max(2_000, rule.afterMs(isUnderWay ? SILENCE_S : SILENCE_AT_REST_S));
         long dueInMs = heardMs + afterMs - pose.timeMs;
         if (receiver == null
                 || heardMs == Sources.NEVER
@@ -73,12 +86,37 @@ final class Transponders {
         // A false position can lie in any shard's cells, and only that shard knows that the ship is still heard.
         boolean isDue = dueInMs <= -1_000 && (dueInMs <= -AWAITS_SHARDS_MS || replies.areAllInTouch());
         if (isDue && receivers.hasHeardOthers(receiver, heardMs, afterMs, pose.timeMs)) {
+            holds.drop(contact, contact.hold(rule.key(), 0), false);
             Hold begun = holds.begin(contact, rule.key(), 0);
             begun.sinceMs = heardMs + afterMs;
             holds.raise(contact, rule, begun, null);
         } else {
             receivers.askAfter(receiver);
         }
+    }
+
+    /** Whether a ship that has long been silent has sailed meanwhile. One rough plot can give a ship at anchor any speed. */
+    private boolean isUnderWay(Contact contact, Rule rule, @Nullable Hold hold, Bearing bearing) {
+        Pose pose = contact.pose;
+        if (pose.heardMs == Sources.NEVER
+                || pose.timeMs - pose.heardMs < 1_000 * SILENCE_S - STRETCH_MS
+                || bearing.isClearlyOutside()) {
+            holds.drop(contact, hold, false);
+            return false;
+        }
+        if (hold == null) {
+            holds.measureFromHere(contact, holds.begin(contact, rule.key(), 0));
+            return false;
+        }
+        long passedMs = Math.abs(pose.timeMs - hold.quietMs);
+        double sailedM = UNDER_WAY_MPS * passedMs / 1e3;
+        if (!hold.isArmed) {
+            hold.isArmed = hold.isFurtherThan(Math.max(sailedM, pose.marginM() + pose.errM), pose);
+            if (hold.isArmed || (passedMs > STRETCH_MS && sailedM > 2 * pose.marginM())) {
+                holds.measureFromHere(contact, hold);
+            }
+        }
+        return hold.isArmed;
     }
 
     void spoof(Contact contact, Rule rule, Bearing bearing) {
@@ -92,12 +130,14 @@ final class Transponders {
 
     private void noteReceiver(Contact sender, String sensor, long timeMs) {
         if (!sensor.equals(sender.receiver)) {
-            if (Math.abs(timeMs - sender.receivedMs) < RECEIVER_KEPT_MS) {
+            if ((sender.receiver != null && ++sender.namingsByOthers < NAMINGS_OF_A_RECEIVER)
+                    || Math.abs(timeMs - sender.receivedMs) < RECEIVER_KEPT_MS) {
                 return;
             }
             sender.receiver = sensor;
             contacts.touch(sender);
         }
         sender.receivedMs = timeMs;
+        sender.namingsByOthers = 0;
     }
 }

@@ -4,7 +4,7 @@ import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rulebook;
-import harborwatch.alerts.rules.Shape;
+import harborwatch.alerts.rules.Schedule;
 import harborwatch.model.alert.Cause;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,7 @@ final class Whereabouts {
     /** On the map of the widest figure, the edge that seems nearest may be a quarter further than the nearest. */
     private static final double SURE_PART = 0.75;
 
-    private static final long COST_OF_A_FIGURE = 10;
+    private static final long COST_OF_LISTING = 10;
 
     private static final Bearing[] NONE = {};
 
@@ -65,19 +65,33 @@ final class Whereabouts {
             return !mayHaveCrossed && depthM < -pose.marginM();
         }
 
-        /** It is inside, or has been since its last update. */
-        boolean hasTouched() {
-            Shape shape = zone.shape();
-            if (!hasLast
-                    || shape.beyondM(lastAltM) * shape.beyondM(pose.altM) > 0
-                    || (Float.isNaN(lastAltM) && shape.beyondM(pose.altM) != 0)) {
-                return isInside();
-            }
-            return depthM >= 0 || (mayHaveCrossed && shape.liesBetween(last(), pose.position()));
+        /** It is inside, or has been within some hours since its last update. */
+        boolean hasTouched(Schedule hours) {
+            return isInside()
+                    || legIn(hours).filter(leg -> leg.touches(zone.shape())).isPresent();
         }
 
-        int crossings() {
-            return mayHaveCrossed ? zone.shape().crossings(last(), pose.position()) : 0;
+        boolean wasJudgedWithin(Schedule hours) {
+            return hasLast && hours.holdsAt(lastMs);
+        }
+
+        /** At its last update. */
+        boolean wasInside(Schedule hours) {
+            return wasJudgedWithin(hours)
+                    && zone.shape().beyondM(lastAltM) == 0
+                    && zone.shape().depthM(last()) >= 0;
+        }
+
+        int crossings(Schedule hours) {
+            return legIn(hours)
+                    .map(leg -> zone.shape().crossings(leg.from(), leg.to()))
+                    .orElse(0);
+        }
+
+        /** The part of the way from its last update that may have met the zone. */
+        Optional<Leg> legIn(Schedule hours) {
+            Pose before = depthM >= 0 || mayHaveCrossed ? lastJudged() : null;
+            return before == null ? Optional.empty() : Leg.within(zone.shape(), hours, before, pose);
         }
 
         double metresFromLine() {
@@ -99,7 +113,7 @@ final class Whereabouts {
             isSettled = false;
             latE7 = pose.latE7;
             lonE7 = pose.lonE7;
-            budget.spend(COST_OF_A_FIGURE * zone.shape().figures().size());
+            budget.spend(zone.shape().cost());
             depthM = zone.shape().depthM(pose.position());
             roomM = SURE_PART * Math.abs(depthM);
             if (zone.rules().stream().anyMatch(rule -> rule.on() == Cause.CROSS)) {
@@ -144,7 +158,7 @@ final class Whereabouts {
         double stepM = hasLast ? pose.mostMetresFrom(lastLatE7, lastLonE7) : 0;
         if (book != current || pose.mostMetresFrom(listedLatE7, listedLonE7) > NEAR_M - pose.marginM()) {
             list(current, holds);
-            budget.spend(COST_OF_A_FIGURE * bearings.length);
+            budget.spend(COST_OF_LISTING * bearings.length);
         }
         for (Bearing bearing : bearings) {
             bearing.update(stepM, budget);

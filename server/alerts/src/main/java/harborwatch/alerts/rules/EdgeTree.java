@@ -45,6 +45,10 @@ final class EdgeTree {
         var _ = enclose(1);
     }
 
+    int size() {
+        return edges;
+    }
+
     List<Coordinate[]> paths() {
         var paths = new ArrayList<Coordinate[]>();
         for (int first = 0; first <= edges; first = endsPath.nextSetBit(first) + 1) {

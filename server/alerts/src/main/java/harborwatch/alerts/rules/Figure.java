@@ -114,6 +114,10 @@ public final class Figure {
         return pairs[0];
     }
 
+    int edgeCount() {
+        return edges.size();
+    }
+
     int dimension() {
         return dimension;
     }

@@ -38,6 +38,11 @@ public record Rule(
         return Math.round(1000 * limit(Limit.AFTER_S, defaultS));
     }
 
+    /** Its alerts are raised inactive. */
+    public boolean isAboutAMoment() {
+        return on == Cause.EXIT || on == Cause.CROSS;
+    }
+
     public boolean isAboutPairs() {
         return on == Cause.COLLISION || on == Cause.MEET;
     }

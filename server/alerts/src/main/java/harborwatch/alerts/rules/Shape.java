@@ -19,6 +19,15 @@ public record Shape(List<Figure> figures, double radiusM, double minAltM, double
         return figures.getFirst().dimension() == 1;
     }
 
+    /** About how long {@link #depthM} takes, in tenths of a microsecond. */
+    public long cost() {
+        long cost = 0;
+        for (Figure figure : figures) {
+            cost += 5 + (long) Math.sqrt(figure.edgeCount());
+        }
+        return cost;
+    }
+
     /** It holds the circles around its figures, and a margin. */
     public Bbox box(double marginM) {
         S2LatLngRect box = figures.stream()

@@ -1,0 +1,106 @@
+package harborwatch.alerts.patrol;
+
+import harborwatch.alerts.patrol.Whereabouts.Bearing;
+import harborwatch.alerts.rules.Limit;
+import harborwatch.alerts.rules.Rule;
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.model.Hull;
+
+/**
+ * The rule about dragging anchors. Rest is little distance over time, since a ship can drag more slowly than its speed is known. A hold
+ * measures that from its place and {@code quietMs}, except while the anchor is down and holds.
+ */
+final class Anchors {
+    private static final double SAILING_MPS = 2.5;
+    /** A minute, less the reports that a new track needs to be live. */
+    private static final long RESTED_MS = 55_000;
+
+    /** On average. */
+    private static final double HOLDING_MPS = 0.1;
+
+    private static final double USUAL_LENGTH_M = 50;
+    private static final double CABLE_M = 50;
+
+    private enum Motion {
+        RESTS,
+        UNSURE,
+        MOVES
+    }
+
+    private final Holds holds;
+
+    Anchors(Holds holds) {
+        this.holds = holds;
+    }
+
+    void drag(Contact contact, Rule rule, Bearing bearing, Rulebook book) {
+        Pose pose = contact.pose;
+        Hold hold = contact.hold(rule.key(), 0);
+        if (hold == null) {
+            if (bearing.isInside() && pose.speedMps() < Conduct.RESTING_MPS) {
+                holds.begin(contact, rule.key(), 0).quietMs = pose.timeMs;
+            }
+        } else if (!hold.isArmed) {
+            awaitRest(contact, hold, bearing);
+        } else if (pose.speedMps() > SAILING_MPS + pose.swingMps) {
+            holds.drop(contact, hold, false);
+        } else if (hold.isRaised) {
+            awaitRestAgain(contact, hold, bearing);
+        } else {
+            boolean isAdrift = pose.speedMps() <= SAILING_MPS
+                    && hold.isFurtherThan(swingM(rule, book.hullOf(pose.identity)) + pose.errM, pose);
+            if (holds.hasLasted(contact, hold, isAdrift, pose.timeMs, rule.afterMs(0))) {
+                holds.measureFromHere(contact, hold);
+                holds.raise(contact, rule, hold, null);
+            }
+        }
+    }
+
+    /** A ship can swing from one side of its anchor to the other. */
+    private static double swingM(Rule rule, Hull hull) {
+        return rule.limit(Limit.SWING_M, 2 * (CABLE_M + (hull.lengthM() == 0 ? USUAL_LENGTH_M : hull.lengthM())));
+    }
+
+    /** In doubt the anchor is down, unless the ship's speed says otherwise. */
+    private void awaitRest(Contact contact, Hold hold, Bearing bearing) {
+        Pose pose = contact.pose;
+        Motion motion = motionSince(hold, pose);
+        long passedMs = pose.timeMs - hold.quietMs;
+        boolean makesWay = leastMps(pose) > Conduct.RESTING_MPS / 2;
+        // One stray position only delays it.
+        if ((motion == Motion.MOVES && (makesWay || passedMs > 2 * RESTED_MS)) || bearing.isClearlyOutside()) {
+            holds.drop(contact, hold, false);
+        } else if (motion == Motion.RESTS || (motion == Motion.UNSURE && passedMs >= RESTED_MS && !makesWay)) {
+            hold.isArmed = true;
+            hold.anchorAt(pose);
+            holds.touch(contact);
+        }
+    }
+
+    /** In doubt it drags on. */
+    private void awaitRestAgain(Contact contact, Hold hold, Bearing bearing) {
+        Motion motion = hold.quietMs == 0 ? Motion.MOVES : motionSince(hold, contact.pose);
+        if (motion == Motion.MOVES) {
+            holds.measureFromHere(contact, hold);
+        } else if (motion == Motion.RESTS) {
+            holds.drop(contact, hold, false);
+            if (bearing.isInside()) {
+                holds.begin(contact, hold.rule, 0).isArmed = true;
+            }
+        }
+    }
+
+    private static Motion motionSince(Hold hold, Pose pose) {
+        long passedMs = pose.timeMs - hold.quietMs;
+        double allowedM = HOLDING_MPS * Math.max(passedMs, RESTED_MS) / 1e3;
+        if (leastMps(pose) > Conduct.RESTING_MPS || hold.isFurtherThan(allowedM + 5 * pose.errM, pose)) {
+            return Motion.MOVES;
+        }
+        return passedMs < RESTED_MS || hold.isFurtherThan(allowedM - pose.errM, pose) ? Motion.UNSURE : Motion.RESTS;
+    }
+
+    /** Rough plots give a ship at rest some speed. */
+    private static double leastMps(Pose pose) {
+        return pose.speedMps() - Math.max(pose.swingMps, pose.errM / 50);
+    }
+}

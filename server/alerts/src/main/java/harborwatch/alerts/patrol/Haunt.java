@@ -1,0 +1,87 @@
+package harborwatch.alerts.patrol;
+
+import com.google.common.geometry.S2Point;
+import harborwatch.alerts.rules.Globe;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.locationtech.jts.algorithm.MinimumBoundingCircle;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LineSegment;
+
+/** The spots at which a track has been while it may be loitering, the one that it left longest ago first. */
+final class Haunt {
+    private static final GeometryFactory PLANE = new GeometryFactory();
+    private static final int SPOTS_A_RADIUS = 5;
+    private static final long NOT_LEFT = Long.MAX_VALUE;
+
+    private record Spot(int latE7, int lonE7, long leftMs) {
+        /** In metres east and north. */
+        Coordinate from(Pose pose) {
+            S2Point up = pose.position();
+            S2Point apart = S2Point.sub(Globe.inSpace(Globe.atE7(latE7, lonE7)), Globe.inSpace(up));
+            return new Coordinate(apart.dotProd(Globe.level(up, 1, 0)), apart.dotProd(Globe.level(up, 0, 1)));
+        }
+
+        boolean isWithin(double metres, Pose pose) {
+            return !pose.isFurtherThan(metres, latE7, lonE7);
+        }
+    }
+
+    private final List<Spot> spots = new ArrayList<>();
+
+    /** Adds the track's place, unless it is still at its last spot. Returns true if it did. */
+    boolean visit(Pose pose, double radiusM) {
+        double spacingM = Math.max(pose.errM, radiusM / SPOTS_A_RADIUS);
+        if (!spots.isEmpty()) {
+            Spot last = spots.getLast();
+            if (last.isWithin(spacingM, pose)) {
+                return false;
+            }
+            spots.set(spots.size() - 1, new Spot(last.latE7, last.lonE7, pose.timeMs));
+            spots.removeIf(spot -> spot.isWithin(spacingM, pose));
+        }
+        spots.add(new Spot(pose.latE7, pose.lonE7, NOT_LEFT));
+        return true;
+    }
+
+    /** Forgets spots until the rest fit in a circle. Returns when the track left the last of those, or 0 if all fit. */
+    long fitInto(double radiusM, Pose pose) {
+        long leftMs = 0;
+        while (spots.size() > 1 && radiusM(pose) > radiusM) {
+            leftMs = spots.removeFirst().leftMs;
+        }
+        return leftMs;
+    }
+
+    /** Whether it has held one course since some time, and come further than a distance. */
+    boolean isPassage(long sinceMs, double distanceM, Pose pose) {
+        List<Coordinate> way = spots.stream()
+                .filter(spot -> spot.leftMs > sinceMs)
+                .map(spot -> spot.from(pose))
+                .toList();
+        var course = new LineSegment(way.getFirst(), new Coordinate(0, 0));
+        return course.getLength() > distanceM
+                && way.stream().allMatch(spot -> course.distance(spot) < distanceM / SPOTS_A_RADIUS);
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(spots.size());
+        spots.forEach(spot -> out.putInt(spot.latE7).putInt(spot.lonE7).putVarint(spot.leftMs));
+    }
+
+    static Haunt read(ByteReader in) {
+        var haunt = new Haunt();
+        for (int left = in.getCount(); left > 0; left--) {
+            haunt.spots.add(new Spot(in.getInt(), in.getInt(), in.getVarint()));
+        }
+        return haunt;
+    }
+
+    private double radiusM(Pose pose) {
+        Coordinate[] all = spots.stream().map(spot -> spot.from(pose)).toArray(Coordinate[]::new);
+        return new MinimumBoundingCircle(PLANE.createMultiPointFromCoords(all)).getRadius();
+    }
+}

@@ -1,0 +1,230 @@
+package harborwatch.alerts.patrol;
+
+import static harborwatch.alerts.patrol.Lookout.circle;
+import static harborwatch.alerts.patrol.Lookout.rule;
+import static harborwatch.alerts.patrol.Lookout.zone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.alerts.patrol.Lookout.Track;
+import harborwatch.alerts.rules.Limit;
+import harborwatch.alerts.rules.Order.WatchList;
+import harborwatch.alerts.rules.Rule;
+import harborwatch.alerts.rules.Schedule;
+import harborwatch.model.Correction;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Cause;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.DoubleConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only lasting evidence raises or ends an alert: no single noisy update does, and nothing that a ship says of itself. */
+final class EvidenceTest {
+    private static final String WANTED = "mmsi:240000001";
+    private static final String TENDER = "mmsi:240000777";
+
+    private final Lookout lookout = new Lookout();
+    private final Track ship = lookout.track();
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @ParameterizedTest
+    @CsvSource({"0.4,3", "0.2,3", "0.4,10"})
+    void aSlowDragHasOneAlertUntilTheAnchorHolds(float mps, float errM) {
+        order(Cause.DRAG, Map.of(Limit.SWING_M, 50.0));
+        ship.errM = errM;
+        DoubleConsumer drift = second -> {
+            ship.eastMps = second > 100 && second < 1_500 ? mps : 0;
+            ship.eastM = mps * Math.clamp(second - 100, 0, 1_400) + random.nextGaussian(0, errM / 2);
+            lookout.takeOver();
+        };
+        lookout.runUntil(1_500, 2, drift);
+        assertAlerts(1, 1);
+        lookout.runUntil(2_400, 2, drift);
+        assertAlerts(1, 0);
+    }
+
+    @Test
+    void aBoatThatDriftsThroughHasNotAnchored() {
+        order(Cause.DRAG, Map.of());
+        ship.eastMps = 0.4f;
+        lookout.runUntil(1_000, 2, second -> ship.eastM = 0.4 * second);
+        assertAlerts(0, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"350,1", "480,1", "600,0"})
+    void aShipLoitersIfItsCircleFitsTheLimit(double radiusM, int alerts) {
+        order(Cause.LOITER, Map.of());
+        lookout.runUntil(4_000, 5, second -> {
+            ship.eastM = radiusM * Math.cos(5 * second / radiusM) + random.nextGaussian(0, 3);
+            ship.northM = radiusM * Math.sin(5 * second / radiusM) + random.nextGaussian(0, 3);
+            lookout.takeOver();
+        });
+        assertAlerts(alerts, alerts);
+        lookout.runUntil(4_300, 5, _ -> ship.eastM += 25);
+        assertAlerts(alerts, 0);
+    }
+
+    @Test
+    void aShipThatSailsInAndStopsLoitersInTimeThoughItsPlotsAreRough() {
+        order(Cause.LOITER, Map.of(Limit.WITHIN_M, 100.0));
+        ship.errM = 40;
+        lookout.runUntil(1_950, 5, second -> ship.eastM = 5 * Math.min(second, 100) + random.nextGaussian(0, 40));
+        assertAlerts(1, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,600", "5,180"})
+    void aSilentShipIsCalledDarkByHowFarItGoesNotByOneSpeed(double mps, int afterS) {
+        order(Cause.DARK, Map.of());
+        ship.errM = 15;
+        DoubleConsumer sail = second -> {
+            ship.eastM = mps * second + random.nextGaussian(0, 15);
+            ship.eastMps = (float) random.nextGaussian(mps, 1);
+            if (second <= 10) {
+                ship.sendsAFix();
+            }
+        };
+        lookout.runUntil(afterS, 2, sail);
+        assertAlerts(0, 0);
+        lookout.runUntil(afterS + 16, 2, sail);
+        assertAlerts(1, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Correction.SENSOR_PREFIX + "1", "dsc"})
+    void whatNamesASilentShipOnceIsNotItsReceiver(String sensor) {
+        order(Cause.DARK, Map.of(Limit.AFTER_S, 60.0));
+        lookout.runUntil(10, 2, _ -> ship.sendsAFix());
+        lookout.runUntil(30, 2, _ -> {});
+        ship.isNamedBy(sensor);
+        lookout.runUntil(80, 2, _ -> {});
+        assertAlerts(1, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShipCannotEndItsAlertByAnotherIdentityButASupervisorCan(boolean isListed) {
+        if (isListed) {
+            list(WANTED);
+        } else {
+            order(Cause.ENTER, Map.of(), TENDER);
+        }
+        lookout.runUntil(10, 2, _ -> {});
+        ship.identity = TENDER;
+        lookout.runUntil(60, 2, _ -> lookout.takeOver());
+        assertAlerts(1, 1);
+        ship.flags = TrackRows.FLAG_IDENTITY_CORRECTED;
+        lookout.runUntil(70, 2, _ -> {});
+        assertAlerts(1, 0);
+    }
+
+    @Test
+    void neitherOfAPairCanEndItsAlertByAnotherIdentity() {
+        order(Cause.MEET, Map.of(Limit.AFTER_S, 5.0), TENDER);
+        Track other = lookout.track();
+        lookout.runUntil(60, 2, second -> other.identity = second < 20 ? other.identity : TENDER);
+        assertAlerts(1, 1);
+        order(Cause.MEET, Map.of(Limit.AFTER_S, 5.0), TENDER, WANTED);
+        lookout.runUntil(70, 2, _ -> {});
+        assertAlerts(1, 0);
+    }
+
+    @Test
+    void oneWildSpeedDoesNotMakeAVesselAnAircraft() {
+        Rule any = rule(Cause.ENTER, Schedule.ALWAYS, Map.of());
+        var ofVessels = new Rule(
+                1,
+                any.owner(),
+                any.on(),
+                any.priority(),
+                any.schedule(),
+                Set.of(Kind.VESSEL),
+                any.except(),
+                any.limits(),
+                null);
+        lookout.order(zone(circle(1_000, 1e6), ofVessels));
+        ship.kind = Kind.UNKNOWN;
+        lookout.runUntil(20, 2, second -> ship.eastMps = second == 10 ? 70 : 0);
+        assertAlerts(1, 1);
+    }
+
+    @Test
+    void takingBackAMistakenIdentityEndsItsAlert() {
+        list(WANTED);
+        ship.flags = TrackRows.FLAG_IDENTITY_CORRECTED;
+        lookout.runUntil(10, 2, _ -> {});
+        ship.flags = 0;
+        ship.identity = TENDER;
+        lookout.runUntil(20, 2, _ -> lookout.takeOver());
+        assertAlerts(1, 0);
+    }
+
+    @Test
+    void aNewExceptionEndsTheAlertOfItsShipAlone() {
+        order(Cause.ENTER, Map.of());
+        lookout.track().identity = TENDER;
+        lookout.runUntil(10, 2, _ -> {});
+        order(Cause.ENTER, Map.of(), TENDER);
+        lookout.runUntil(20, 2, _ -> lookout.takeOver());
+        assertAlerts(2, 1);
+    }
+
+    @Test
+    void aListMatchesHoweverASensorSpellsTheIdentity() {
+        list("icao:4ca123");
+        ship.identity = "ICAO:4CA123";
+        lookout.runUntil(10, 2, _ -> {});
+        assertAlerts(1, 1);
+    }
+
+    @Test
+    void aTrackThatStaysUnconfirmedIsJudgedOnceItCanBeNoPassingDouble() {
+        list(WANTED);
+        ship.flags = TrackRows.FLAG_UNCONFIRMED;
+        lookout.runUntil(20, 2, _ -> lookout.takeOver());
+        assertAlerts(0, 0);
+        lookout.runUntil(40, 2, _ -> lookout.takeOver());
+        assertAlerts(1, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000,-10,1", "1000,10,0"})
+    void aircraftAreComparedAtTheHeightsAtWhichTheyWillPass(float firstAltM, float climbMps, int alerts) {
+        order(Cause.COLLISION, Map.of(Limit.CPA_M, 500.0, Limit.TCPA_S, 90.0));
+        Track other = lookout.track();
+        ship.kind = Kind.AIRCRAFT;
+        other.kind = Kind.AIRCRAFT;
+        ship.altM = 1_000;
+        ship.eastMps = 100;
+        other.eastMps = -100;
+        lookout.runUntil(30, 1, second -> {
+            ship.eastM = 100 * (second - 100);
+            other.eastM = -ship.eastM;
+            other.altM = (float) (firstAltM + climbMps * second + random.nextGaussian(0, 4));
+            if (second == 20) {
+                lookout.takeOver();
+            }
+        });
+        assertAlerts(alerts, alerts);
+    }
+
+    private void order(Cause on, Map<Limit, Double> limits, String... except) {
+        lookout.order(zone(circle(50_000, 1e6), rule(on, Schedule.ALWAYS, limits, except)));
+    }
+
+    private void list(String identity) {
+        lookout.order(new WatchList(Map.of(Identity.keyOf(identity), rule(Cause.LISTED, Schedule.ALWAYS, Map.of()))));
+    }
+
+    private void assertAlerts(int raised, int active) {
+        assertThat(lookout.raised).as("raised").hasSize(raised);
+        assertThat(lookout.active).as("active").hasSize(active);
+    }
+}
