@@ -14,6 +14,8 @@ import java.util.SequencedSet;
 final class Docket {
     /** A double is merged well within this time, so what is reported for longer is judged though it is unconfirmed. */
     private static final long LONGEST_DOUBT_MS = 30_000;
+    /** A stray double that catches a report now and then lasts longer. */
+    private static final int STEADY_UPDATES = 10;
 
     private static final long COST_OF_A_WAYPOINT = 10;
 
@@ -100,8 +102,8 @@ final class Docket {
     private void callIfDue(Contact contact) {
         for (Ways.Waypoint point : contact.way.reversed()) {
             Pose update = point.pose();
-            boolean isBelieved = update.isUnconfirmed && update.timeMs - point.doubtedMs() >= LONGEST_DOUBT_MS;
-            contact.isBelieved |= isBelieved;
+            contact.isBelieved |= point.doubt().updates() >= STEADY_UPDATES
+                    && update.timeMs - point.doubt().sinceMs() >= LONGEST_DOUBT_MS;
             if (update.isLive || contact.isBelieved) {
                 due.add(contact);
                 return;

@@ -25,8 +25,16 @@ final class Ways {
     /** A way that ends longer before its track's update has been with a release that does not keep it up. */
     private static final long OUTDATED_MS = 5_000;
 
-    /** {@code doubtedMs} is the time of the first of the unconfirmed updates that lead up to it, or 0 if it is live. */
-    record Waypoint(long part, Pose pose, long doubtedMs) {}
+    /** How many unconfirmed updates have come in a row, and the time of the first. */
+    record Doubt(long updates, long sinceMs) {
+        static final Doubt NONE = new Doubt(0, 0);
+
+        Doubt after(Pose update) {
+            return update.isUnconfirmed ? new Doubt(updates + 1, updates == 0 ? update.timeMs : sinceMs) : NONE;
+        }
+    }
+
+    record Waypoint(long part, Pose pose, Doubt doubt) {}
 
     private final Tables tables;
     private final Contacts contacts;
@@ -43,7 +51,8 @@ final class Ways {
                 rows.stream().filter(any -> any.key().table() == Table.WAYS).toList()) {
             var in = new ByteReader(row.payload());
             Contact contact = contacts.of(row.key().id());
-            contact.way.add(new Waypoint(row.key().part(), Pose.readWhole(in), in.getVarint()));
+            contact.way.add(
+                    new Waypoint(row.key().part(), Pose.readWhole(in), new Doubt(in.getVarint(), in.getVarint())));
             loaded.add(contact);
         }
         for (Contact contact : loaded) {
@@ -62,11 +71,11 @@ final class Ways {
         List<Waypoint> way = contact.way;
         Pose start = way.isEmpty() ? contact.whereabouts.lastJudged() : null;
         if (start != null) {
-            put(contact, new Waypoint(START, start, 0));
+            put(contact, new Waypoint(START, start, Doubt.NONE));
         }
-        long doubtedMs = way.isEmpty() || way.getLast().doubtedMs == 0 ? update.timeMs : way.getLast().doubtedMs;
+        Doubt doubt = way.isEmpty() ? Doubt.NONE : way.getLast().doubt;
         Pose kept = new Pose(contact.pose.track).set(update);
-        way.add(new Waypoint((way.isEmpty() ? START : way.getLast().part) + 1, kept, update.isLive ? 0 : doubtedMs));
+        way.add(new Waypoint((way.isEmpty() ? START : way.getLast().part) + 1, kept, doubt.after(update)));
         put(contact, way.getLast());
         if (way.size() > MOST_OF_A_TRACK) {
             int least = IntStream.range(1, way.size() - 1)
@@ -105,7 +114,9 @@ final class Ways {
         tables.put(TableRow.onTrack(
                 keyOf(contact, point.part),
                 contact.pose.track,
-                out.putVarint(point.doubtedMs).toBytes()));
+                out.putVarint(point.doubt.updates)
+                        .putVarint(point.doubt.sinceMs)
+                        .toBytes()));
     }
 
     private static TableRow.Key keyOf(Contact contact, long part) {
