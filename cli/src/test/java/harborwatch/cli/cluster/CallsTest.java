@@ -97,17 +97,21 @@ final class CallsTest {
         eventually(() -> listed("emergencies").size() == 1);
     }
 
-    @Test
-    void aCancellationThatEitherOfTwoShipsMayHaveSentEndsNoAlarm() throws Exception {
-        // A lone fix may be a wild one, whose track leaves the screen once the other ship is heard again.
-        eventually(() -> {
-            report(39, "");
-            report(41, "");
-            return get("/v1/tracks?bbox=%d,38,%d.9,42".formatted(ships, ships))
-                            .required("features")
-                            .size()
-                    == 2;
-        });
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancellationThatEitherOfTwoShipsMayHaveSentEndsNoAlarm(boolean areLive) throws Exception {
+        sail(39);
+        sail(41);
+        if (areLive) {
+            eventually(() -> {
+                report(39, "");
+                report(41, "");
+                return get("/v1/tracks?bbox=%d,38,%d.9,42".formatted(ships, ships))
+                                .required("features")
+                                .size()
+                        == 2;
+            });
+        }
         report(41, ",'emergency':'distress','signal_age_ms':5000");
         eventually(() -> listed("emergencies").size() == 1);
 

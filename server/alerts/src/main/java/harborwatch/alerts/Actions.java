@@ -25,7 +25,7 @@ final class Actions {
         }
         // The gateway takes what is meant for a merged alert on to its survivor.
         if (act.note() != null && on.alert.into == 0) {
-            on.note(act.by(), act.note(), nowMs);
+            on.notes.sign(act.by(), act.note(), act.version(), nowMs);
         }
         if (!on.isOpen()) {
             return Result.DONE;

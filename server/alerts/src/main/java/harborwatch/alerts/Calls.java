@@ -1,232 +1,260 @@
 package harborwatch.alerts;
 
-import harborwatch.model.Emergency;
+import com.google.common.collect.Comparators;
 import harborwatch.model.Identity;
-import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertOutcome.Result;
-import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
-import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
+import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a call or a mention belongs to an alert, is one that is over, or raises a new alert. Calls and cancellations count
+ * Decides whether a call or a mention is one that is over, belongs to an alert, or raises a new one. Calls and cancellations count
  * in the order in which they were made, however late or often they come. Where that order cannot be known, the call is shown
  * with the doubt.
  */
 final class Calls {
-    /** A sender whose time is this close to the cluster's has a good clock. */
-    private static final long PROMPT_MS = 2_000;
-
-    /** Calls that have neither an identity nor a track are one craft's if they are this close, besides their errors. */
-    private static final double NAMELESS_M = 1_852;
-
     /** A craft that has left this many open goes on with its last, so that it cannot use up its sensor's room. */
     static final int MOST_CANCELLED = 10;
 
     private static final Comparator<Case> BY_LAST_CALL = Comparator.comparingLong(one -> one.saidMs);
-
-    private static final String SLOW_CLOCK =
-            "%s dates this call before a cancellation or a close. It is a new call if that clock is slow.";
-    private static final String FAR_CANCELLATION = "This identity has since cancelled a call, but from far away.";
+    private static final Comparator<Ending> BY_TIME = Comparator.comparingLong(Ending::madeMs);
 
     private final Cases cases;
-    private final Cancellations cancellations;
+    private final Callers callers;
+    private final Endings endings;
+    private final Canceller canceller;
     private final Raiser raiser;
 
-    Calls(Cases cases, Cancellations cancellations, Raiser raiser) {
+    Calls(Cases cases, Callers callers, Endings endings, Canceller canceller, Raiser raiser) {
         this.cases = cases;
-        this.cancellations = cancellations;
+        this.callers = callers;
+        this.endings = endings;
+        this.canceller = canceller;
         this.raiser = raiser;
     }
 
-    /** A cancellation or a close, which ends the calls that were made before it. */
-    private record End(long saidMs, String sensor, boolean isSurelyItsOwn) {}
+    /**
+     * A signal, and the craft that it is taken for.
+     *
+     * @param track that craft's now, or 0
+     * @param source the token or the sensor whose room it takes
+     * @param isOnTrack it is a report of that track, which so has its position
+     */
+    record Call(Signal signal, Sighting caller, long track, String source, boolean isOnTrack) {}
 
-    /** @param track its craft's, or 0 */
-    Ruling hear(Signal call, long track, String source, Fleet fleet, long nowMs) {
-        List<Case> related = relatedTo(call, track);
+    Ruling hear(Call call, Fleet fleet, long nowMs) {
+        Signal signal = call.signal;
+        List<Case> related = relatedTo(call, fleet);
         Case current = related.stream()
-                .filter(Case::stands)
-                .max(Comparator.comparing(Case::isActive).thenComparing(one -> one.track != 0))
+                .filter(one -> one.stands() && (one.track == 0 || call.track == 0 || one.track == call.track))
+                .min(Comparator.comparing((Case one) -> one.trace.match(call.caller, fleet))
+                        .thenComparing(one -> !one.isActive())
+                        .thenComparing(one -> one.track == 0))
                 .orElse(null);
+
+        List<Ending> after = endingsAfter(call, related, fleet, nowMs);
+        // The end of an alert knows the sensors of its calls, and so judges better than the cancellation alone.
+        boolean wasShown = after.stream().anyMatch(end -> end.shown() != null);
+        List<Ending> surelyAfter = after.stream()
+                .filter(end -> !wasShown || end.shown() != null || end.sensor().equals(signal.sensor()))
+                .filter(end -> end.isSurelyAfter(signal, nowMs))
+                .toList();
+        if (!surelyAfter.isEmpty()) {
+            boolean hasAlert = wasShown
+                    || (current != null && current.isCall())
+                    || cancelledAmong(related).size() >= MOST_CANCELLED;
+            return hasAlert
+                    ? repeated(signal, related, nowMs)
+                    : overtaken(call, Collections.min(surelyAfter, BY_TIME), fleet, nowMs);
+        }
+
+        Ending doubt = after.stream().max(BY_TIME).orElse(null);
+        // By its stated age it is a late copy, which is far likelier than a slow clock.
+        Priority priority = doubt != null && signal.latestMs() < doubt.heardMs()
+                ? Comparators.min(signal.priority(), Priority.WARNING)
+                : signal.priority();
+        if (current == null && doubt == null && signal.type() == Signal.Type.CALL) {
+            current = reopenedIfMany(cancelledAmong(related), nowMs);
+        }
         if (current != null) {
-            current.putBefore(call.saidMs(), nowMs);
-            if (goesOn(current, call)) {
-                return join(current, call, track, nowMs);
+            current.putBefore(signal.saidMs(), nowMs);
+            boolean isLesser = priority.compareTo(current.alert.priority) < 0
+                    || (current.isCall() && signal.type() == Signal.Type.MENTION);
+            if (isLesser || !isBeyondAcknowledgement(current, signal, nowMs)) {
+                return join(current, call, priority, nowMs);
             }
         }
 
-        End end = endAfter(call, related, fleet.craft(track), nowMs);
-        if (end != null && end.isSurelyItsOwn && isSurelyBefore(call, end, related)) {
-            return overtaken(call, related);
+        Ruling ruling = raiser.raise(signal, call.track, call.source, fleet, nowMs);
+        if (ruling.result() != Result.FULL) {
+            Case raised = Objects.requireNonNull(ruling.on());
+            raised.trace.isByIdentityAlone = !call.isOnTrack;
+            raised.alert.priority = priority;
+            if (doubt != null) {
+                raised.alert.doubt = signal.sensor()
+                        + " dates this call before a cancellation or a close. It is a new call if that clock is slow.";
+                // What has been weighed here must not end it when it comes again.
+                raised.saidMs = Math.max(raised.saidMs, doubt.madeMs());
+            }
+            if (current != null) {
+                retire(current, nowMs);
+            }
         }
-        List<Case> cancelled = related.stream()
-                .filter(one -> one.isOpen() && one.cancelledMs != 0)
-                .toList();
-        if (current == null && end == null && cancelled.size() >= MOST_CANCELLED && call.type() == Signal.Type.CALL) {
-            return join(reopen(Collections.max(cancelled, BY_LAST_CALL), nowMs), call, track, nowMs);
-        }
-        Case raised = raiser.raise(call, track, source, nowMs);
-        if (raised == null) {
-            return new Ruling(Result.FULL, raiser.countInStorm(call, source, nowMs));
-        }
-        if (end != null) {
-            raised.alert.doubt = end.isSurelyItsOwn ? SLOW_CLOCK.formatted(call.sensor()) : FAR_CANCELLATION;
-            // What has been weighed here must not end it when it comes again.
-            raised.saidMs = end.saidMs;
-        }
-        if (current != null) {
-            current.alert.isActive = false;
-            current.alert.isLost = false;
-            current.note(Alert.SYSTEM, "A later call has an alert of its own.", nowMs);
-            cases.touch(current);
-        }
-        return Ruling.standing(raised);
+        return ruling;
     }
 
-    private static Case reopen(Case cancelled, long nowMs) {
-        cancelled.cancelledMs = 0;
-        cancelled.note(Alert.SYSTEM, "This craft calls and cancels again and again.", nowMs);
-        cancelled.soundAgain(nowMs);
-        return cancelled;
-    }
-
-    /** Those on its track, and its caller's unless they may be another ship's with the same identity. */
-    private List<Case> relatedTo(Signal call, long track) {
-        var related = new ArrayList<>(cases.onTrack(track));
-        if (call.identity() != null) {
-            for (Case one : cases.answeringTo(call.identityKey())) {
-                boolean isItsPast = one.track != track && !one.isActive() && one.witnesses.haveBrought(call);
-                if (one.track == 0 || track == 0 || isItsPast) {
+    /** Those on its track, and those of its identity that are not another craft's. */
+    private List<Case> relatedTo(Call call, Fleet fleet) {
+        var related = new ArrayList<>(cases.onTrack(call.track));
+        if (call.signal.identity() != null || related.isEmpty()) {
+            for (Case one : cases.answeringTo(call.signal.identityKey())) {
+                if ((one.track == 0 || one.track != call.track) && one.trace.fits(call.caller, fleet)) {
                     related.add(one);
                 }
             }
-        } else if (track == 0) {
-            related.addAll(cases.matching(one -> isSameNameless(one, call)));
         }
         return related;
     }
 
-    private static boolean isSameNameless(Case one, Signal call) {
-        Place place = Objects.requireNonNull(call.place());
-        return one.calledAs == Identity.NONE
-                && one.alert.emergency == call.emergency()
-                && one.alert.place != null
-                && place.metresTo(one.alert.place) < NAMELESS_M + place.errM() + one.alert.place.errM();
+    /** Its craft's endings that it is dated before. A case outlasts its row in {@link Endings}, or the other way round. */
+    private List<Ending> endingsAfter(Call call, List<Case> related, Fleet fleet, long nowMs) {
+        List<Ending> all = endings.of(call.signal.identityKey());
+        all.removeIf(end -> !end.craft().mayBe(call.caller) || mayBeAnothers(end, call.caller, fleet));
+        related.forEach(one -> all.addAll(one.endings(fleet)));
+        all.removeIf(end -> !end.covers(call.signal, nowMs));
+        return all;
     }
 
-    /** An acknowledgement does not cover a call that follows a long silence, nor new words. */
-    private static boolean goesOn(Case current, Signal call) {
-        boolean hasNewWords = call.type() == Signal.Type.MENTION
-                && current.alert.emergency == call.emergency()
-                && !Objects.equals(call.text(), current.alert.text);
-        boolean isFresh = !current.alert.isStale && !hasNewWords;
-        return isFresh || current.alert.acknowledged == null || !isNews(current, call);
+    private boolean mayBeAnothers(Ending end, Sighting caller, Fleet fleet) {
+        return end.shown() == null
+                && end.craft().track() == 0
+                && !callers.of(end.craft(), fleet).stream().allMatch(caller::mayBe);
     }
 
-    private static boolean isNews(Case current, Signal call) {
-        return call.saidMs() > current.saidMs
-                || (current.witnesses.latestMs(call) > current.heardMs && !current.witnesses.haveBrought(call));
-    }
-
-    private Ruling join(Case current, Signal call, long track, long nowMs) {
-        boolean isCall = call.type() == Signal.Type.CALL;
-        boolean isMentioned = current.alert.emergency == Emergency.NONE;
-        boolean isSilent = current.alert.isStale || current.alert.isLost;
-        if ((isCall || isMentioned) && (!isSilent || isNews(current, call))) {
-            if (isCall && (isMentioned || call.saidMs() >= current.saidMs)) {
-                current.signal(call.emergency(), nowMs);
-            } else if (current.alert.priority == Priority.CAUTION && call.tellsOfTrouble()) {
-                current.escalate(Priority.WARNING, nowMs);
-            }
-            if (current.alert.doubt != null && call.saidMs() >= current.saidMs) {
-                current.alert.doubt = null;
-                current.soundAgain(nowMs);
-            }
-            current.alert.isActive = true;
-            current.alert.isStale = false;
-            current.alert.isLost = false;
-            current.saidMs = Math.max(current.saidMs, call.saidMs());
-            current.heardMs = nowMs;
-            current.witnesses.add(call);
-        }
-        if (current.track == 0 && track != 0) {
-            current.placeOn(track);
-        } else if (current.track == 0 && current.isActive()) {
-            current.alert.track = 0;
-        }
-        if (current.calledAs == Identity.NONE) {
-            current.calledAs = call.identityKey();
-        }
-        if (current.alert.place == null) {
-            current.alert.place = call.place();
-        }
-        if (current.alert.text == null) {
-            current.alert.text = call.text();
-        } else if (call.text() != null && !call.text().equals(current.alert.text)) {
-            current.note(Alert.SYSTEM, "%s heard: %s".formatted(call.sensor(), call.text()), nowMs);
-        }
-        cases.touch(current);
-        return Ruling.standing(current);
-    }
-
-    /** The last end that the call is dated before, if any. One that is surely its own comes first. */
-    private @Nullable End endAfter(Signal call, List<Case> related, @Nullable Craft caller, long nowMs) {
-        Stream<End> ofCases = related.stream()
-                .filter(one -> one.cancelledMs != 0 || wasClosedOn(one, call))
-                .map(one -> new End(Math.max(one.cancelledMs, one.saidMs + 1), one.cancelledBy, true));
-        Stream<End> remembered = cancellations.of(call.identityKey()).stream()
-                .filter(one -> one.isFrom(caller))
-                .map(one -> new End(
-                        one.saidMs(),
-                        one.sensor(),
-                        (caller != null && caller.track() == one.track()) || one.isNear(call.place(), nowMs)));
-        return Stream.concat(ofCases, remembered)
-                .filter(end -> end.saidMs > call.saidMs())
-                // One that a wrong clock has dated would hide every call until then. If the call is ahead too, it is
-                // the cluster's clock that is slow.
-                .filter(end -> !Case.isAhead(end.saidMs, nowMs) || call.saidMs() > nowMs + PROMPT_MS)
-                .max(Comparator.comparing(End::isSurelyItsOwn).thenComparingLong(End::saidMs))
-                .orElse(null);
-    }
-
-    /** Closing a mention does not answer a call. */
-    private static boolean wasClosedOn(Case one, Signal call) {
-        return !one.isOpen()
-                && one.alert.into == 0
-                && (one.alert.emergency != Emergency.NONE || call.type() == Signal.Type.MENTION);
-    }
-
-    private static boolean isSurelyBefore(Signal call, End end, List<Case> related) {
-        return call.sensor().equals(end.sensor)
-                || call.latestMs() < Math.max(end.saidMs, call.saidMs() + PROMPT_MS)
-                || related.stream()
-                        .anyMatch(one -> one.witnesses.haveBrought(call) || one.witnesses.latestMs(call) < end.saidMs);
-    }
-
-    /** The age that a sensor states may itself come from a slow clock, so a cancelled alert that is still open shows the call. */
-    private Ruling overtaken(Signal call, List<Case> related) {
+    /** Only its words can be news. */
+    private Ruling repeated(Signal signal, List<Case> related, long nowMs) {
         Case last = related.stream()
                 .filter(one -> one.alert.into == 0)
                 .max(BY_LAST_CALL)
                 .orElse(null);
-        if (last != null
-                && last.isOpen()
-                && !last.witnesses.include(call.sensor())
-                && !call.sensor().equals(last.cancelledBy)) {
-            last.alert.doubt = SLOW_CLOCK.formatted(call.sensor());
-            last.witnesses.add(call);
+        if (last != null && last.isOpen() && last.quote(signal.sensor(), signal.text(), nowMs)) {
             cases.touch(last);
         }
         return new Ruling(Result.OVER, last);
+    }
+
+    /** Its cancellation has come first. It leaves the same inactive alert as if it had not. */
+    private Ruling overtaken(Call call, Ending cancellation, Fleet fleet, long nowMs) {
+        Ruling ruling = raiser.raise(call.signal, call.track, call.source, fleet, nowMs);
+        if (ruling.result() == Result.FULL) {
+            return ruling;
+        }
+        canceller.cancel(Objects.requireNonNull(ruling.on()), cancellation, fleet, nowMs);
+        return new Ruling(Result.OVER, ruling.on());
+    }
+
+    private static List<Case> cancelledAmong(List<Case> related) {
+        return related.stream()
+                .filter(one -> one.isOpen() && one.cancelledMs != 0)
+                .toList();
+    }
+
+    private static @Nullable Case reopenedIfMany(List<Case> cancelled, long nowMs) {
+        if (cancelled.size() < MOST_CANCELLED) {
+            return null;
+        }
+        Case last = Collections.max(cancelled, BY_LAST_CALL);
+        last.cancelledMs = 0;
+        last.alert.isActive = true;
+        last.notes.remark("This craft calls and cancels again and again.", nowMs);
+        last.soundAgain(nowMs);
+        return last;
+    }
+
+    private void retire(Case former, long nowMs) {
+        former.alert.isActive = false;
+        former.alert.isLost = false;
+        former.notes.remark("A later call has an alert of its own.", nowMs);
+        cases.touch(former);
+    }
+
+    /** An acknowledgement does not cover a signal that follows a long silence, nor new words. */
+    private static boolean isBeyondAcknowledgement(Case current, Signal signal, long nowMs) {
+        boolean hasNewWords = signal.type() == Signal.Type.MENTION
+                && !current.isCall()
+                && !Objects.equals(signal.text(), current.alert.text);
+        return current.alert.acknowledged != null
+                && (current.alert.isStale || hasNewWords)
+                && isNews(current, signal, nowMs);
+    }
+
+    private static boolean isNews(Case current, Signal signal, long nowMs) {
+        long latestMs = Math.min(signal.latestMs(), current.witnesses.latestMs(signal, nowMs));
+        return !current.witnesses.haveBrought(signal, nowMs)
+                && (signal.madeMs() > current.saidMs || latestMs > current.heardMs);
+    }
+
+    private Ruling join(Case current, Call call, Priority priority, long nowMs) {
+        Signal signal = call.signal;
+        boolean isUnseen = isBeyondAcknowledgement(current, signal, nowMs);
+        if (current.quote(signal.sensor(), signal.text(), nowMs) && isUnseen) {
+            current.soundAgain(nowMs);
+        }
+        if (signal.type() == Signal.Type.MENTION) {
+            current.keepMention(signal);
+        }
+        if (signal.type() == Signal.Type.CALL || !current.isCall()) {
+            renew(current, signal, priority, nowMs);
+        }
+        if (current.track == 0 && call.track != 0) {
+            current.placeOn(call.track);
+        } else if (current.track == 0 && current.isActive()) {
+            current.alert.track = 0;
+        }
+        if (current.calledAs == Identity.NONE) {
+            current.calledAs = signal.identityKey();
+        }
+        if (!call.isOnTrack || current.alert.place == null) {
+            current.trace.locate(signal.place(), signal.madeMs(), nowMs);
+        }
+        current.trace.isByIdentityAlone &= !call.isOnTrack;
+        cases.touch(current);
+        return Ruling.standing(current);
+    }
+
+    private static void renew(Case current, Signal signal, Priority priority, long nowMs) {
+        if (signal.type() == Signal.Type.CALL && !current.isCall()) {
+            current.becomeCall();
+        }
+        boolean isRepeat = current.witnesses.haveBrought(signal, nowMs);
+        boolean isLatest = !isRepeat && signal.madeMs() >= current.saidMs;
+        if (current.alert.doubt == null || isLatest) {
+            current.raiseTo(priority, nowMs);
+        }
+        if ((current.alert.isStale || current.alert.isLost) && !isNews(current, signal, nowMs)) {
+            return;
+        }
+        if (signal.type() == Signal.Type.CALL && signal.madeMs() >= current.saidMs) {
+            current.signal(signal.emergency(), nowMs);
+        }
+        if (current.alert.doubt != null && isLatest) {
+            current.alert.doubt = null;
+            current.soundAgain(nowMs);
+        }
+        current.alert.isActive = true;
+        current.alert.isStale = false;
+        current.alert.isLost = false;
+        if (!isRepeat) {
+            current.saidMs = Math.max(current.saidMs, signal.madeMs());
+            current.heardMs = nowMs;
+        }
+        current.witnesses.add(signal, nowMs);
     }
 }

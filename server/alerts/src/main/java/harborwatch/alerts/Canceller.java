@@ -2,93 +2,123 @@ package harborwatch.alerts;
 
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.util.LinkedHashSet;
+import java.util.List;
 
-/** Makes alerts inactive when their callers cancel, on whichever shard they are. */
+/** Makes alerts inactive when their callers cancel, on whichever shard they are, and tells every shard what has ended. */
 final class Canceller {
-    /** An alert may be on its way between shards for this long. */
-    private static final long CROSSING_MS = 60_000;
-
     private final Cases cases;
-    private final Cancellations cancellations;
+    private final Callers callers;
+    private final Endings endings;
+    private final Raiser raiser;
     private final Mail mail;
 
-    Canceller(Cases cases, Cancellations cancellations, Mail mail) {
+    Canceller(Cases cases, Callers callers, Endings endings, Raiser raiser, Mail mail) {
         this.cases = cases;
-        this.cancellations = cancellations;
+        this.callers = callers;
+        this.endings = endings;
+        this.raiser = raiser;
         this.mail = mail;
     }
 
+    /** For one that is an observation. */
     void hear(Heard heard, Fleet fleet, long nowMs) {
         Signal signal = heard.signal();
-        Craft sender = fleet.craft(heard.track());
-        if (signal.identity() == null && sender != null && sender.sentIdentity() != Identity.NONE) {
+        Craft listedOn = fleet.craft(heard.track());
+        if (signal.identity() == null && listedOn != null && listedOn.sentIdentity() != Identity.NONE) {
             // A plot cannot speak for a transponder.
             return;
         }
-        // A ship that a supervisor has merged away speaks for the survivor.
-        long track = sender != null && sender.suppressedFor() != 0 ? sender.suppressedFor() : heard.track();
-        var cancellation = new Cancellation(
-                signal.identityKey(),
-                signal.sensor(),
-                signal.saidMs(),
-                nowMs,
-                track,
-                sender == null || sender.isOnlyCalled() ? heard.speedMps() : sender.speedMps(),
-                heard.statesAge(),
-                signal.place());
-        if (take(cancellation, fleet, nowMs) && signal.identity() != null) {
-            mail.toAll().forEach(letter -> letter.cancellations.add(cancellation));
-        }
-        if (sender != null && cases.onTrack(sender.track()).isEmpty()) {
+        announce(Ending.of(signal, heard.sender(listedOn, nowMs), nowMs), fleet, nowMs);
+        if (listedOn != null && cases.onTrack(listedOn.track()).isEmpty()) {
             // A casualty for whose alert there was no room.
-            fleet.mark(sender.track(), Emergency.NONE, nowMs);
+            fleet.mark(listedOn.track(), Emergency.NONE, nowMs);
         }
     }
 
-    /** Returns false for one that has come before. */
-    boolean take(Cancellation cancellation, Fleet fleet, long nowMs) {
-        if (cancellation.identity() != Identity.NONE && !cancellations.remember(cancellation)) {
+    /** For one that a gateway brings. */
+    Result hear(Signal signal, Fleet fleet, long nowMs) {
+        List<Sighting> senders = callers.of(signal.sighting(), fleet);
+        if (senders.size() > 1) {
+            return Result.AMBIGUOUS;
+        }
+        // From here on it is that craft's, so that no namesake which is found later falls under it.
+        Sighting sender = senders.stream()
+                .filter(one -> one.place() != null)
+                .findAny()
+                .map(Sighting::unhurried)
+                .orElse(signal.sighting());
+        announce(Ending.of(signal, sender, nowMs), fleet, nowMs);
+        return Result.OVER;
+    }
+
+    /** For a case that has been cancelled or closed. */
+    void announceEndOf(Case over, Fleet fleet, long nowMs) {
+        over.endings(fleet).forEach(ending -> announce(ending, fleet, nowMs));
+    }
+
+    void announce(Ending ending, Fleet fleet, long nowMs) {
+        if (take(ending, fleet, nowMs)) {
+            mail.toAll().forEach(letter -> letter.endings.add(ending));
+        }
+    }
+
+    /** Returns false for one that has come before, or that two craft may have sent. */
+    boolean take(Ending ending, Fleet fleet, long nowMs) {
+        if (callers.isAmbiguous(ending, fleet) || !endings.remember(ending)) {
             return false;
         }
-        var concerned = new LinkedHashSet<>(cases.onTrack(cancellation.track()));
-        concerned.addAll(cases.answeringTo(cancellation.identity()));
-        concerned.forEach(one -> apply(cancellation, one, fleet, nowMs));
+        if (ending.shown() == null) {
+            var concerned = new LinkedHashSet<>(cases.onTrack(ending.craft().track()));
+            concerned.addAll(cases.answeringTo(ending.identity()));
+            concerned.forEach(one -> apply(ending, one, fleet, nowMs));
+        }
         return true;
     }
 
     /** For a case that has come from another shard. */
     void catchUp(Case arrived, Fleet fleet, long nowMs) {
-        for (long identity : new long[] {arrived.calledAs, arrived.sends, arrived.given}) {
-            cancellations.of(identity).stream()
-                    .filter(one -> !Case.isAhead(one.saidMs(), nowMs))
-                    .filter(one -> one.place() == null || nowMs - one.heardMs() < CROSSING_MS)
+        for (long identity : arrived.identities()) {
+            endings.cancellationsOf(identity).stream()
+                    .filter(one -> !Case.isAhead(one.madeMs(), nowMs) && !callers.isAmbiguous(one, fleet))
                     .forEach(one -> apply(one, arrived, fleet, nowMs));
         }
     }
 
-    private void apply(Cancellation cancellation, Case called, Fleet fleet, long nowMs) {
-        Craft caller = fleet.craft(called.track);
-        // Where its track has just left, the next shard can tell.
-        boolean hasLeft = caller == null && called.track != 0;
-        boolean isItsOwn = hasLeft
-                ? cancellation.place() == null || cancellation.track() == called.track
-                : cancellation.isFrom(caller);
-        if (!isItsOwn || !called.isOpen() || (called.isGivenUp() && cancellation.place() != null)) {
+    private void apply(Ending cancellation, Case called, Fleet fleet, long nowMs) {
+        if (!called.isOpen() || called.cancelledMs != 0) {
             return;
         }
-        called.putBefore(cancellation.saidMs(), nowMs);
-        if (called.cancelledMs == 0 && cancellation.follows(called)) {
-            // Further reports of the call that it ends must stay behind it.
-            called.cancelledMs = Math.max(cancellation.saidMs(), called.saidMs + 1);
-            called.cancelledBy = cancellation.sensor();
-            called.alert.isActive = false;
-            called.alert.isStale = false;
-            called.alert.isLost = false;
-            cases.touch(called);
+        Sighting sender = called.isGivenUp()
+                ? cancellation.craft().at(called.trace.last(fleet).timeMs())
+                : cancellation.craft();
+        if (called.trace.fits(sender, fleet)) {
+            called.putBefore(cancellation.saidMs(), nowMs);
+            if (cancellation.follows(called)) {
+                cancel(called, cancellation, fleet, nowMs);
+            }
+        }
+    }
+
+    void cancel(Case called, Ending cancellation, Fleet fleet, long nowMs) {
+        // Further reports of the call that it ends must stay behind it.
+        called.cancelledMs = Math.max(cancellation.madeMs(), called.saidMs + 1);
+        called.cancelledBy = cancellation.sensor();
+        called.cancellationSaidMs = cancellation.saidMs();
+        called.alert.isActive = false;
+        called.alert.isStale = false;
+        called.alert.isLost = false;
+        cases.touch(called);
+        announceEndOf(called, fleet, nowMs);
+
+        Signal mention = called.lastMention;
+        if (mention != null && called.isCall() && !cancellation.covers(mention, nowMs)) {
+            var _ = raiser.raise(mention, called.track, called.source, fleet, nowMs);
         }
     }
 }

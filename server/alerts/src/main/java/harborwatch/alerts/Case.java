@@ -10,16 +10,20 @@ import harborwatch.model.alert.Alert.Note;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Priority;
+import harborwatch.model.alert.QueryCodec;
+import harborwatch.model.alert.Sighting;
+import harborwatch.model.alert.Signal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An alert, with all that is needed to decide on it and that no reader sees. */
 final class Case {
-    /** The oldest of the system's own go first, and then the oldest. */
-    static final int MOST_NOTES = 100;
-
     /** No report is saved from further ahead. */
     private static final long MOST_AHEAD_MS = 10_000;
 
@@ -40,12 +44,18 @@ final class Case {
     private static final int CANCELLED = 4;
     private static final int HELD = 5;
     private static final int RULE = 6;
+    private static final int NOTES = Sections.FIRST_OPTIONAL;
+    private static final int TRACE = NOTES + 1;
+    private static final int CANCELLATION_SAID = NOTES + 2;
+    private static final int MENTION = NOTES + 3;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
             .thenComparingLong(one -> one.alert.id);
 
     final AlertDraft alert;
+    final Notes notes;
+    final Trace trace;
     final Witnesses witnesses = new Witnesses();
 
     /** The last version that was published. */
@@ -71,10 +81,15 @@ final class Case {
 
     long heardMs;
 
-    /** When it was cancelled, or 0, and by which sensor's clock. */
+    /** When it was cancelled, or 0; the sensor that said so; and the time by that one's clock. */
     long cancelledMs;
 
     String cancelledBy = "";
+    long cancellationSaidMs;
+
+    /** It is no call, so it does not count among their times, and may outlast their cancellation. */
+    @Nullable
+    Signal lastMention;
 
     /** The key of the rule that raised it, an edition that has that rule, and the track that it was raised on. */
     long rule;
@@ -87,6 +102,8 @@ final class Case {
 
     Case(AlertDraft alert) {
         this.alert = alert;
+        notes = new Notes(alert);
+        trace = new Trace(this);
     }
 
     boolean isOpen() {
@@ -119,8 +136,56 @@ final class Case {
         return alert.count > 0;
     }
 
+    boolean isCall() {
+        return alert.emergency != Emergency.NONE;
+    }
+
+    /** A nameless casualty answers to {@link Identity#NONE}. */
     boolean answersTo(long identity) {
-        return identity != Identity.NONE && (identity == calledAs || identity == sends || identity == given);
+        return alert.on == Cause.DISTRESS
+                && !isStorm()
+                && (identity == calledAs || (identity != Identity.NONE && (identity == sends || identity == given)));
+    }
+
+    long[] identities() {
+        return LongStream.of(calledAs, sends, given)
+                .filter(this::answersTo)
+                .distinct()
+                .toArray();
+    }
+
+    /** What its cancellation or its close covers, under each of its identities. One that was merged goes on in another. */
+    List<Ending> endings(Fleet fleet) {
+        if (alert.into != 0 || (isOpen() && cancelledMs == 0)) {
+            return List.of();
+        }
+        var all = new ArrayList<Ending>();
+        Sighting craft = trace.last(fleet);
+        var shown = new Ending.Shown(alert.emergency, Objects.hashCode(alert.text), witnesses);
+        for (long identity : identities()) {
+            if (cancelledMs != 0) {
+                all.add(new Ending(identity, craft, cancelledBy, cancellationSaidMs, cancelledMs, cancelledMs, shown));
+                continue;
+            }
+            all.add(closeOf(identity, craft, saidMs, shown));
+            if (lastMention != null) {
+                var words = new Ending.Shown(Emergency.NONE, Objects.hashCode(lastMention.text()), new Witnesses());
+                words.witnesses().add(lastMention, lastMention.latestMs());
+                all.add(closeOf(identity, craft, lastMention.madeMs(), words));
+            }
+        }
+        return List.copyOf(all);
+    }
+
+    private Ending closeOf(long identity, Sighting craft, long lastMs, Ending.Shown shown) {
+        return new Ending(
+                identity,
+                craft,
+                "",
+                lastMs + 1,
+                lastMs + 1,
+                Objects.requireNonNull(alert.closed).timeMs(),
+                shown);
     }
 
     /** True for a time that the cluster's clock has since gone back from. */
@@ -132,6 +197,37 @@ final class Case {
     void putBefore(long wordMs, long nowMs) {
         if (isAhead(saidMs, nowMs) && !isAhead(wordMs, nowMs)) {
             saidMs = wordMs - 1;
+            witnesses.clear();
+        }
+    }
+
+    /** From its first call on, only calls count in its times. */
+    void becomeCall() {
+        saidMs = 0;
+        witnesses.clear();
+    }
+
+    void keepMention(@Nullable Signal mention) {
+        if (lastMention == null || (mention != null && mention.saidMs() > lastMention.saidMs())) {
+            lastMention = mention;
+        }
+    }
+
+    /** Shows a signal's words. Returns false if they are not new. */
+    boolean quote(@Nullable String sensor, @Nullable String words, long nowMs) {
+        if (words == null || words.equals(alert.text)) {
+            return false;
+        }
+        if (alert.text == null) {
+            alert.text = words;
+            return true;
+        }
+        return notes.remark("%s heard: %s".formatted(sensor, words), nowMs);
+    }
+
+    void raiseTo(Priority priority, long nowMs) {
+        if (priority.compareTo(alert.priority) > 0) {
+            escalate(priority, nowMs);
         }
     }
 
@@ -166,28 +262,19 @@ final class Case {
     void soundAgain(long nowMs) {
         alert.shelved = null;
         if (alert.acknowledged != null) {
-            note(Alert.SYSTEM, "This has changed since %s acknowledged it.".formatted(alert.acknowledged.by()), nowMs);
+            notes.add(new Note(
+                    Alert.SYSTEM,
+                    nowMs,
+                    "This has changed since %s acknowledged it.".formatted(alert.acknowledged.by())));
             alert.acknowledged = null;
-        }
-    }
-
-    /** Does nothing if that author has written it before. */
-    void note(String by, String text, long timeMs) {
-        if (alert.notes.stream()
-                .anyMatch(note -> note.by().equals(by) && note.text().equals(text))) {
-            return;
-        }
-        alert.notes.add(new Note(by, timeMs, text));
-        if (alert.notes.size() > MOST_NOTES) {
-            alert.notes.remove(alert.notes.stream()
-                    .filter(note -> note.by().equals(Alert.SYSTEM))
-                    .findFirst()
-                    .orElse(alert.notes.getFirst()));
         }
     }
 
     byte[] encode() {
         var out = new ByteWriter();
+        if (!alert.notes.isEmpty()) {
+            out.putSection(NOTES, notes::write);
+        }
         if (alert.on.isRule()) {
             return out.putSection(
                             RULE, body -> body.putLong(rule).putVarint(edition).putVarint(raisedOn))
@@ -204,6 +291,12 @@ final class Case {
         out.putSection(WITNESSES, witnesses::write);
         if (cancelledMs != 0) {
             out.putSection(CANCELLED, body -> body.putLong(cancelledMs).putString(cancelledBy));
+            out.putSection(CANCELLATION_SAID, body -> body.putLong(cancellationSaidMs));
+        }
+        out.putSection(TRACE, trace::write);
+        if (lastMention != null) {
+            byte[] mention = QueryCodec.encode(lastMention);
+            out.putSection(MENTION, body -> body.putBlob(mention));
         }
         if (published == null) {
             out.putSection(HELD, body -> body.putLong(heldUntilMs).putBlob(AlertCodec.encode(alert.toAlert())));
@@ -226,6 +319,7 @@ final class Case {
         var found = new Case((published == null ? AlertCodec.decode(held.getBlob()) : published).draft());
         found.published = published;
         found.heldUntilMs = heldUntilMs;
+        found.notes.read(sections.reader(NOTES));
 
         if (sections.has(RULE)) {
             ByteReader raisedBy = sections.reader(RULE);
@@ -251,6 +345,15 @@ final class Case {
             ByteReader cancelled = sections.reader(CANCELLED);
             found.cancelledMs = cancelled.getLong();
             found.cancelledBy = cancelled.getString();
+            found.cancellationSaidMs = sections.has(CANCELLATION_SAID)
+                    ? sections.reader(CANCELLATION_SAID).getLong()
+                    : found.cancelledMs;
+        }
+        if (sections.has(TRACE)) {
+            found.trace.read(sections.reader(TRACE));
+        }
+        if (sections.has(MENTION)) {
+            found.lastMention = QueryCodec.decodeSignal(sections.reader(MENTION).getBlob());
         }
         return found;
     }

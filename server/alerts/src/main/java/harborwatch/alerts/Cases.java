@@ -2,7 +2,6 @@ package harborwatch.alerts;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import harborwatch.model.Identity;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 import harborwatch.model.alert.Alert;
@@ -122,7 +121,7 @@ final class Cases {
 
     /** Closes an alert into another, which gets its notes. */
     void merge(Case younger, Case older, long nowMs) {
-        younger.alert.notes.forEach(note -> older.note(note.by(), note.text(), note.timeMs()));
+        older.notes.inherit(younger.notes);
         touch(older);
         if (younger.published == null) {
             delete(younger);
@@ -253,7 +252,7 @@ final class Cases {
 
     private void index(Case one) {
         for (long identity : new long[] {one.calledAs, one.sends, one.given}) {
-            if (identity != Identity.NONE) {
+            if (one.answersTo(identity)) {
                 byIdentity.put(identity, one);
             }
         }

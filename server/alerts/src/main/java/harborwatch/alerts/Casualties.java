@@ -4,7 +4,8 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
-import java.util.HashMap;
+import harborwatch.model.alert.Priority;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,29 +30,35 @@ final class Casualties {
         if (one.track == 0 && one.alert.track != 0 && one.isActive()) {
             one.alert.isActive = false;
             one.alert.isLost = true;
+            one.trace.loseTrack();
         }
         cases.touchLazily(one);
     }
 
     /** Of one craft's alerts, leaves one that stands, and one for each cancellation. */
-    void unite(List<Case> related, long nowMs) {
-        var oldest = new HashMap<Long, Case>();
+    void unite(List<Case> related, Fleet fleet, long nowMs) {
+        var kept = new ArrayList<Case>();
         List<Case> candidates = related.stream()
                 .filter(one -> one.stands() || (one.isOpen() && one.cancelledMs != 0))
                 .sorted(Case.OLDEST_FIRST)
                 .toList();
         for (Case one : candidates) {
-            Case older = oldest.putIfAbsent(one.cancelledMs, one);
-            if (older != null) {
-                absorb(older, one, nowMs);
-            }
+            kept.stream()
+                    .filter(older ->
+                            older.cancelledMs == one.cancelledMs && older.trace.fits(one.trace.last(fleet), fleet))
+                    .findFirst()
+                    .ifPresentOrElse(older -> absorb(older, one, nowMs), () -> kept.add(one));
         }
     }
 
     /** @param isAnswered a signal of this step accounts for the track's emergency, though it has raised nothing */
     void reconcile(long track, boolean isAnswered, Fleet fleet, long nowMs) {
-        unite(cases.onTrack(track), nowMs);
         Craft craft = fleet.craft(track);
+        if (craft != null && releaseMistaken(craft) && cases.onTrack(track).isEmpty()) {
+            fleet.mark(track, Emergency.NONE, 0);
+            return;
+        }
+        unite(cases.onTrack(track), fleet, nowMs);
         if (craft != null
                 && craft.emergency() != Emergency.NONE
                 && !isAnswered
@@ -70,14 +77,32 @@ final class Casualties {
         }
     }
 
+    /** Lets go of the alerts that were on a track only for an identity which a supervisor has taken back. */
+    private boolean releaseMistaken(Craft craft) {
+        List<Case> mistaken = cases.onTrack(craft.track()).stream()
+                .filter(one -> one.isActive() && one.trace.isByIdentityAlone && one.alert.track == one.track)
+                .filter(one -> one.calledAs == one.given && one.calledAs != one.sends)
+                .filter(one -> one.calledAs != craft.shownIdentity() && one.calledAs != craft.sentIdentity())
+                .toList();
+        for (Case one : mistaken) {
+            one.track = 0;
+            one.alert.track = 0;
+            one.sends = Identity.NONE;
+            one.given = Identity.NONE;
+            one.trace.disownTrack();
+            cases.touch(one);
+        }
+        return !mistaken.isEmpty();
+    }
+
     private void describe(Case one, @Nullable Craft craft) {
         one.alert.track = one.track;
         if (craft != null) {
             one.alert.identity = craft.identity() == null ? one.alert.identity : craft.identity();
-            one.alert.place = one.alert.place == null ? craft.place() : one.alert.place;
+            one.trace.follow(craft);
             one.sends = craft.sentIdentity();
             one.calledAs = one.calledAs == Identity.NONE ? one.sends : one.calledAs;
-            one.given = craft.identity() == null ? Identity.NONE : Identity.keyOf(craft.identity());
+            one.given = craft.shownIdentity();
         }
         cases.touchLazily(one);
     }
@@ -88,12 +113,18 @@ final class Casualties {
         boolean hasLapsed = craft.sentIdentity() == Identity.NONE
                 ? calmMs >= HOLD_MS
                 : craft.namedMs() - one.heardMs >= HOLD_MS || calmMs >= HOLD_ON_PLOTS_MS;
-        return one.isActive() && !hasLapsed && (one.alert.doubt == null || craft.isOnlyCalled());
+        return one.isActive()
+                && !hasLapsed
+                && one.alert.priority == Priority.EMERGENCY
+                && (one.alert.doubt == null || craft.isOnlyCalled());
     }
 
     private void absorb(Case older, Case younger, long nowMs) {
-        if (younger.alert.emergency != Emergency.NONE
-                && (younger.saidMs > older.saidMs || older.isGraver(younger.alert.emergency))) {
+        if (younger.isCall() && !older.isCall()) {
+            older.becomeCall();
+        }
+        older.raiseTo(younger.alert.priority, nowMs);
+        if (younger.isCall() && (younger.saidMs > older.saidMs || older.isGraver(younger.alert.emergency))) {
             older.show(younger.alert.emergency, nowMs);
         }
         boolean isNews = (older.alert.isStale && !younger.alert.isStale)
@@ -101,19 +132,24 @@ final class Casualties {
         if (isNews) {
             older.soundAgain(nowMs);
         }
-        if (older.alert.acknowledged == null && older.alert.emergency == younger.alert.emergency) {
+        if (older.alert.acknowledged == null
+                && older.alert.emergency == younger.alert.emergency
+                && older.alert.priority == younger.alert.priority) {
             older.alert.acknowledged = younger.alert.acknowledged;
         }
         older.alert.isActive |= younger.alert.isActive;
         older.alert.isLost &= younger.alert.isLost;
         older.alert.isStale &= younger.alert.isStale;
         older.alert.doubt = younger.alert.doubt == null ? null : older.alert.doubt;
-        older.alert.text = older.alert.text == null ? younger.alert.text : older.alert.text;
-        older.alert.place = older.alert.place == null ? younger.alert.place : older.alert.place;
+        older.quote(younger.alert.sensor, younger.alert.text, nowMs);
+        older.keepMention(younger.lastMention);
+        older.trace.absorb(younger.trace, nowMs);
         older.calledAs = older.calledAs == Identity.NONE ? younger.calledAs : older.calledAs;
-        older.saidMs = Math.max(older.saidMs, younger.saidMs);
         older.heardMs = Math.max(older.heardMs, younger.heardMs);
-        older.witnesses.addAll(younger.witnesses);
+        if (younger.isCall() == older.isCall()) {
+            older.saidMs = Math.max(older.saidMs, younger.saidMs);
+            older.witnesses.addAll(younger.witnesses);
+        }
         cases.merge(younger, older, nowMs);
     }
 }

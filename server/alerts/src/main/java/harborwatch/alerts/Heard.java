@@ -8,21 +8,44 @@ import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.alert.Craft;
+import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A signal, with what its way here says of it.
  *
  * @param track the one that it is listed on, under its id at the end of the step; 0 if that has ended
- * @param statesAge if not, it is dated by its report, which is only roughly when it was made
  * @param speedMps NaN unless its report has a velocity, as a transponder's has
  */
-record Heard(Signal signal, long track, boolean statesAge, float speedMps) {
+record Heard(Signal signal, long track, float speedMps) {
+
+    /** The craft that has called. */
+    Sighting caller(Fleet fleet, long nowMs) {
+        Craft listedOn = fleet.craft(track);
+        return listedOn == null
+                ? new Sighting(signal.identityKey(), track, signal.place(), nowMs, speedMps, true)
+                : listedOn.sighting();
+    }
+
+    /** The craft that has cancelled, where the report puts it. */
+    Sighting sender(@Nullable Craft listedOn, long nowMs) {
+        if (listedOn == null) {
+            return new Sighting(
+                    signal.identityKey(), Float.isNaN(speedMps) ? 0 : track, signal.place(), nowMs, speedMps, false);
+        }
+        // A ship that a supervisor has merged away speaks for the survivor.
+        long own = listedOn.suppressedFor() == 0 ? track : listedOn.suppressedFor();
+        return new Sighting(
+                signal.identityKey(), own, signal.place(), nowMs, listedOn.speedMps(), listedOn.isOnlyCalled());
+    }
 
     /** The signals among the observations that a record applies, whatever became of their positions. */
     static List<Heard> in(Turn turn) {
@@ -34,11 +57,7 @@ record Heard(Signal signal, long track, boolean statesAge, float speedMps) {
             if (condition != Condition.NONE && isSignal(turn.observations(), row, condition)) {
                 successors = successors == null ? successorsIn(turn) : successors;
                 long track = lastOf(turn.observations().track(row), successors);
-                all.add(new Heard(
-                        Signal.of(rows, row, condition, turn.nowMs()),
-                        track,
-                        rows.hasSignalAge(row),
-                        rows.speedMps[row]));
+                all.add(new Heard(Signal.of(rows, row, condition, turn.nowMs()), track, rows.speedMps[row]));
             }
         }
         return all;

@@ -1,14 +1,15 @@
 package harborwatch.alerts;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
+import harborwatch.model.alert.Sighting;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -19,18 +20,24 @@ import java.util.function.IntSupplier;
  */
 final class Mail {
     /** One that is left out ends no alert elsewhere, which errs on the safe side. */
-    private static final int MOST_CANCELLATIONS = 500;
+    private static final int MOST_ENDINGS = 500;
+
+    /** One that is left out only delays a namesake's alert for a moment. */
+    private static final int MOST_SOUGHT_PLACES = 1_000;
 
     /** The identities whose craft the sender seeks, and those of the receiver's that it has found. */
     static final class Letter {
         private static final int CANCELLATIONS = 1;
         private static final int SOUGHT = 2;
         private static final int FOUND = 3;
+        private static final int OTHER_ENDINGS = Sections.FIRST_OPTIONAL;
+        private static final int SOUGHT_PLACES = OTHER_ENDINGS + 1;
+        private static final int FOUND_PLACES = OTHER_ENDINGS + 2;
 
         final int from;
-        final List<Cancellation> cancellations = new ArrayList<>();
-        final Set<Long> sought = new LinkedHashSet<>();
-        final Set<Long> found = new LinkedHashSet<>();
+        final List<Ending> endings = new ArrayList<>();
+        final Multimap<Long, Sighting> sought = LinkedHashMultimap.create();
+        final Multimap<Long, Sighting> found = LinkedHashMultimap.create();
 
         private Letter(int from) {
             this.from = from;
@@ -38,28 +45,48 @@ final class Mail {
 
         private byte[] encode() {
             var out = new ByteWriter();
-            List<Cancellation> newest =
-                    cancellations.subList(Math.max(0, cancellations.size() - MOST_CANCELLATIONS), cancellations.size());
-            out.putSection(CANCELLATIONS, body -> newest.forEach(one -> one.write(body)));
-            out.putSection(SOUGHT, body -> sought.forEach(body::putLong));
-            out.putSection(FOUND, body -> found.forEach(body::putLong));
+            out.putSection(CANCELLATIONS, body -> writeEndings(true, body));
+            out.putSection(SOUGHT, body -> sought.keySet().forEach(body::putLong));
+            out.putSection(FOUND, body -> found.keySet().forEach(body::putLong));
+            out.putSection(OTHER_ENDINGS, body -> writeEndings(false, body));
+            out.putSection(SOUGHT_PLACES, body -> writePlaces(sought, MOST_SOUGHT_PLACES, body));
+            out.putSection(FOUND_PLACES, body -> writePlaces(found, found.size(), body));
             return out.toBytes();
+        }
+
+        private void writeEndings(boolean areNamedCancellations, ByteWriter out) {
+            List<Ending> some = endings.stream()
+                    .filter(one -> one.isNamedCancellation() == areNamedCancellations)
+                    .toList();
+            some.subList(Math.max(0, some.size() - MOST_ENDINGS), some.size()).forEach(one -> one.write(out));
+        }
+
+        private static void writePlaces(Multimap<Long, Sighting> craft, int most, ByteWriter out) {
+            craft.entries().stream()
+                    .filter(one -> one.getValue().place() != null)
+                    .limit(most)
+                    .forEach(one -> one.getValue().write(out.putLong(one.getKey())));
         }
 
         private static Letter decode(int from, byte[] bytes) {
             var letter = new Letter(from);
             Sections sections = Sections.read("a letter between shards' alerts", new ByteReader(bytes), FOUND);
-            for (ByteReader in = sections.reader(CANCELLATIONS); in.remaining() > 0; ) {
-                letter.cancellations.add(Cancellation.read(in));
-            }
-            readAll(sections.reader(SOUGHT), letter.sought);
-            readAll(sections.reader(FOUND), letter.found);
+            letter.endings.addAll(Ending.readAll(sections.reader(CANCELLATIONS)));
+            letter.endings.addAll(Ending.readAll(sections.reader(OTHER_ENDINGS)));
+            readCraft(sections.reader(SOUGHT), sections.reader(SOUGHT_PLACES), letter.sought);
+            readCraft(sections.reader(FOUND), sections.reader(FOUND_PLACES), letter.found);
             return letter;
         }
 
-        private static void readAll(ByteReader in, Set<Long> into) {
-            while (in.remaining() > 0) {
-                into.add(in.getLong());
+        private static void readCraft(ByteReader identities, ByteReader places, Multimap<Long, Sighting> into) {
+            while (places.remaining() > 0) {
+                into.put(places.getLong(), Sighting.read(places));
+            }
+            while (identities.remaining() > 0) {
+                long identity = identities.getLong();
+                if (!into.containsKey(identity)) {
+                    into.put(identity, new Sighting(identity, 0, null, 0, Float.NaN, true));
+                }
             }
         }
     }

@@ -4,9 +4,11 @@ import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertCommand.Restore;
+import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Finding;
@@ -14,7 +16,9 @@ import harborwatch.model.alert.Finding.Holding;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Query;
 import harborwatch.model.alert.Query.Mode;
+import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -24,6 +28,7 @@ import java.util.stream.Stream;
 final class Queries {
     private final Cases cases;
     private final RuleAlerts rules;
+    private final Callers callers;
     private final Calls calls;
     private final Canceller canceller;
     private final SensorAlerts sensors;
@@ -33,6 +38,7 @@ final class Queries {
     Queries(
             Cases cases,
             RuleAlerts rules,
+            Callers callers,
             Calls calls,
             Canceller canceller,
             SensorAlerts sensors,
@@ -41,6 +47,7 @@ final class Queries {
         this.sensors = sensors;
         this.cases = cases;
         this.rules = rules;
+        this.callers = callers;
         this.calls = calls;
         this.canceller = canceller;
     }
@@ -49,10 +56,10 @@ final class Queries {
     Supplier<Finding> answer(Query query, Fleet fleet, long nowMs) {
         return switch (query.command()) {
             case Hear hear -> hear(hear, query.mode(), fleet, nowMs);
-            case Act act -> act(act, query.mode(), nowMs);
+            case Act act -> act(act, query.mode(), fleet, nowMs);
             case Restore(Alert alert) -> restore(alert, query.mode());
             case AlertCommand.Heed(long edition) ->
-                pledges.test(edition) ? ruled(new Ruling(Result.DONE, null)) : found(List.of(), List.of());
+                pledges.test(edition) ? ruled(new Ruling(Result.DONE, null)) : found(List.of());
             case AlertCommand.ArchiveTrouble(var problem) -> {
                 sensors.followArchive(problem, nowMs);
                 yield ruled(new Ruling(Result.DONE, null));
@@ -66,37 +73,47 @@ final class Queries {
 
     private Supplier<Finding> hear(Hear hear, Mode mode, Fleet fleet, long nowMs) {
         Signal signal = hear.signal();
-        List<Craft> namesakes = signal.identity() == null ? List.of() : fleet.answeringTo(signal.identityKey());
+        Sighting stated = signal.sighting();
+        List<Craft> namesakes = Callers.namesakes(signal.identityKey(), fleet);
         List<Case> known = cases.answeringTo(signal.identityKey());
         if (mode == Mode.LOOK || (mode == Mode.IF_HERE && namesakes.isEmpty() && known.isEmpty())) {
-            return found(known, namesakes);
+            Holding holding = holdingOf(
+                    known.stream().filter(one -> one.trace.fits(stated, fleet)).toList());
+            var finding = new Finding(
+                    null,
+                    holding,
+                    namesakes,
+                    callers.casualties(stated, fleet),
+                    known.stream().anyMatch(Case::stands));
+            return () -> finding;
         }
-        List<Craft> callers = Craft.distinct(namesakes);
         if (signal.type() == Signal.Type.CANCELLATION) {
-            long track = callers.size() == 1 && signal.place() == null
-                    ? callers.getFirst().track()
-                    : 0;
-            canceller.hear(new Heard(signal, track, true, Float.NaN), fleet, nowMs);
-            return ruled(new Ruling(Result.OVER, null));
+            return ruled(new Ruling(canceller.hear(signal, fleet, nowMs), null));
         }
-        // Each craft with a shared identity may be the one.
-        List<Long> tracks = callers.isEmpty()
-                ? List.of(0L)
-                : callers.stream().map(Craft::track).toList();
-        List<Ruling> rulings = tracks.stream()
-                .map(track -> calls.hear(signal, track, hear.sender(), fleet, nowMs))
-                .toList();
-        return ruled(rulings.getFirst());
+        // Each craft that fits may be the one.
+        List<Sighting> candidates = callers.of(stated, fleet);
+        var rulings = new ArrayList<Ruling>();
+        for (Sighting candidate : candidates.isEmpty() ? List.of(stated) : candidates) {
+            long track = fleet.craft(candidate.track()) == null ? 0 : candidate.track();
+            Sighting caller = candidate.place() == null ? stated : candidate;
+            rulings.add(calls.hear(new Calls.Call(signal, caller, track, hear.sender(), false), fleet, nowMs));
+        }
+        return () -> Finding.of(
+                AlertOutcome.worstOf(rulings.stream().map(Ruling::outcome).toList()));
     }
 
-    private Supplier<Finding> act(Act act, Mode mode, long nowMs) {
+    private Supplier<Finding> act(Act act, Mode mode, Fleet fleet, long nowMs) {
         Cases holder = holderOf(act.alert());
         Case on = holder.withId(act.alert());
         if (on == null || on.published == null || mode == Mode.LOOK) {
-            return found(Stream.ofNullable(on).toList(), List.of());
+            return found(Stream.ofNullable(on).toList());
         }
         holder.touch(on);
-        return ruled(new Ruling(Actions.apply(act, on, nowMs), on));
+        Result result = Actions.apply(act, on, nowMs);
+        if (act.action() == Action.CLOSE) {
+            canceller.announceEndOf(on, fleet, nowMs);
+        }
+        return ruled(new Ruling(result, on));
     }
 
     /** A restored cluster has no tracks, so an active alert seeks its craft anew. */
@@ -106,7 +123,7 @@ final class Queries {
             return ruled(new Ruling(Result.DONE, known));
         }
         if (mode != Mode.ANYWAY) {
-            return found(List.of(), List.of());
+            return found(List.of());
         }
         var restored = new Case(alert.draft());
         if (alert.on().isRule()) {
@@ -128,11 +145,15 @@ final class Queries {
         return cases.withId(alert) == null ? rules.cases : cases;
     }
 
-    private static Supplier<Finding> found(List<Case> known, List<Craft> namesakes) {
-        Holding holding = known.stream().anyMatch(Case::isActive)
+    private static Supplier<Finding> found(List<Case> known) {
+        Finding finding = Finding.of(holdingOf(known));
+        return () -> finding;
+    }
+
+    private static Holding holdingOf(List<Case> known) {
+        return known.stream().anyMatch(Case::isActive)
                 ? Holding.ACTIVE_ALERT
                 : known.isEmpty() ? Holding.NOTHING : Holding.PAST_ALERT;
-        return () -> new Finding(null, holding, namesakes);
     }
 
     private static Supplier<Finding> ruled(Ruling ruling) {

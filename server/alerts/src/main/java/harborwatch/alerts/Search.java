@@ -1,16 +1,19 @@
 package harborwatch.alerts;
 
+import com.google.common.collect.HashBasedTable;
 import harborwatch.alerts.Mail.Letter;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
-import java.util.HashMap;
+import harborwatch.model.alert.Sighting;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Takes an alert that has no track, or has lost it, to its craft. Its shard asks all others again and again, and sends the alert to one that has
- * found the identity. Nothing here has to outlast a takeover.
+ * found a craft which fits it. Nothing here has to outlast a takeover.
  */
 final class Search {
     private static final long ASKS_EVERY_MS = 1_000;
@@ -18,12 +21,14 @@ final class Search {
 
     private static final long CANCELLED_FOR_MS = 60_000;
 
-    private record Seeker(int shard, long askedMs) {}
+    private record Request(List<Sighting> sought, long askedMs) {}
 
     private final int shard;
     private final Cases cases;
     private final Mail mail;
-    private final Map<Long, Seeker> seekers = new HashMap<>();
+    /** By identity, and by the shard that seeks it. */
+    private final HashBasedTable<Long, Integer, Request> requests = HashBasedTable.create();
+
     private long askedMs;
 
     Search(int shard, Cases cases, Mail mail) {
@@ -42,59 +47,100 @@ final class Search {
     }
 
     List<Case> seeking(long identity, long nowMs) {
-        return cases.answeringTo(identity).stream()
-                .filter(one -> seeks(one, nowMs))
-                .toList();
+        return identity == Identity.NONE
+                ? List.of()
+                : cases.answeringTo(identity).stream()
+                        .filter(one -> seeks(one, nowMs))
+                        .toList();
     }
 
     /** Gives a case the track of its craft, if that is here. */
     void lookHere(Case one, Fleet fleet, long nowMs) {
-        List<Craft> found = seeks(one, nowMs) ? Craft.distinct(fleet.answeringTo(one.calledAs)) : List.of();
+        if (!seeks(one, nowMs)) {
+            return;
+        }
+        List<Craft> fitting = fleet.answeringTo(one.calledAs).stream()
+                .filter(craft -> recognises(one, craft.sighting(), fleet))
+                .toList();
+        List<Sighting> found = one.trace.last(fleet).candidatesAmong(fitting, List.of());
         if (!found.isEmpty()) {
             one.placeOn(found.getFirst().track());
             cases.touch(one);
         }
     }
 
-    void ask(List<Case> all, long nowMs) {
-        seekers.values().removeIf(seeker -> nowMs - seeker.askedMs > 2 * ASKS_FOR_STALE_EVERY_MS);
+    private boolean recognises(Case one, Sighting found, Fleet fleet) {
+        boolean fits = one.trace.fits(found, fleet);
+        if (!fits && one.trace.noteNamesake(found.track())) {
+            cases.touchLazily(one);
+        }
+        return fits;
+    }
+
+    void ask(List<Case> all, Fleet fleet, long nowMs) {
+        requests.values().removeIf(request -> nowMs - request.askedMs > 2 * ASKS_FOR_STALE_EVERY_MS);
         List<Case> seeking = all.stream().filter(one -> seeks(one, nowMs)).toList();
         boolean isUrgent = seeking.stream().anyMatch(one -> !one.alert.isStale);
         if (!seeking.isEmpty() && nowMs - askedMs >= (isUrgent ? ASKS_EVERY_MS : ASKS_FOR_STALE_EVERY_MS)) {
             askedMs = nowMs;
             for (Letter letter : mail.toAll()) {
                 letter.sought.clear();
-                seeking.forEach(one -> letter.sought.add(one.calledAs));
+                seeking.forEach(one -> letter.sought.put(one.calledAs, one.trace.last(fleet)));
             }
         }
     }
 
-    void askAtOnce(Case raised, long nowMs) {
+    void askAtOnce(Case raised, Fleet fleet, long nowMs) {
         if (seeks(raised, nowMs)) {
-            mail.toAll().forEach(letter -> letter.sought.add(raised.calledAs));
+            mail.toAll().forEach(letter -> letter.sought.put(raised.calledAs, raised.trace.last(fleet)));
         }
     }
 
     void read(Letter letter, Fleet fleet, long nowMs) {
-        for (long identity : letter.sought) {
-            seekers.put(identity, new Seeker(letter.from, nowMs));
-            // Two shards that seek one craft have alerts for one call, which meet on the lower.
-            boolean seeksToo = shard < letter.from && !seeking(identity, nowMs).isEmpty();
-            if (seeksToo || !fleet.answeringTo(identity).isEmpty()) {
-                mail.to(letter.from).found.add(identity);
+        letter.sought.asMap().forEach((identity, sought) -> {
+            requests.put(identity, letter.from, new Request(List.copyOf(sought), nowMs));
+            var here = new ArrayList<Sighting>();
+            fleet.answeringTo(identity).forEach(craft -> here.add(craft.sighting()));
+            if (shard < letter.from) {
+                // Two shards that seek one craft have alerts for one call, which meet on the lower.
+                seeking(identity, nowMs).forEach(one -> here.add(one.trace.last(fleet)));
             }
-        }
-        for (long identity : letter.found) {
-            seeking(identity, nowMs).forEach(one -> cases.send(one, letter.from));
+            if (!here.isEmpty()) {
+                mail.to(letter.from).found.replaceValues(identity, here);
+            }
+        });
+        for (Map.Entry<Long, Collection<Sighting>> found : letter.found.asMap().entrySet()) {
+            for (Case one : seeking(found.getKey(), nowMs)) {
+                if (found.getValue().stream().anyMatch(craft -> recognises(one, craft, fleet))) {
+                    cases.send(one, letter.from);
+                }
+            }
         }
     }
 
-    /** Sends for the alert that another shard has for this identity. Returns false if none is known. */
-    boolean sendFor(long identity) {
-        Seeker seeker = seekers.remove(identity);
-        if (seeker != null) {
-            mail.to(seeker.shard).found.add(identity);
+    /** Sends for the alerts that other shards have for this craft. Returns false if none is known. */
+    boolean sendFor(long identity, Sighting craft) {
+        List<Integer> seekers = requests.row(identity).entrySet().stream()
+                .filter(request -> request.getValue().sought.stream().anyMatch(craft::mayBe))
+                .map(Map.Entry::getKey)
+                .toList();
+        for (int seeker : seekers) {
+            requests.remove(identity, seeker);
+            mail.to(seeker).found.put(identity, craft);
         }
-        return seeker != null;
+        return !seekers.isEmpty();
+    }
+
+    /** No new alert need wait for one that has come. */
+    void noteArrival(Case arrived) {
+        if (arrived.calledAs != Identity.NONE) {
+            requests.row(arrived.calledAs).clear();
+            cases.answeringTo(arrived.calledAs).stream()
+                    .filter(one -> one.published == null)
+                    .forEach(held -> {
+                        held.heldUntilMs = 0;
+                        cases.touch(held);
+                    });
+        }
     }
 }

@@ -11,6 +11,7 @@ import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Origin;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Finding;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Query;
@@ -41,7 +42,7 @@ public final class Watch {
     private static final long REVIEW_MS = 500;
     private static final long LEAP_MS = 60_000;
     private static final long TRIM_MS = 30_000;
-    private static final Finding ASK_AGAIN = new Finding(null, Finding.Holding.LEAVING, List.of());
+    private static final Finding ASK_AGAIN = Finding.of(Finding.Holding.LEAVING);
 
     private final int shard;
     private final Tables tables;
@@ -51,7 +52,7 @@ public final class Watch {
     private final Mail mail;
     private final Search search;
     private final Raiser raiser;
-    private final Cancellations cancellations;
+    private final Endings endings;
     private final Canceller canceller;
     private final Calls calls;
     private final Casualties casualties;
@@ -86,12 +87,13 @@ public final class Watch {
         mail = new Mail(shard, tables, shardCount);
         search = new Search(shard, cases, mail);
         raiser = new Raiser(cases, search, newIds);
-        cancellations = new Cancellations(shard, tables);
-        canceller = new Canceller(cases, cancellations, mail);
-        calls = new Calls(cases, cancellations, raiser);
+        endings = new Endings(shard, tables);
+        var callers = new Callers(cases);
+        canceller = new Canceller(cases, callers, endings, raiser, mail);
+        calls = new Calls(cases, callers, endings, canceller, raiser);
         casualties = new Casualties(cases, raiser);
         rules = new RuleAlerts(shard, tables, beat, newIds);
-        queries = new Queries(cases, rules, calls, canceller, new SensorAlerts(cases, newIds), this::pledge);
+        queries = new Queries(cases, rules, callers, calls, canceller, new SensorAlerts(cases, newIds), this::pledge);
     }
 
     public Patrol patrol() {
@@ -122,9 +124,10 @@ public final class Watch {
             review(fleet, nowMs);
         }
         for (Letter letter : mail.take()) {
-            letter.cancellations.forEach(cancellation -> canceller.take(cancellation, fleet, nowMs));
+            letter.endings.forEach(ending -> canceller.take(ending, fleet, nowMs));
             search.read(letter, fleet, nowMs);
         }
+        arrivals.forEach(search::noteArrival);
         Set<Long> answered = hear(Heard.in(turn), fleet, nowMs);
         List<Case> arrivalsOfRules = rules.step(turn, fleet);
         List<Supplier<Finding>> findings = turn.queries().stream()
@@ -182,7 +185,7 @@ public final class Watch {
             casualties.noteAnchor(one);
             search.lookHere(one, fleet, nowMs);
             canceller.catchUp(one, fleet, nowMs);
-            casualties.unite(search.seeking(one.calledAs, nowMs), nowMs);
+            casualties.unite(search.seeking(one.calledAs, nowMs), fleet, nowMs);
         }
         return arrivals;
     }
@@ -196,8 +199,8 @@ public final class Watch {
                 canceller.hear(heard, fleet, nowMs);
                 continue;
             }
-            Ruling ruling = calls.hear(signal, heard.track(), signal.sensor(), fleet, nowMs);
-            if (ruling.result() == Result.OVER) {
+            var call = new Calls.Call(signal, heard.caller(fleet, nowMs), heard.track(), signal.sensor(), true);
+            if (calls.hear(call, fleet, nowMs).result() == Result.OVER) {
                 answered.add(heard.track());
             }
         }
@@ -218,6 +221,10 @@ public final class Watch {
         List<Case> open = cases.matching(Case::isOpen);
         for (Case one : open) {
             search.lookHere(one, fleet, nowMs);
+            Craft craft = one.stands() ? fleet.craft(one.track) : null;
+            if (craft != null && (one.trace.follow(craft) || craft.shownIdentity() != one.given)) {
+                cases.touchLazily(one);
+            }
             if (Actions.endShelvingIfDue(one, nowMs)) {
                 cases.touchLazily(one);
             }
@@ -232,13 +239,13 @@ public final class Watch {
                 cases.touchLazily(one);
             }
         }
-        search.ask(open, nowMs);
+        search.ask(open, fleet, nowMs);
         raiser.recount(open);
         if (nowMs - trimmedMs >= TRIM_MS) {
             trimmedMs = nowMs;
-            cancellations.trim();
             cases.trimClosed(MOST_CLOSED, mayDrop);
             rules.cases.trimClosed(MOST_CLOSED, mayDrop);
+            endings.trim();
         }
     }
 }

@@ -19,34 +19,40 @@ final class Witnesses {
 
     private final SequencedMap<String, Witness> bySensor = new LinkedHashMap<>();
 
-    void add(Signal call) {
-        add(call.sensor(), new Witness(call.saidMs(), call.latestMs() - call.saidMs()));
+    void add(Signal call, long nowMs) {
+        add(call.sensor(), new Witness(call.saidMs(), Math.max(0, nowMs - call.saidMs())));
     }
 
     void addAll(Witnesses others) {
         others.bySensor.forEach(this::add);
     }
 
-    boolean include(String sensor) {
-        return bySensor.containsKey(sensor);
+    void clear() {
+        bySensor.clear();
     }
 
-    /** True if its sensor has brought this call before, or a later one. */
-    boolean haveBrought(Signal call) {
+    /** True if its sensor has brought this call before, or a later one by a clock that has not since gone back. */
+    boolean haveBrought(Signal call, long nowMs) {
         Witness witness = bySensor.get(call.sensor());
-        return witness != null && witness.saidMs >= call.saidMs();
+        return witness != null
+                && witness.saidMs >= call.saidMs()
+                && Case.isAhead(witness.saidMs, nowMs) == Case.isAhead(call.saidMs(), nowMs);
     }
 
-    /** The latest that a call can have been made, by the cluster's clock. */
-    long latestMs(Signal call) {
+    /** The latest that a call can have been made, by the cluster's clock, whatever age it states. */
+    long latestMs(Signal call, long nowMs) {
         Witness witness = bySensor.get(call.sensor());
-        return witness == null ? call.latestMs() : Math.min(call.latestMs(), call.saidMs() + witness.leastLagMs);
+        return witness == null ? nowMs : Math.min(nowMs, call.saidMs() + witness.leastLagMs);
     }
 
-    /** True if one sensor has brought all the calls, and dates them before this time of its own. */
-    boolean areAllBefore(String sensor, long saidMs) {
+    /** True if the sensor has brought a call that it dates at this time of its own, or later. */
+    boolean haveOneFrom(String sensor, long saidMs) {
         Witness witness = bySensor.get(sensor);
-        return witness != null && bySensor.size() == 1 && witness.saidMs < saidMs;
+        return witness != null && witness.saidMs >= saidMs;
+    }
+
+    boolean areOnly(String sensor) {
+        return bySensor.size() == 1 && bySensor.containsKey(sensor);
     }
 
     void write(ByteWriter out) {

@@ -77,6 +77,10 @@ final class Coast {
         long id = ++lastId;
         int shard;
         final String identity;
+        /** If set, it sends no identity, and has this one from a supervisor. */
+        @Nullable
+        String given;
+
         Place place;
         float northMps;
         Emergency emergency = Emergency.NONE;
@@ -159,7 +163,17 @@ final class Coast {
 
         private Craft craft() {
             return new Craft(
-                    id, identity, Identity.keyOf(identity), emergency, place, 0, timeMs, timeMs, true, false, 0);
+                    id,
+                    given == null ? identity : given,
+                    given == null ? Identity.keyOf(identity) : Identity.NONE,
+                    emergency,
+                    place,
+                    0,
+                    timeMs,
+                    timeMs,
+                    true,
+                    false,
+                    0);
         }
     }
 
@@ -309,7 +323,7 @@ final class Coast {
         @Override
         public List<Craft> answeringTo(long identity) {
             return ships.values().stream()
-                    .filter(ship -> ship.shard == number && Identity.keyOf(ship.identity) == identity)
+                    .filter(ship -> ship.shard == number && ship.craft().shownIdentity() == identity)
                     .map(Ship::craft)
                     .toList();
         }

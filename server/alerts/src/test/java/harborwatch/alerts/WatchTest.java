@@ -311,7 +311,7 @@ final class WatchTest {
         coast.pass(20 * MINUTE_MS);
 
         assertThat(coast.tell(2, call("other", 21 * MINUTE_MS)).result()).isEqualTo(Result.OVER);
-        assertThat(coast.alerts).isEmpty();
+        assertThat(coast.only()).matches(alert -> !alert.isActive() && !alert.isClosed());
     }
 
     @Test
@@ -353,7 +353,11 @@ final class WatchTest {
             }
         }
 
-        assertThat(coast.active()).map(Alert::identity).containsExactlyInAnyOrderElementsOf(inDistress);
+        // A feed that never brought the cancelled call may have a slow clock, which is worth a warning.
+        assertThat(coast.active())
+                .filteredOn(alert -> alert.priority() == Priority.EMERGENCY || alert.doubt() == null)
+                .map(Alert::identity)
+                .containsExactlyInAnyOrderElementsOf(inDistress);
     }
 
     @Test

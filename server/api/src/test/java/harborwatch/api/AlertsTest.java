@@ -6,6 +6,7 @@ import harborwatch.api.alerts.AlertEndpoints;
 import harborwatch.api.alerts.CallEndpoint;
 import harborwatch.api.alerts.EmergencyEndpoint;
 import harborwatch.api.alerts.ListedCalls;
+import harborwatch.api.alerts.Pauses;
 import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.Replies;
 import harborwatch.model.Emergency;
@@ -50,6 +51,8 @@ final class AlertsTest {
     private final List<AlertCommand> commands = new CopyOnWriteArrayList<>();
     private final TestServer server;
     private volatile Result result = Result.DONE;
+    private volatile long runningMs;
+    private final Pauses pauses = new Pauses(() -> runningMs);
 
     AlertsTest() throws IOException {
         var source = new AlertSource() {
@@ -73,7 +76,7 @@ final class AlertsTest {
                         _ -> null,
                         () -> Instant.ofEpochMilli(NOW)),
                 new EmergencyEndpoint(source, _ -> null),
-                new CallEndpoint(this::submit, "muted"::equals, () -> Instant.ofEpochMilli(NOW)));
+                new CallEndpoint(this::submit, "muted"::equals, () -> Instant.ofEpochMilli(NOW), pauses));
     }
 
     @AfterEach
@@ -184,7 +187,15 @@ final class AlertsTest {
                         new Signal(Signal.Type.CALL, Emergency.DISTRESS, "dsc", "a", NOW - 1, NOW - 1, null, null),
                         new Signal(Signal.Type.CANCELLATION, Emergency.NONE, "dsc", "a", NOW, NOW, null, null),
                         new Signal(Signal.Type.CALL, Emergency.SART, "dsc", null, 5, NOW - 100, place, null),
-                        new Signal(Signal.Type.MENTION, Emergency.NONE, "dsc", "b", NOW - 7, NOW - 7, null, "HELP"));
+                        new Signal(
+                                Signal.Type.MENTION,
+                                Emergency.NONE,
+                                "dsc",
+                                "b",
+                                1_900_000_000_000L,
+                                NOW - 7,
+                                null,
+                                "HELP"));
     }
 
     @ParameterizedTest
@@ -200,6 +211,50 @@ final class AlertsTest {
     void anOddCallRaisesNothing(String fields) {
         assertThat(calls("{'sensor':'dsc'," + fields + "}").statusCode()).isEqualTo(400);
         assertThat(commands).isEmpty();
+    }
+
+    @Test
+    void aNodeThatWasPausedTakesAllButTheCancellationsThatItCannotDate() {
+        String undated = "{'sensor':'dsc','identity':'a','emergency':'cancelled','age_ms':0}";
+        pauses.tick();
+        runningMs = 9_000;
+
+        assertThat(calls(undated + ",{'sensor':'dsc','identity':'b','emergency':'sart'},"
+                                + "{'sensor':'dsc','identity':'c','emergency':'cancelled','time':5}")
+                        .statusCode())
+                .isEqualTo(503);
+        assertThat(signals()).map(Signal::identity).containsExactly("b", "c");
+
+        for (long atMs = 9_000; atMs < 20_000; atMs += Pauses.TICK_MS) {
+            runningMs = atMs;
+            pauses.tick();
+        }
+        assertThat(calls(undated).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aCasualtyWhoseTrackHasEndedIsStillAnEmergency() {
+        store(1, alert -> {
+            alert.track = 7;
+            alert.isActive = false;
+            alert.isLost = true;
+        });
+
+        assertThat(get("/v1/emergencies").required("unplaced").findValuesAsString("alert"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void oneSensorsFloodKeepsNoOtherCallOutOfTheEmergencies() {
+        for (int id = 1; id <= 2_500; id++) {
+            store(id, alert -> alert.sensor = alert.id == 0x500 ? "dsc" : "faulty");
+        }
+
+        JsonNode reply = get("/v1/emergencies");
+        assertThat(reply.required("unplaced").findValuesAsString("alert"))
+                .hasSize(1_000)
+                .contains("500");
+        assertThat(reply.required("omitted").asInt()).isEqualTo(1_500);
     }
 
     @Test

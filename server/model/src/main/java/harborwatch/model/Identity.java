@@ -50,6 +50,10 @@ public final class Identity {
         return key >= MMSI && key < ICAO;
     }
 
+    public static boolean isIcao(long key) {
+        return key >= ICAO;
+    }
+
     /** True if the key alone does not give the text back. */
     public static boolean needsText(long key) {
         return key < 0;

@@ -9,6 +9,7 @@ import harborwatch.api.alerts.CallEndpoint;
 import harborwatch.api.alerts.EmergencyEndpoint;
 import harborwatch.api.alerts.ListedCalls;
 import harborwatch.api.alerts.NoteEndpoints;
+import harborwatch.api.alerts.Pauses;
 import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.alerts.WebhookEndpoints;
 import harborwatch.api.alerts.WebhookSender;
@@ -93,6 +94,7 @@ final class HttpFront implements AutoCloseable {
     private final AuditLog auditLog;
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
+    private final Pauses pauses = new Pauses(Timers::monotonicMs);
     private final WebhookSender webhooks;
     private final ArchiveKeeper archive;
     private final OldAlerts oldAlerts;
@@ -207,7 +209,7 @@ final class HttpFront implements AutoCloseable {
                         clock),
                 new PreviewEndpoint(data.history(), data.names(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),
-                new CallEndpoint(desk, ledger::isMuted, clock),
+                new CallEndpoint(desk, ledger::isMuted, clock, pauses),
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),
                 new CotEndpoints(data.picture()::tracksWithUnconfirmed, clock),
@@ -237,6 +239,7 @@ final class HttpFront implements AutoCloseable {
                 address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
         server = ApiServer.start(vertx, api, tokens, metrics, endpoints);
         vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
+        vertx.setPeriodic(Pauses.TICK_MS, _ -> pauses.tick());
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());
         vertx.setPeriodic(WebhookSender.SEND_EVERY_MS, _ -> {
             var _ = webhooks.send(lowerNodesUp() == 0);

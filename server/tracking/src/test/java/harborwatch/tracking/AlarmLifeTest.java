@@ -199,8 +199,22 @@ class AlarmLifeTest {
     }
 
     @Test
-    void aCancellationEndsASignalThatAFastClockHasDated() {
+    void aCancellationWithNoAgeEndsNoCallThatItsSensorDatesAfterIt() {
         call(SHIP, 0);
+        desk.step();
+
+        cancel(SHIP, 0);
+        desk.backdate(3_000);
+        desk.step();
+
+        assertThat(desk.alarms()).hasSize(1);
+    }
+
+    @Test
+    void aCancellationEndsASignalThatAFastClockHasDated() {
+        desk.report("fast", 0, 0);
+        desk.name(SHIP);
+        desk.signal(Emergency.DISTRESS);
         desk.backdate(-2_000);
         desk.step();
 

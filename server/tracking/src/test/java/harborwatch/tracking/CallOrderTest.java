@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Emergency;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.Priority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -73,11 +74,16 @@ class CallOrderTest {
 
     /** In every field this is the cancelled call, passed on 20 s late. */
     @Test
-    void oneWhoseAgeComesFromThatClockIsShownOnTheCancelledAlert() {
+    void oneWhoseAgeComesFromThatClockRaisesAWarningWithTheDoubt() {
         assertThat(alertsAfterASlowCall(desk -> desk.said(desk.nowMs - 20_000)))
+                .filteredOn(Alert::isActive)
                 .singleElement()
-                .matches(alert ->
-                        !alert.isClosed() && String.valueOf(alert.doubt()).contains("slow dates this call"));
+                .matches(CallOrderTest::isWarningOfASlowClock);
+    }
+
+    private static boolean isWarningOfASlowClock(Alert alert) {
+        return alert.priority() == Priority.WARNING
+                && String.valueOf(alert.doubt()).contains("dates this call");
     }
 
     private static List<Alert> alertsAfterASlowCall(Consumer<Desk> dating) {
@@ -140,7 +146,7 @@ class CallOrderTest {
                 assertThat(desk.alarms()).as("seed %d, second %d", seed, second).hasSize(isInDistress ? 1 : 0);
                 assertThat(desk.alerts())
                         .as("seed %d, second %d", seed, second)
-                        .filteredOn(Alert::isActive)
+                        .filteredOn(alert -> alert.isActive() && !isWarningOfASlowClock(alert))
                         .hasSize(isInDistress ? 1 : 0);
             }
             if (second % 97 == seed % 97) {

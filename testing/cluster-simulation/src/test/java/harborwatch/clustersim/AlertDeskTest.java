@@ -98,12 +98,27 @@ final class AlertDeskTest {
     }
 
     @Test
-    void aTrackThatOnlyACallHasStartedIsNoSecondShip() {
+    void aCasualtyThatIsKnownOnlyByItsCallIsNotCancelledWithAFarNamesake() {
         launch(SHIP, LAT_E7);
-        Observations wrongPlace = fixOf(new Boat(SHIP, LAT_E7 + 2_000_000));
-        wrongPlace.condition[0] = Condition.with(Condition.NONE, Emergency.DISTRESS);
-        cluster.sensors.send(wrongPlace);
-        cluster.scheduler.runFor(1_000);
+        signalFrom(LAT_E7 + 2_000_000);
+
+        assertThat(say(Signal.Type.CANCELLATION, SHIP).result()).isEqualTo(Result.AMBIGUOUS);
+        assertThat(alerts.newest.values()).singleElement().matches(Alert::isActive);
+    }
+
+    @Test
+    void aCallIsAnsweredOnlyOnceItsAlertIsPublished() {
+        say(Signal.Type.CALL, SHIP);
+        launch(SHIP, awayFromHome());
+        say(Signal.Type.CANCELLATION, SHIP);
+
+        assertThat(say(Signal.Type.CALL, SHIP).alert()).isNotNull().matches(Alert::isActive);
+    }
+
+    @Test
+    void aTrackThatOnlyACallHasStartedNearbyIsNoSecondShip() {
+        launch(SHIP, LAT_E7);
+        signalFrom(LAT_E7 + 1_000_000);
 
         assertThat(say(Signal.Type.CALL, SHIP).result()).isEqualTo(Result.PLACED);
         assertThat(say(Signal.Type.CANCELLATION, SHIP).result()).isEqualTo(Result.OVER);
@@ -157,6 +172,13 @@ final class AlertDeskTest {
         long nowMs = cluster.scheduler.nowMs();
         Emergency emergency = type == Signal.Type.CALL ? Emergency.DISTRESS : Emergency.NONE;
         return outcomeOf(new Hear(new Signal(type, emergency, "dsc", identity, nowMs, nowMs, null, null), "feed"));
+    }
+
+    private void signalFrom(int latE7) {
+        Observations fix = fixOf(new Boat(SHIP, latE7));
+        fix.condition[0] = Condition.with(Condition.NONE, Emergency.DISTRESS);
+        cluster.sensors.send(fix);
+        cluster.scheduler.runFor(1_000);
     }
 
     private static Act acknowledge(Alert seen) {

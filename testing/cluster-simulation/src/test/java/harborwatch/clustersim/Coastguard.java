@@ -109,6 +109,15 @@ final class Coastguard {
         Action action = seen.isActive() || seen.isLost() || random.nextBoolean() ? Action.ACKNOWLEDGE : Action.CLOSE;
         var act = new Act(action, seen.id(), seen.version(), "desk-" + random.nextInt(3), "note " + ++lastSeq);
         submit(_ -> act, outcome -> {
+            if (outcome.result() == Result.MERGED && action == Action.CLOSE) {
+                require(
+                        Objects.requireNonNull(outcome.alert()).into() != 0,
+                        Promise.TRUE_ANSWERS,
+                        "%s got %s",
+                        act,
+                        outcome);
+                return;
+            }
             require(outcome.result() == Result.DONE, Promise.TRUE_ANSWERS, "%s got %s", act, outcome);
             confirmed.add(new Confirmed(act, seen.id()));
         });
@@ -218,12 +227,11 @@ final class Coastguard {
                     .filter(alert -> alert.into() == 0)
                     .toList();
             boolean isCancelled = cancelsMs != Long.MAX_VALUE;
-            // A call that is overtaken on its way raises nothing.
-            int least = isCancelled ? 0 : 1;
-            int most = story == Story.CANCELS_BEFORE_ITS_CALL_COMES && isLateCallAfterTheFaults ? 0 : 1;
+            // Fixes signal only until the cancellation, and may all have been refused.
+            int least = isCancelled && story == Story.SIGNALS_IN_ITS_FIXES ? 0 : 1;
             require(
                     alerts.size() >= least
-                            && alerts.size() <= most
+                            && alerts.size() <= 1
                             && alerts.stream().allMatch(alert -> alert.isActive() != isCancelled),
                     Promise.ONE_ALERT,
                     "a craft that %s, cancelled %b, has %s",

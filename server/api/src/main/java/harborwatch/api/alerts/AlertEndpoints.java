@@ -223,6 +223,12 @@ public final class AlertEndpoints implements Endpoints {
             case ESCALATED ->
                 throw new ApiException(409, "the alert has become graver since that version; look at it again");
             case STILL_ACTIVE -> throw new ApiException(409, "the alert is still active, so it cannot be closed");
+            case MERGED ->
+                throw new ApiException(
+                        409,
+                        "the alert has been merged into %s; look at that one"
+                                .formatted(TrackRows.idText(
+                                        Objects.requireNonNull(outcome.alert()).into())));
             case TOO_GRAVE -> throw new ApiException(409, "an emergency cannot be shelved");
             case NOT_YET -> throw new ApiException(409, "this needs the upgrade to be finalized");
             default -> throw unknown();

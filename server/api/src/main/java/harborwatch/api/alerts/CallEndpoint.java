@@ -37,15 +37,18 @@ public final class CallEndpoint implements Endpoints {
     private static final int POSTS_AT_ONCE = 16;
     private static final String CANCELLED = "cancelled";
     private static final String MENTIONED = "mentioned";
+    private static final String UNDATED = "undated";
     private static final double UNSTATED_ERROR_M = 200;
     private static final double MOST_ERROR_M = 1_000_000;
 
     private final AlertDesk desk;
     private final Predicate<String> isMuted;
     private final InstantSource clock;
+    private final Pauses pauses;
     private final Permits posts = new Permits(POSTS_AT_ONCE);
 
-    public CallEndpoint(AlertDesk desk, Predicate<String> isMuted, InstantSource clock) {
+    public CallEndpoint(AlertDesk desk, Predicate<String> isMuted, InstantSource clock, Pauses pauses) {
+        this.pauses = pauses;
         this.desk = desk;
         this.isMuted = isMuted;
         this.clock = clock;
@@ -65,12 +68,18 @@ public final class CallEndpoint implements Endpoints {
         Grant caller = Routes.caller(request);
         var outcomes = new ArrayList<String>(Collections.nCopies(entries.size(), ""));
         var commands = new ArrayList<AlertCommand>();
+        boolean mayHaveWaited = pauses.mayHaveHeldARequest();
         for (int i = 0; i < entries.size(); i++) {
             Signal signal = signalOf(entries.get(i), isCancelledBelow(entries, i) ? nowMs - 1 : nowMs);
             if (!caller.mayWriteAs(signal.sensor())) {
                 outcomes.set(i, "forbidden");
             } else if (isMuted.test(signal.sensor())) {
                 outcomes.set(i, "muted");
+            } else if (mayHaveWaited
+                    && signal.type() == Signal.Type.CANCELLATION
+                    && !entries.get(i).has("time")) {
+                // Its arrival would date it after the calls that were made meanwhile.
+                outcomes.set(i, UNDATED);
             } else {
                 commands.add(new AlertCommand.Hear(signal, caller.id()));
             }
@@ -82,6 +91,10 @@ public final class CallEndpoint implements Endpoints {
         Replies.when(request, heard, results -> {
             for (AlertOutcome outcome : results) {
                 outcomes.set(outcomes.indexOf(""), outcome.result().name().toLowerCase(Locale.ROOT));
+            }
+            if (outcomes.contains(UNDATED)) {
+                throw new ApiException(
+                        503, "this node was paused, so it cannot date a cancellation that has no time; send it again");
             }
             if (!outcomes.isEmpty() && outcomes.stream().allMatch("full"::equals)) {
                 throw new ApiException(429, "this token has too many open alerts; send these again");
@@ -117,7 +130,7 @@ public final class CallEndpoint implements Endpoints {
                 type == Signal.Type.CALL ? emergencyOf(label) : Emergency.NONE,
                 name(entry, "sensor"),
                 place != null && !entry.hasNonNull("identity") ? null : name(entry, "identity"),
-                Math.min(milliseconds(entry, "time", latestMs), latestMs),
+                milliseconds(entry, "time", latestMs),
                 latestMs,
                 place,
                 text);

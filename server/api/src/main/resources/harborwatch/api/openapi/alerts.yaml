@@ -85,7 +85,8 @@ paths:
       summary: Acknowledges, shelves or closes an alert, or adds a note. It is safe to repeat.
       description: >-
         The first acknowledgement stands. The status is 409 if the priority has risen or the emergency has changed since
-        `version`.
+        `version`, or if an alert to be closed has been merged into another. A note that its author has written before is taken for
+        a resend unless `version` already had it; with no `version`, if it is the author's last, and under a minute old.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       requestBody:
@@ -224,20 +225,23 @@ paths:
   /v1/emergencies:
     get:
       operationId: listEmergencies
-      summary: The open alerts of distress that are still active
+      summary: The emergencies that nobody has cancelled or closed
       responses:
         '200':
-          description: Each list has at most 1,000, the oldest first.
+          description: >-
+            Each list has at most 1,000, the oldest first. Beyond that, the sensor with the most gives way, and keeps its newest
+            unacknowledged calls.
           content:
             application/json:
               schema:
                 type: object
-                required: [count, emergencies, unplaced, missing_shards]
+                required: [count, emergencies, unplaced, omitted, missing_shards]
                 properties:
                   count: {type: integer, description: Of the tracks in distress.}
+                  omitted: {type: integer, description: How many the two lists leave out. `/v1/alerts` has them all.}
                   missing_shards: {type: array, items: {type: integer}}
                   emergencies: {type: array, description: One for each track., items: {$ref: '#/components/schemas/Emergency'}}
-                  unplaced: {type: array, description: Those with no track., items: {$ref: '#/components/schemas/Emergency'}}
+                  unplaced: {type: array, description: 'Those with no track, or one that has ended.', items: {$ref: '#/components/schemas/Emergency'}}
         default: {$ref: '#/components/responses/Error'}
   /v1/calls:
     post:
@@ -272,7 +276,8 @@ paths:
           description: >-
             One outcome for each call. `placed` has an alert at its craft's track, and `listed` one with no track. `over` has been
             cancelled or closed, or is a cancellation that is saved. `ambiguous` is a cancellation that ended nothing, since two
-            craft have its identity. Only `full` must be sent again: its token has too many open alerts. If all are, the status is 429.
+            craft may have sent it, or its position fits no alarm of its identity. Only `full` must be sent again: its token has too
+            many open alerts. If all are, the status is 429. A node that has just been paused answers 503 to a cancellation with no `time`.
           content:
             application/json:
               schema:

@@ -1,5 +1,8 @@
 package harborwatch.model.alert;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,17 +27,33 @@ public record AlertOutcome(Result result, @Nullable Alert alert) {
         LISTED,
         /** The cancellation is saved; or the call has been cancelled, or its alert closed. */
         OVER,
-        /** Two craft have the cancellation's identity, so it ended nothing. */
+        /** It is not sure whose the cancellation is, so it ended nothing. */
         AMBIGUOUS,
         /** Its sender has too many open alerts. It is counted in the alert of that storm, and must be sent again. */
         FULL,
         /** An emergency cannot be shelved. */
         TOO_GRAVE,
         /** The cluster's level is below the command's. */
-        NOT_YET
+        NOT_YET,
+        /** The alert has been merged into another, which the officer has yet to see. Only a gateway says so. */
+        MERGED
     }
 
     public static AlertOutcome of(Result result) {
         return new AlertOutcome(result, null);
+    }
+
+    /** Of one signal's outcomes at several craft, the one that its sender most needs to know. */
+    public static AlertOutcome worstOf(List<AlertOutcome> outcomes) {
+        return Collections.min(
+                outcomes,
+                Comparator.comparing((AlertOutcome one) -> one.result != Result.FULL)
+                        .thenComparing(one -> !one.isUnpublished())
+                        .thenComparing(one -> one.result == Result.OVER));
+    }
+
+    /** The call's alert is held back, since another for the same craft is on its way. */
+    public boolean isUnpublished() {
+        return alert == null && (result == Result.PLACED || result == Result.LISTED);
     }
 }

@@ -1,9 +1,8 @@
 package harborwatch.model.alert;
 
 import harborwatch.model.Emergency;
-import java.util.ArrayList;
+import harborwatch.model.Identity;
 import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,30 +27,18 @@ public record Craft(
         boolean isOnScreen,
         boolean isOnlyCalled,
         long suppressedFor) {
-    /** Tracks that are closer than this, besides their errors, may be doubles of one craft. */
-    public static final double ONE_CRAFT_M = 600;
-
-    private static final Comparator<Craft> LIKELIEST_CALLER_FIRST = Comparator.comparing(
-                    (Craft craft) -> craft.emergency == Emergency.NONE)
+    static final Comparator<Craft> LIKELIEST_CALLER_FIRST = Comparator.comparing((Craft craft) -> !craft.isOnScreen)
+            .thenComparing(craft -> craft.emergency == Emergency.NONE)
             .thenComparing(Craft::isOnlyCalled)
             .thenComparingLong(Craft::track);
 
-    /** Of the tracks that answer to an identity, one for each craft. Those off the screen count only if none is on it. */
-    public static List<Craft> distinct(List<Craft> namesakes) {
-        boolean isShown = namesakes.stream().anyMatch(Craft::isOnScreen);
-        var kept = new ArrayList<Craft>();
-        for (Craft craft : namesakes.stream().sorted(LIKELIEST_CALLER_FIRST).toList()) {
-            if (craft.isOnScreen == isShown && kept.stream().allMatch(craft::isApartFrom)) {
-                kept.add(craft);
-            }
-        }
-        return isShown || kept.isEmpty() ? kept : List.of(kept.getFirst());
+    /** The key of the identity that is shown. */
+    public long shownIdentity() {
+        return identity == null ? Identity.NONE : Identity.keyOf(identity);
     }
 
-    private boolean isApartFrom(Craft other) {
-        double sailedM = Math.max(speedMps, other.speedMps) * Math.abs(timeMs - other.timeMs) / 1e3;
-        return !isOnlyCalled
-                && !other.isOnlyCalled
-                && place.metresTo(other.place) > ONE_CRAFT_M + place.errM() + other.place.errM() + sailedM;
+    public Sighting sighting() {
+        long known = sentIdentity == Identity.NONE ? shownIdentity() : sentIdentity;
+        return new Sighting(known, track, place, timeMs, speedMps, isOnlyCalled);
     }
 }

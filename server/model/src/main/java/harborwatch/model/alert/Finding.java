@@ -8,9 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcome null unless the command was carried out
  * @param craft the tracks that answer to its identity
+ * @param casualties where the standing alerts that fit the signal put their craft
+ * @param hasAlarm an alert of that identity stands, whether or not it fits
  */
-public record Finding(@Nullable AlertOutcome outcome, Holding holding, List<Craft> craft) {
-    /** What a shard has of the alert or the identity, the least first. The ordinals are sent. */
+public record Finding(
+        @Nullable AlertOutcome outcome,
+        Holding holding,
+        List<Craft> craft,
+        List<Sighting> casualties,
+        boolean hasAlarm) {
+    /** What a shard has of the alert or the caller, the least first. The ordinals are sent. */
     public enum Holding {
         NOTHING,
         PAST_ALERT,
@@ -20,6 +27,14 @@ public record Finding(@Nullable AlertOutcome outcome, Holding holding, List<Craf
     }
 
     public static Finding of(AlertOutcome outcome) {
-        return new Finding(outcome, Holding.NOTHING, List.of());
+        return new Finding(outcome, Holding.NOTHING, List.of(), List.of(), false);
+    }
+
+    public static Finding of(Holding holding) {
+        return new Finding(null, holding, List.of(), List.of(), false);
+    }
+
+    public Finding leaving() {
+        return new Finding(null, Holding.LEAVING, craft, casualties, hasAlarm);
     }
 }

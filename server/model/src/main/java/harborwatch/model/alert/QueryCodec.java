@@ -29,12 +29,15 @@ public final class QueryCodec {
     private static final int DEAD_SENSORS = 9;
     private static final int HEED = 10;
     private static final int ARCHIVE_TROUBLE = 11;
+    private static final int SAID = Sections.FIRST_OPTIONAL;
 
     // Of a finding.
     private static final int HOLDING = 1;
     private static final int RESULT = 2;
     private static final int ALERT = 3;
     private static final int CRAFT = 4;
+    private static final int CASUALTIES = Sections.FIRST_OPTIONAL;
+    private static final int HAS_ALARM = CASUALTIES + 1;
 
     private QueryCodec() {}
 
@@ -46,9 +49,10 @@ public final class QueryCodec {
                 out.putSection(HEAR, body -> {
                     body.putByte(signal.type().ordinal())
                             .putByte(signal.emergency().ordinal());
-                    body.putString(signal.sensor()).putLong(signal.saidMs()).putLong(signal.latestMs());
+                    body.putString(signal.sensor()).putLong(signal.madeMs()).putLong(signal.latestMs());
                     body.putString(sender);
                 });
+                out.putSection(SAID, body -> body.putLong(signal.saidMs()));
                 AlertCodec.putText(out, IDENTITY, signal.identity());
                 AlertCodec.putPlace(out, PLACE, signal.place());
                 AlertCodec.putText(out, TEXT, signal.text());
@@ -81,6 +85,14 @@ public final class QueryCodec {
         return new Query(commandIn(sections), oneOf(Query.Mode.values(), sections.reader(MODE)));
     }
 
+    public static byte[] encode(Signal signal) {
+        return encode(new Query(new Hear(signal, ""), Query.Mode.LOOK));
+    }
+
+    public static Signal decodeSignal(byte[] bytes) {
+        return ((Hear) decodeQuery(bytes).command()).signal();
+    }
+
     public static byte[] encode(Finding finding) {
         var out = new ByteWriter();
         out.putSection(HOLDING, body -> body.putByte(finding.holding().ordinal()));
@@ -93,6 +105,10 @@ public final class QueryCodec {
             }
         }
         out.putSection(CRAFT, body -> finding.craft().forEach(craft -> write(craft, body)));
+        out.putSection(CASUALTIES, body -> finding.casualties().forEach(one -> one.write(body)));
+        if (finding.hasAlarm()) {
+            out.putSection(HAS_ALARM, body -> body.putByte(1));
+        }
         return out.toBytes();
     }
 
@@ -104,7 +120,11 @@ public final class QueryCodec {
                 ? new AlertOutcome(oneOf(AlertOutcome.Result.values(), sections.reader(RESULT)), alert)
                 : null;
         return new Finding(
-                outcome, oneOf(Finding.Holding.values(), sections.reader(HOLDING)), readCraft(sections.reader(CRAFT)));
+                outcome,
+                oneOf(Finding.Holding.values(), sections.reader(HOLDING)),
+                readCraft(sections.reader(CRAFT)),
+                Sighting.readAll(sections.reader(CASUALTIES)),
+                sections.has(HAS_ALARM));
     }
 
     private static AlertCommand commandIn(Sections sections) {
@@ -132,12 +152,16 @@ public final class QueryCodec {
             return new Act(oneOf(Action.values(), in), in.getVarint(), in.getVarint(), in.getString(), text, untilMs);
         }
         ByteReader in = sections.reader(HEAR);
+        Signal.Type type = oneOf(Signal.Type.values(), in);
+        Emergency emergency = oneOf(Emergency.values(), in);
+        String sensor = in.getString();
+        long madeMs = in.getLong();
         var signal = new Signal(
-                oneOf(Signal.Type.values(), in),
-                oneOf(Emergency.values(), in),
-                in.getString(),
+                type,
+                emergency,
+                sensor,
                 AlertCodec.text(sections, IDENTITY),
-                in.getLong(),
+                sections.has(SAID) ? sections.reader(SAID).getLong() : madeMs,
                 in.getLong(),
                 AlertCodec.place(sections, PLACE),
                 text);

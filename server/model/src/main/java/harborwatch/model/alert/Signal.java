@@ -55,8 +55,20 @@ public record Signal(
                 null);
     }
 
-    public boolean tellsOfTrouble() {
-        return type == Type.CALL || (text != null && TroubleWords.areIn(text));
+    /** Its time beside other sensors' signals. A fast clock cannot put it after its own arrival. */
+    public long madeMs() {
+        return Math.min(saidMs, latestMs);
+    }
+
+    public Priority priority() {
+        return type == Type.CALL
+                ? Priority.EMERGENCY
+                : text != null && TroubleWords.areIn(text) ? Priority.WARNING : Priority.CAUTION;
+    }
+
+    /** By its own word. */
+    public Sighting sighting() {
+        return new Sighting(identityKey(), 0, place, madeMs(), Float.NaN, type != Type.CANCELLATION);
     }
 
     /** {@link Identity#NONE} if it has none. */

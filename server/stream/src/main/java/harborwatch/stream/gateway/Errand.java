@@ -15,10 +15,14 @@ import harborwatch.model.alert.Finding;
 import harborwatch.model.alert.Finding.Holding;
 import harborwatch.model.alert.Query;
 import harborwatch.model.alert.Query.Mode;
+import harborwatch.model.alert.Sighting;
+import harborwatch.model.alert.Sighting.Match;
 import harborwatch.model.alert.Signal;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.shard.ShardConfig;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,7 +72,7 @@ final class Errand {
                 .thenRun(() -> result.completeExceptionally(
                         new UnavailableException("a shard that may have this alert gave no answer in time")));
         CompletableFuture<AlertOutcome> outcome = switch (command) {
-            case Hear hear -> errand.hear(hear, false);
+            case Hear hear -> errand.publish(hear);
             case Act act -> errand.act(act);
             case Restore restore -> errand.restore(restore);
             case AlertCommand.Heed heed -> errand.everywhere(heed);
@@ -83,8 +87,9 @@ final class Errand {
     private CompletableFuture<AlertOutcome> act(Act act) {
         return atGiverOrWherever(act).thenCompose(outcome -> {
             Alert merged = outcome.alert();
-            boolean goesOn = act.action() != Action.CLOSE && outcome.result() == Result.DONE;
-            return merged != null && merged.into() != 0 && goesOn ? actOnSurvivor(act, merged) : done(outcome);
+            return merged != null && merged.into() != 0 && outcome.result() == Result.DONE
+                    ? actOnSurvivor(act, merged)
+                    : done(outcome);
         });
     }
 
@@ -99,17 +104,28 @@ final class Errand {
         return (int) (alert & ((1 << ShardConfig.SHARD_BITS) - 1)) % shards();
     }
 
-    /** An acknowledgement holds for the survivor only if that is the emergency which its officer saw. */
+    /** No close holds for the survivor, and an acknowledgement only if that is the emergency which its officer saw. */
     private CompletableFuture<AlertOutcome> actOnSurvivor(Act act, Alert merged) {
+        if (act.action() == Action.CLOSE) {
+            return done(new AlertOutcome(Result.MERGED, merged));
+        }
         return act(new Act(Action.NOTE, merged.into(), 0, act.by(), null)).thenCompose(read -> {
             Alert survivor = read.alert();
-            if (survivor == null) {
-                return done(new AlertOutcome(Result.DONE, merged));
+            if (survivor == null || read.result() != Result.DONE) {
+                return done(new AlertOutcome(Result.MERGED, merged));
             }
-            return survivor.emergency() != merged.emergency() && act.action() != Action.NOTE
-                    ? done(new AlertOutcome(Result.ESCALATED, survivor))
-                    : act(new Act(
-                            act.action(), survivor.id(), survivor.version(), act.by(), act.note(), act.untilMs()));
+            // The officer has seen no version of the survivor, so the note names none.
+            var note = new Act(Action.NOTE, survivor.id(), 0, act.by(), act.note());
+            if (act.action() == Action.NOTE) {
+                return act(note);
+            }
+            if (survivor.emergency() != merged.emergency()
+                    || survivor.priority().compareTo(merged.priority()) > 0) {
+                return done(new AlertOutcome(Result.ESCALATED, survivor));
+            }
+            return act(new Act(act.action(), survivor.id(), survivor.version(), act.by(), null, act.untilMs()))
+                    .thenCompose(
+                            acted -> acted.result() == Result.DONE && act.note() != null ? act(note) : done(acted));
         });
     }
 
@@ -143,16 +159,33 @@ final class Errand {
                 });
     }
 
+    /** A call is answered only once readers can see its alert. Hearing it again changes nothing. */
+    private CompletableFuture<AlertOutcome> publish(Hear hear) {
+        return hear(hear, false)
+                .thenCompose(outcome ->
+                        outcome.isUnpublished() ? after(RETRY_MS).thenCompose(_ -> publish(hear)) : done(outcome));
+    }
+
     private CompletableFuture<AlertOutcome> hear(Hear hear, boolean wasMissed) {
         Signal signal = hear.signal();
+        Sighting stated = signal.sighting();
+        boolean cancels = signal.type() == Signal.Type.CANCELLATION;
         CompletableFuture<Void> patience = impatient.isDone() ? after(STRAGGLERS_MS) : impatient;
-        Predicate<Finding> showsIt = finding -> finding.craft().stream().anyMatch(Craft::isOnScreen);
+        // A slow shard may have the namesake that makes a cancellation ambiguous.
+        Predicate<Finding> showsIt = finding -> finding.craft().stream()
+                .filter(Craft::isOnScreen)
+                .map(craft -> stated.match(craft.sighting()))
+                .anyMatch(match -> cancels ? match == Match.SAME : match != Match.OTHER);
         return askAll(new Query(hear, Mode.LOOK), showsIt, STRAGGLERS_MS, patience)
                 .thenCompose(findings -> {
-                    List<Craft> callers = Craft.distinct(findings.values().stream()
-                            .flatMap(finding -> finding.craft().stream())
-                            .toList());
-                    if (signal.type() == Signal.Type.CANCELLATION && signal.place() == null && callers.size() > 1) {
+                    List<Sighting> callers = stated.candidatesAmong(
+                            findings.values().stream()
+                                    .flatMap(finding -> finding.craft().stream())
+                                    .toList(),
+                            findings.values().stream()
+                                    .flatMap(finding -> finding.casualties().stream())
+                                    .toList());
+                    if (cancels && callers.size() > 1) {
                         return done(AlertOutcome.of(Result.AMBIGUOUS));
                     }
                     List<Integer> holders = holdersOf(findings, callers);
@@ -162,18 +195,32 @@ final class Errand {
                         return after(isLeaving ? RETRY_MS : 0).thenCompose(_ -> hear(hear, !isLeaving));
                     }
                     int home = homeOf(signal);
-                    return holders.isEmpty()
+                    CompletableFuture<AlertOutcome> heard = holders.isEmpty()
                             ? at(findings.containsKey(home) ? home : findings.firstKey(), hear)
                             : atEach(holders, hear);
+                    return cancels && missesEveryAlarm(findings.values())
+                            ? heard.thenApply(_ -> AlertOutcome.of(Result.AMBIGUOUS))
+                            : heard;
                 });
     }
 
-    /** The shards with its craft, or else the one with its alert. */
-    private static List<Integer> holdersOf(SortedMap<Integer, Finding> findings, List<Craft> callers) {
+    /** Its identity has an alarm elsewhere, and never had one where the cancellation is. */
+    private static boolean missesEveryAlarm(Collection<Finding> findings) {
+        return findings.stream().anyMatch(Finding::hasAlarm)
+                && findings.stream().allMatch(finding -> finding.holding() == Holding.NOTHING);
+    }
+
+    /** For each caller, the first shard that has it. With no caller, the one that has its alert. */
+    private static List<Integer> holdersOf(SortedMap<Integer, Finding> findings, List<Sighting> callers) {
         if (!callers.isEmpty()) {
-            return findings.entrySet().stream()
-                    .filter(entry -> entry.getValue().craft().stream().anyMatch(callers::contains))
-                    .map(Map.Entry::getKey)
+            var shards = new HashMap<Sighting, Integer>();
+            findings.forEach((shard, finding) -> {
+                finding.craft().forEach(craft -> shards.put(craft.sighting(), shard));
+                finding.casualties().forEach(casualty -> shards.putIfAbsent(casualty, shard));
+            });
+            return callers.stream()
+                    .map(caller -> Objects.requireNonNull(shards.get(caller)))
+                    .distinct()
                     .toList();
         }
         var holders = new ArrayList<>(holding(findings, Holding.ACTIVE_ALERT));
@@ -200,7 +247,7 @@ final class Errand {
                     List<AlertOutcome> outcomes = outcomesOf(
                             asked.stream().map(CompletableFuture::join).toList());
                     // Its track has moved on since the shard was asked.
-                    return outcomes.size() < shards.size() ? hear(hear, false) : done(outcomes.getFirst());
+                    return outcomes.size() < shards.size() ? hear(hear, false) : done(AlertOutcome.worstOf(outcomes));
                 });
     }
 

@@ -8,7 +8,6 @@ import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertRows;
 import harborwatch.model.alert.Finding;
-import harborwatch.model.alert.Finding.Holding;
 import harborwatch.stream.message.Message.Ask;
 import harborwatch.stream.message.Message.Told;
 import harborwatch.stream.message.Network;
@@ -67,7 +66,7 @@ final class Asks {
                 Finding found = next.next();
                 boolean isLeaving = found.outcome() == null
                         && leaving.stream().anyMatch(transfer -> concerns(query.command(), transfer));
-                findings.add(isLeaving ? new Finding(null, Holding.LEAVING, found.craft()) : found);
+                findings.add(isLeaving ? found.leaving() : found);
             });
             network.send(ask.replyNode(), new Told(ask.requestId(), findings));
         }

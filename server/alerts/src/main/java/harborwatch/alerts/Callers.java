@@ -1,0 +1,31 @@
+package harborwatch.alerts;
+
+import harborwatch.model.Identity;
+import harborwatch.model.alert.Craft;
+import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Sighting;
+import java.util.List;
+
+/** Finds those of a shard's craft that may have sent a signal, whether they have a track or only an alert. */
+record Callers(Cases cases) {
+    /** One for each craft. */
+    List<Sighting> of(Sighting signal, Fleet fleet) {
+        return signal.candidatesAmong(namesakes(signal.identity(), fleet), casualties(signal, fleet));
+    }
+
+    boolean isAmbiguous(Ending ending, Fleet fleet) {
+        return ending.shown() == null && of(ending.craft(), fleet).size() > 1;
+    }
+
+    static List<Craft> namesakes(long identity, Fleet fleet) {
+        return identity == Identity.NONE ? List.of() : fleet.answeringTo(identity);
+    }
+
+    /** Where the standing alerts that fit it put their craft. */
+    List<Sighting> casualties(Sighting signal, Fleet fleet) {
+        return cases.answeringTo(signal.identity()).stream()
+                .filter(one -> one.stands() && one.trace.fits(signal, fleet))
+                .map(one -> one.trace.nearestTo(signal, fleet))
+                .toList();
+    }
+}

@@ -1,0 +1,175 @@
+package harborwatch.alerts;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Sections;
+import harborwatch.model.alert.AlertCodec;
+import harborwatch.model.alert.Sighting;
+import harborwatch.model.alert.Signal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cancellation, or the end of an alert. Either covers the calls that its craft made before it.
+ *
+ * @param identity the one that it is filed under
+ * @param sensor the one that brought the cancellation. A close has none.
+ * @param saidMs its time by that sensor's clock
+ * @param madeMs its time beside other sensors' calls
+ * @param heardMs when it took effect, by the cluster's clock
+ * @param shown null for a cancellation itself
+ */
+record Ending(
+        long identity,
+        Sighting craft,
+        String sensor,
+        long saidMs,
+        long madeMs,
+        long heardMs,
+        @Nullable Shown shown) {
+    /** A sender whose time is this close to the cluster's has a good clock. */
+    private static final long PROMPT_MS = 2_000;
+
+    /** Two feeds that hear one message date it within this time of each other. */
+    private static final long COPIES_MS = 3_000;
+
+    private static final int HEAD = 1;
+    private static final int PLACE = 2;
+    private static final int SAID = Sections.FIRST_OPTIONAL;
+    private static final int CRAFT = SAID + 1;
+    private static final int SHOWN = SAID + 2;
+
+    /**
+     * What an alert showed before it ended.
+     *
+     * @param words the hash of its text
+     */
+    record Shown(Emergency emergency, int words, Witnesses witnesses) {
+        boolean saysAs(Signal call) {
+            return call.emergency() == emergency
+                    && (call.text() == null || call.text().hashCode() == words);
+        }
+    }
+
+    static Ending of(Signal cancellation, Sighting sender, long nowMs) {
+        return new Ending(
+                cancellation.identityKey(),
+                sender,
+                cancellation.sensor(),
+                cancellation.saidMs(),
+                cancellation.madeMs(),
+                nowMs,
+                null);
+    }
+
+    /** The only kind that releases before 0.13.0 know. They must not take another for it. */
+    boolean isNamedCancellation() {
+        return shown == null && identity != Identity.NONE;
+    }
+
+    /** Of a call and a cancellation that were made at one moment, the call counts. */
+    boolean follows(Case called) {
+        return !called.witnesses.haveOneFrom(sensor, saidMs)
+                && (madeMs > called.saidMs || called.witnesses.areOnly(sensor));
+    }
+
+    /** Whether a signal of its craft is dated before it. */
+    boolean covers(Signal call, long nowMs) {
+        if (shown != null && shown.emergency == Emergency.NONE && call.type() == Signal.Type.CALL) {
+            return false;
+        }
+        long untilMs = call.sensor().equals(sensor) ? saidMs : madeMs;
+        if (shown != null && sensor.isEmpty() && shown.saysAs(call)) {
+            untilMs = Math.clamp(heardMs, madeMs, madeMs + COPIES_MS);
+        }
+        // One that a wrong clock has dated would hide every call until then. If the call is ahead too, it is the
+        // cluster's clock that is slow.
+        return (call.saidMs() < untilMs && (!Case.isAhead(untilMs, nowMs) || call.saidMs() > nowMs + PROMPT_MS))
+                || (shown != null && shown.witnesses.haveBrought(call, nowMs));
+    }
+
+    /** False if a signal that it covers may be a new one from a slow clock. */
+    boolean isSurelyAfter(Signal call, long nowMs) {
+        if (call.sensor().equals(sensor) || nowMs < call.saidMs() + PROMPT_MS) {
+            return true;
+        }
+        // A stated age may come from that slow clock too, so it is trusted only for a call that will still be shown.
+        return shown == null
+                ? call.latestMs() < Math.max(madeMs, call.saidMs() + PROMPT_MS)
+                : shown.witnesses.haveBrought(call, nowMs)
+                        || shown.witnesses.latestMs(call, nowMs) < Math.max(heardMs, call.saidMs() + PROMPT_MS);
+    }
+
+    boolean repeats(Ending other) {
+        boolean isOneCraft =
+                craft.place() == null || other.craft.place() == null || craft.match(other.craft) == Sighting.Match.SAME;
+        return saidMs == other.saidMs
+                && sensor.equals(other.sensor)
+                && showsACall() == other.showsACall()
+                && (shown == null) == (other.shown == null)
+                && isOneCraft;
+    }
+
+    private boolean showsACall() {
+        return shown != null && shown.emergency != Emergency.NONE;
+    }
+
+    void write(ByteWriter out) {
+        var sections = new ByteWriter();
+        sections.putSection(HEAD, head -> {
+            head.putLong(identity).putString(sensor).putLong(madeMs).putLong(heardMs);
+            // The last byte tells 0.12.0 that the time is exact.
+            head.putVarint(craft.track()).putFloat(craft.speedMps()).putByte(1);
+        });
+        AlertCodec.putPlace(sections, PLACE, craft.place());
+        sections.putSection(SAID, body -> body.putLong(saidMs));
+        sections.putSection(CRAFT, craft::write);
+        if (shown != null) {
+            sections.putSection(
+                    SHOWN,
+                    body -> shown.witnesses.write(
+                            body.putByte(shown.emergency.ordinal()).putInt(shown.words)));
+        }
+        out.putBlob(sections.toBytes());
+    }
+
+    static Ending read(ByteReader in) {
+        Sections sections = Sections.read("a cancellation", new ByteReader(in.getBlob()), PLACE);
+        ByteReader head = sections.reader(HEAD);
+        long identity = head.getLong();
+        String sensor = head.getString();
+        long madeMs = head.getLong();
+        long heardMs = head.getLong();
+        Sighting craft = sections.has(CRAFT)
+                ? Sighting.read(sections.reader(CRAFT))
+                : new Sighting(
+                        identity, head.getVarint(), AlertCodec.place(sections, PLACE), heardMs, head.getFloat(), false);
+        long saidMs = sections.has(SAID) ? sections.reader(SAID).getLong() : madeMs;
+        return new Ending(
+                identity,
+                craft,
+                sensor,
+                saidMs,
+                madeMs,
+                heardMs,
+                sections.has(SHOWN) ? readShown(sections.reader(SHOWN)) : null);
+    }
+
+    /** Takes the rest of the input. */
+    static List<Ending> readAll(ByteReader in) {
+        var all = new ArrayList<Ending>();
+        while (in.remaining() > 0) {
+            all.add(read(in));
+        }
+        return all;
+    }
+
+    private static Shown readShown(ByteReader in) {
+        var shown = new Shown(AlertCodec.oneOf(Emergency.values(), in), in.getInt(), new Witnesses());
+        shown.witnesses.read(in);
+        return shown;
+    }
+}

@@ -1,0 +1,99 @@
+package harborwatch.alerts;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.Alert.Note;
+import harborwatch.model.alert.AlertDraft;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Keeps an alert's notes, and tells a request that is sent again from an officer who writes the same words again. */
+final class Notes {
+    /** The oldest of the system's own go first, and then the oldest. */
+    private static final int MOST = 100;
+
+    private static final long RESENT_WITHIN_MS = 60_000;
+
+    private final AlertDraft alert;
+
+    /** The first version that had each of the officers' notes. */
+    private final Map<Note, Long> versions = new HashMap<>(0);
+
+    Notes(AlertDraft alert) {
+        this.alert = alert;
+    }
+
+    /** @param seen the version that the officer saw, or 0 if the request does not say */
+    void sign(String by, String text, long seen, long nowMs) {
+        if (!isResent(by, text, seen, nowMs)) {
+            var note = new Note(by, nowMs, text);
+            versions.put(note, alert.version + 1);
+            add(note);
+        }
+    }
+
+    private boolean isResent(String by, String text, long seen, long nowMs) {
+        boolean isTheirLast = true;
+        for (Note note : alert.notes.reversed()) {
+            if (note.by().equals(by) && note.text().equals(text)) {
+                Long version = versions.get(note);
+                return (version != null && seen != 0 && seen <= alert.version)
+                        ? seen < version
+                        : isTheirLast && nowMs - note.timeMs() < RESENT_WITHIN_MS;
+            }
+            isTheirLast &= !note.by().equals(by);
+        }
+        return false;
+    }
+
+    /** The system's own. Returns false if it has said so before, as it would for every repeat of a signal. */
+    boolean remark(String text, long nowMs) {
+        boolean isNew = alert.notes.stream()
+                .noneMatch(note -> isSystems(note) && note.text().equals(text));
+        if (isNew) {
+            add(new Note(Alert.SYSTEM, nowMs, text));
+        }
+        return isNew;
+    }
+
+    void inherit(Notes others) {
+        for (Note note : others.alert.notes) {
+            if (isSystems(note)) {
+                remark(note.text(), note.timeMs());
+            } else if (!alert.notes.contains(note)) {
+                add(note);
+            }
+        }
+        alert.notes.sort(Comparator.comparingLong(Note::timeMs));
+    }
+
+    void add(Note note) {
+        alert.notes.add(note);
+        if (alert.notes.size() > MOST) {
+            Note dropped =
+                    alert.notes.stream().filter(Notes::isSystems).findFirst().orElse(alert.notes.getFirst());
+            alert.notes.remove(dropped);
+            versions.remove(dropped);
+        }
+    }
+
+    private static boolean isSystems(Note note) {
+        return note.by().equals(Alert.SYSTEM);
+    }
+
+    /** The versions, in the order of the notes. */
+    void write(ByteWriter out) {
+        alert.notes.forEach(note -> out.putVarint(versions.getOrDefault(note, 0L)));
+    }
+
+    void read(ByteReader in) {
+        for (Note note : alert.notes) {
+            long version = in.remaining() == 0 ? 0 : in.getVarint();
+            if (version != 0) {
+                versions.put(note, version);
+            }
+        }
+    }
+}

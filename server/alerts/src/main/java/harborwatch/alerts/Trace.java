@@ -1,0 +1,177 @@
+package harborwatch.alerts;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
+import harborwatch.model.alert.Craft;
+import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Sighting;
+import harborwatch.model.alert.Sighting.Match;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What is known of where a case's craft is: the position that its alert shows, and the last of its track. */
+final class Trace {
+    /** An old position is worth as much as a new one whose error is greater by this much for each second between them. */
+    private static final double AGEING_MPS = 5;
+
+    /** A track's position is saved no more often than this. */
+    private static final long FOLLOWS_EVERY_MS = 10_000;
+
+    private static final int MOST_NAMESAKES = 8;
+
+    private final Case of;
+    private final Set<Long> namesakes = new LinkedHashSet<>();
+
+    /** The time of the alert's position. */
+    private long placeMs;
+
+    private @Nullable Sighting tracked;
+
+    /** The alert's position is only its track's: no signal has given one. */
+    private boolean isBorrowed;
+
+    /** Only its identity has put it on a track: none of that track's reports has signalled. */
+    boolean isByIdentityAlone;
+
+    Trace(Case of) {
+        this.of = of;
+        placeMs = of.alert.raisedMs;
+    }
+
+    /** The newest that is known. */
+    Sighting last(Fleet fleet) {
+        Craft craft = fleet.craft(of.track);
+        if (craft != null) {
+            return craft.sighting();
+        }
+        if (tracked == null || (of.track == 0 && tracked.timeMs() < placeMs - FOLLOWS_EVERY_MS)) {
+            return stated();
+        }
+        // Two nameless tracks are two craft, unless the first has ended.
+        return of.track == 0 && of.calledAs == Identity.NONE ? tracked.withoutTrack() : tracked;
+    }
+
+    /** A signal may repeat the position of the first call, though the track is elsewhere. */
+    Sighting nearestTo(Sighting signal, Fleet fleet) {
+        Sighting last = last(fleet);
+        boolean repeatsIt = signal.track() == 0
+                && signal.match(last) != Match.SAME
+                && signal.at(placeMs).match(stated()) == Match.SAME;
+        return repeatsIt ? stated() : last;
+    }
+
+    Match match(Sighting other, Fleet fleet) {
+        Sighting own = nearestTo(other, fleet);
+        // A track that has been too far off does not become the craft just because time passes.
+        Match match = own.match(namesakes.contains(other.track()) ? other.at(own.timeMs()) : other);
+        // A craft that has had a track of its own is not taken for one that is merely near.
+        boolean isOnlyNear = match == Match.UNKNOWN && of.track == 0 && tracked != null && other.track() != 0;
+        return isOnlyNear ? Match.OTHER : match;
+    }
+
+    boolean fits(Sighting other, Fleet fleet) {
+        return match(other, fleet) != Match.OTHER;
+    }
+
+    /** Returns whether that is news. */
+    boolean noteNamesake(long track) {
+        return track != 0 && namesakes.size() < MOST_NAMESAKES && namesakes.add(track);
+    }
+
+    /** Shows the better of a signal's position and the alert's. The other is noted, if the two disagree. */
+    void locate(@Nullable Place place, long timeMs, long nowMs) {
+        Place shown = of.alert.place;
+        if (place == null) {
+            return;
+        }
+        boolean isBetter = shown == null
+                || place.errM() - shown.errM() < AGEING_MPS * (timeMs - placeMs) / 1e3
+                || Case.isAhead(placeMs, nowMs);
+        if (shown != null && !isBorrowed && place.metresTo(shown) > Sighting.CALL_M) {
+            note(isBetter ? shown : place, isBetter ? placeMs : timeMs, nowMs);
+        }
+        if (isBetter || isBorrowed) {
+            of.alert.place = place;
+            placeMs = timeMs;
+            isBorrowed = false;
+            namesakes.clear();
+        }
+    }
+
+    /** Returns whether there is anything new to save. */
+    boolean follow(Craft craft) {
+        if (of.alert.place == null) {
+            of.alert.place = craft.place();
+            placeMs = craft.timeMs();
+            isBorrowed = true;
+        }
+        boolean isNews = tracked == null
+                || tracked.track() != craft.track()
+                || tracked.isCalled() != craft.isOnlyCalled()
+                || Math.abs(craft.timeMs() - tracked.timeMs()) >= FOLLOWS_EVERY_MS;
+        tracked = isNews ? craft.sighting() : tracked;
+        return isNews;
+    }
+
+    /** With the track gone, only the alert says where the craft was last. */
+    void loseTrack() {
+        if (tracked != null && tracked.timeMs() > placeMs) {
+            of.alert.place = tracked.place();
+            placeMs = tracked.timeMs();
+        }
+    }
+
+    /** For a track that was never its craft's. */
+    void disownTrack() {
+        of.alert.place = isBorrowed ? null : of.alert.place;
+        isBorrowed = false;
+        tracked = null;
+    }
+
+    void absorb(Trace other, long nowMs) {
+        if (!other.isBorrowed) {
+            locate(other.of.alert.place, other.placeMs, nowMs);
+        }
+        tracked = tracked == null ? other.tracked : tracked;
+        isByIdentityAlone &= other.isByIdentityAlone;
+    }
+
+    private Sighting stated() {
+        return new Sighting(of.calledAs, of.track, of.alert.place, placeMs, Float.NaN, of.track == 0);
+    }
+
+    private void note(Place place, long timeMs, long nowMs) {
+        String text = String.format(
+                Locale.ROOT,
+                "A signal of %s gave the position %.4f, %.4f, within %.0f m.",
+                Raiser.dateOf(timeMs),
+                Degrees.fromE7(place.latE7()),
+                Degrees.fromE7(place.lonE7()),
+                place.errM());
+        of.notes.remark(text, nowMs);
+    }
+
+    void write(ByteWriter out) {
+        out.putLong(placeMs).putByte(isBorrowed ? 1 : 0).putByte(isByIdentityAlone ? 1 : 0);
+        out.putVarint(namesakes.size());
+        namesakes.forEach(out::putVarint);
+        if (tracked != null) {
+            tracked.write(out);
+        }
+    }
+
+    void read(ByteReader in) {
+        placeMs = in.getLong();
+        isBorrowed = in.getByte() != 0;
+        isByIdentityAlone = in.getByte() != 0;
+        for (int left = in.getCount(); left > 0; left--) {
+            namesakes.add(in.getVarint());
+        }
+        tracked = in.remaining() == 0 ? null : Sighting.read(in);
+    }
+}

@@ -1,0 +1,289 @@
+package harborwatch.alerts;
+
+import static harborwatch.model.Emergency.DISTRESS;
+import static harborwatch.model.Emergency.NONE;
+import static harborwatch.model.alert.Signal.Type.CALL;
+import static harborwatch.model.alert.Signal.Type.CANCELLATION;
+import static harborwatch.model.alert.Signal.Type.MENTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.alerts.Coast.Ship;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.Action;
+import harborwatch.model.alert.AlertCommand.Hear;
+import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Priority;
+import harborwatch.model.alert.Signal;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What one signal or action may do to the alert of another. Each test also runs with a takeover before every step. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+final class DistressSignalsTest {
+    private static final String SHIP = "mmsi:240000123";
+    private static final long MINUTE_MS = 60_000;
+
+    private final Coast coast = new Coast();
+
+    DistressSignalsTest(boolean forgets) {
+        coast.forgets = forgets;
+    }
+
+    @Test
+    void aTextSoundsAStaleEmergencyAgainAndDoesNotEndIt() {
+        say(CALL, "dsc", 0);
+        act(Action.ACKNOWLEDGE, coast.only());
+        coast.pass(16 * MINUTE_MS);
+
+        Hear text = text("PLEASE CALL ME");
+        coast.tell(0, text);
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.acknowledged() == null);
+        assertThat(coast.only().text()).isEqualTo("PLEASE CALL ME");
+
+        act(Action.ACKNOWLEDGE, coast.only());
+        coast.tell(0, text);
+        assertThat(coast.only().acknowledged()).isNotNull();
+    }
+
+    @Test
+    void aCautionEndsNoWarning() {
+        coast.tell(0, text("TAKING WATER"));
+        act(Action.ACKNOWLEDGE, coast.only());
+
+        coast.tell(0, text("PLEASE CALL ME"));
+
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.priority() == Priority.WARNING);
+    }
+
+    @Test
+    void aListedCasualtyIsShownAtItsNewestGoodPosition() {
+        sayAt(CALL, SHIP, rough(18_000), -10 * MINUTE_MS);
+        sayAt(CALL, SHIP, Coast.north(0), -MINUTE_MS);
+        sayAt(CALL, SHIP, Coast.north(500), -5 * MINUTE_MS);
+        sayAt(CALL, SHIP, rough(9_000), 0);
+
+        assertThat(coast.only().place()).isEqualTo(Coast.north(0));
+        assertThat(coast.only().notes())
+                .filteredOn(note -> note.text().contains("gave the position"))
+                .hasSize(2);
+    }
+
+    @Test
+    void aLostCasualtyIsShownWhereItsTrackEnded() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        ship.reports("ais", DISTRESS);
+        coast.pass(10 * MINUTE_MS);
+        ship.sailsTo(3_000);
+        coast.pass(1_000);
+
+        ship.ends();
+        coast.step();
+
+        assertThat(coast.only().place()).isEqualTo(Coast.north(3_000));
+    }
+
+    @Test
+    void aFarNamesakeNeverComesWithinReachOfAListedCall() {
+        Ship namesake = coast.ship(1, SHIP, 16_000);
+        sayAt(CALL, SHIP, Coast.north(0), 0);
+        coast.pass(180 * MINUTE_MS);
+
+        namesake.reports("ais", NONE);
+        coast.pass(MINUTE_MS);
+
+        assertThat(coast.only().track()).isZero();
+    }
+
+    @Test
+    void aFastClocksCancellationEndsNoLaterCallOfThatSensorHoweverLateItComes() {
+        long cancelledMs = coast.nowMs + 4_000;
+        coast.pass(1_000);
+        say(CALL, "fast", 4_000);
+        coast.pass(5_000);
+
+        say(CANCELLATION, "fast", cancelledMs - coast.nowMs);
+
+        assertThat(coast.only().isActive()).isTrue();
+    }
+
+    @Test
+    void norDoesItPutAnothersLaterCallInDoubt() {
+        long cancelledMs = coast.nowMs + 4_000;
+        say(CANCELLATION, "fast", 4_000);
+        coast.pass(1_000);
+        say(CALL, "dsc", 0);
+        coast.pass(5_000);
+
+        say(CANCELLATION, "fast", cancelledMs - coast.nowMs);
+
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.doubt() == null);
+    }
+
+    @Test
+    void aClockThatWasFastHidesNoCallOnceItIsCorrected() {
+        say(CALL, "dsc", 60 * MINUTE_MS);
+        say(CANCELLATION, "dsc", 60 * MINUTE_MS);
+        assertThat(coast.active()).isEmpty();
+
+        assertThat(say(CALL, "dsc", 0)).isEqualTo(Result.LISTED);
+    }
+
+    @Test
+    void aSlowClocksCallAfterACloseIsAWarningUntilOneIsSurelyNew() {
+        say(CALL, "dsc", 0);
+        say(CANCELLATION, "dsc", 0);
+        act(Action.CLOSE, coast.only());
+
+        for (Priority expected : List.of(Priority.WARNING, Priority.EMERGENCY)) {
+            coast.pass(12_000);
+            long saidMs = coast.nowMs - 20_000;
+            coast.tell(0, new Hear(new Signal(CALL, DISTRESS, "slow", SHIP, saidMs, saidMs, null, null), "feed"));
+            assertThat(coast.active()).map(Alert::priority).containsExactly(expected);
+        }
+    }
+
+    @Test
+    void aCloseCoversASecondFeedsCopyButNoSecondCall() {
+        long calledMs = coast.nowMs;
+        say(CALL, "ais", 0);
+        coast.pass(MINUTE_MS);
+        act(Action.CLOSE, coast.only());
+
+        assertThat(say(CALL, "ais", calledMs + 30 - coast.nowMs)).isEqualTo(Result.OVER);
+        assertThat(say(CALL, "ais", calledMs + 20_000 - coast.nowMs)).isEqualTo(Result.LISTED);
+    }
+
+    @Test
+    void aCallThatItsCancellationHasOvertakenLeavesOneInactiveAlert() {
+        long calledMs = coast.nowMs - MINUTE_MS;
+        say(CANCELLATION, "ais", 0);
+
+        say(CALL, "ais", calledMs - coast.nowMs);
+        say(CALL, "ais", calledMs - coast.nowMs);
+
+        assertThat(coast.only()).matches(alert -> !alert.isActive() && !alert.isClosed());
+    }
+
+    @Test
+    void aResendDoesNotKeepAnAlertFresh() {
+        long calledMs = coast.nowMs;
+        for (int resend = 0; resend < 2; resend++) {
+            say(CALL, "dsc", calledMs - coast.nowMs);
+            coast.pass(10 * MINUTE_MS);
+        }
+
+        assertThat(coast.only().isStale()).isTrue();
+    }
+
+    @Test
+    void aNamelessCallIsCancelledFromItsPlaceAndARoughOneSwallowsNoOther() {
+        sayAt(CALL, null, rough(5_000), 0);
+        sayAt(CALL, null, Coast.north(0), 0);
+        assertThat(coast.active()).hasSize(2);
+
+        sayAt(CANCELLATION, null, Coast.north(0), 0);
+
+        assertThat(coast.active()).map(Alert::place).containsExactly(rough(5_000));
+    }
+
+    @Test
+    void anAlertLeavesABoatThatASupervisorTookForItsCaller() {
+        say(CALL, "dsc", 0);
+        Ship boat = coast.ship(0, "none", 0);
+        boat.given = SHIP;
+        coast.pass(2_000);
+        assertThat(boat.emergency).isEqualTo(DISTRESS);
+
+        boat.given = "mmsi:240000999";
+        Ship caller = coast.ship(1, SHIP, 87_000);
+        coast.pass(3_000);
+
+        assertThat(boat.emergency).isEqualTo(NONE);
+        assertThat(coast.only())
+                .extracting(Alert::identity, Alert::track, Alert::place)
+                .containsExactly(SHIP, caller.id, caller.place);
+    }
+
+    @Test
+    void theSameWordsAreAnotherNoteOnceTheirAuthorHasSeenTheFirst() {
+        say(CALL, "dsc", 0);
+        List<String> written = List.of("Contact lost", "Contact regained", "Contact lost", "Contact lost");
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            for (int version = 1; version <= written.size(); version++) {
+                coast.tell(0, new Act(Action.NOTE, coast.only().id(), version, "north", written.get(version - 1)));
+            }
+        }
+
+        assertThat(coast.only().notes()).map(Alert.Note::text).isEqualTo(written);
+    }
+
+    @Test
+    void anAcknowledgedStormSoundsForAFurtherCaller() {
+        List<Hear> flood = IntStream.rangeClosed(0, Room.MOST_FRESH_OF_A_SOURCE)
+                .mapToObj(craft -> word(CALL, "dsc", "uas:" + craft, null, 0))
+                .toList();
+        coast.tellAll(0, flood);
+        act(Action.ACKNOWLEDGE, coast.active().getLast());
+
+        assertThat(say(CALL, "dsc", 0)).isEqualTo(Result.FULL);
+
+        assertThat(coast.active().getLast()).matches(storm -> storm.count() == 2 && storm.acknowledged() == null);
+    }
+
+    @Test
+    void casualtiesOfAnEarlierReleaseThatHaveNoRoomAreCounted() {
+        for (int craft = 0; craft < Room.MOST_FRESH_OF_A_SOURCE + 100; craft++) {
+            Ship ship = coast.ship(0, "uas:" + craft, craft);
+            ship.emergency = DISTRESS;
+            ship.reports("radar", NONE);
+        }
+
+        coast.step();
+
+        assertThat(coast.active().getLast().count()).isEqualTo(100);
+    }
+
+    private void act(Action action, Alert seen) {
+        coast.tell(0, new Act(action, seen.id(), seen.version(), "north", null));
+    }
+
+    private Result say(Signal.Type type, String sensor, long fromNowMs) {
+        return coast.tell(0, word(type, sensor, SHIP, null, fromNowMs)).result();
+    }
+
+    private void sayAt(Signal.Type type, @Nullable String identity, Place place, long fromNowMs) {
+        coast.tell(0, word(type, "sat", identity, place, fromNowMs));
+    }
+
+    private Hear word(
+            Signal.Type type, String sensor, @Nullable String identity, @Nullable Place place, long fromNowMs) {
+        return new Hear(
+                new Signal(
+                        type,
+                        type == CALL ? DISTRESS : NONE,
+                        sensor,
+                        identity,
+                        coast.nowMs + fromNowMs,
+                        coast.nowMs,
+                        place,
+                        null),
+                "feed");
+    }
+
+    private Hear text(String words) {
+        return new Hear(new Signal(MENTION, NONE, "ais", SHIP, coast.nowMs, coast.nowMs, null, words), "feed");
+    }
+
+    private static Place rough(double northM) {
+        Place place = Coast.north(northM);
+        return new Place(place.latE7(), place.lonE7(), 20_000);
+    }
+}
