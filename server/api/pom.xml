@@ -43,11 +43,6 @@
     </dependency>
     <dependency>
       <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-storage</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.harborwatch</groupId>
       <artifactId>harbor-watch-feeds</artifactId>
       <version>${project.version}</version>
     </dependency>

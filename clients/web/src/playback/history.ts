@@ -68,7 +68,8 @@ export function addPage(byId: Map<string, RecordedTrack>, page: History): void {
 /** Fetches the kept part of a period, as finely as the number of tracks expected allows. */
 async function fetchTracks(ask: Ask, area: Bbox, period: Period, expectedTracks: number) {
   const box = bboxParameter(area);
-  const kept = await ask(`${box}&from=0&to=0`);
+  // Any answer says what is kept. One about the period's own start needs the archive only if the period does.
+  const kept = await ask(`${box}&from=${period.fromMs}&to=${period.fromMs}`);
   const { newest, gaps: [unkept, ...gaps] = [] } = kept;
   const oldest = unkept ? unkept.to + 1 : kept.oldest;
   // A hold may have kept some of a period that has expired.

@@ -5,7 +5,7 @@ import type { RecordedTrack, Span } from '../server/shapes';
 import { trackOf } from '../server/updates';
 
 /** Over a longer gap nobody knows how the object moved, so it waits where it was last seen. */
-const LONGEST_GAP_MS = 200_000;
+const LONGEST_GAP_MS = 380_000;
 
 export const spanAt = <T extends Span>(spans: T[] | undefined, timeMs: number) =>
   spans?.find(({ from, to }) => from <= timeMs && timeMs <= to);

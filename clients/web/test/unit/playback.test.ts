@@ -67,6 +67,15 @@ test('a crowded period is asked for more coarsely, within what is kept, and its 
   expect(summary).toMatchObject({ fromMs: 105_000, toMs: 700_000, rest: undefined });
 });
 
+test('a recent period is loaded with no question about an earlier time, which may need the archive', async () => {
+  const ask = (query: string): Promise<History> =>
+    Number(new URLSearchParams(query).get('from')) < 600_000
+      ? Promise.reject(new Error('the archive is down'))
+      : Promise.resolve({ oldest: 100_000, newest: 900_000, tracks: [] });
+  const { summary } = await fetchRecording(ask, [22, -40, 24, -38], { fromMs: 600_000, toMs: 700_000 }, 1);
+  expect(summary.toMs).toBe(700_000);
+});
+
 test('what does not fit is offered, and what is not kept is explained', async () => {
   expect((await fetchFrom(450_000, 700_000)).summary.rest).toEqual({ fromMs: 500_000, toMs: 700_000 });
   await expect(fetchFrom(1, 9)).rejects.toThrow('History runs from');

@@ -10,11 +10,9 @@ import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,9 +20,6 @@ final class DeedsTest {
     private static final String PATH = "/v1/thing";
 
     private final FakeNode controller = new FakeNode();
-
-    @TempDir
-    private Path folder;
 
     @ParameterizedTest
     @ValueSource(strings = {"GET", "POST", "DELETE"})
@@ -58,7 +53,7 @@ final class DeedsTest {
                 TestServer.ROOMY,
                 new AuditLog(
                         new SavedDeeds(controller, Optional.empty(), Optional::empty, InstantSource.system()),
-                        folder,
+                        new FakeSpool(),
                         InstantSource.system()),
                 routes -> {
                     routes.get(PATH + "/:name", Access.HISTORY, handler);

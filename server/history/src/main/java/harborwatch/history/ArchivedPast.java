@@ -3,6 +3,7 @@ package harborwatch.history;
 import com.google.common.primitives.Longs;
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.Catalog;
+import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Manifest;
 import harborwatch.history.archive.Series;
 import harborwatch.history.gaps.Gaps;
@@ -56,12 +57,17 @@ final class ArchivedPast implements Past {
     public List<ObservationPage> ask(ObservationQuery query) {
         List<ObservationPage> own = replicas.ask(query);
         long[] before = IntStream.range(0, count())
-                .mapToLong(shard -> lacksBefore(
-                        shard,
-                        Series.OBSERVATIONS,
-                        own.get(shard).completeFrom(),
-                        own.get(shard).earliest(),
-                        Gaps.LATEST_MS))
+                .mapToLong(shard -> Math.max(
+                        endOfAhead(
+                                shard,
+                                Series.OBSERVATIONS,
+                                new Period(query.after().time(), query.through().time())),
+                        lacksBefore(
+                                shard,
+                                Series.OBSERVATIONS,
+                                own.get(shard).completeFrom(),
+                                own.get(shard).earliest(),
+                                Gaps.LATEST_MS)))
                 .toArray();
         var pages = new ArrayList<>(fromArchive(
                 shard -> query.after().time() < before[shard],
@@ -80,12 +86,14 @@ final class ArchivedPast implements Past {
     public List<Answer> ask(Question asked) {
         List<Answer> own = replicas.ask(asked);
         long[] before = IntStream.range(0, count())
-                .mapToLong(shard -> lacksBefore(
-                        shard,
-                        Series.TRAILS,
-                        own.get(shard).droppedBefore(),
-                        own.get(shard).oldest(),
-                        0))
+                .mapToLong(shard -> Math.max(
+                        endOfAhead(shard, Series.TRAILS, soughtAhead(asked, own)),
+                        lacksBefore(
+                                shard,
+                                Series.TRAILS,
+                                own.get(shard).droppedBefore(),
+                                own.get(shard).oldest(),
+                                0)))
                 .toArray();
         Function<Manifest, ArchivedTrails> trails =
                 manifest -> new ArchivedTrails(archive, manifest, before[manifest.shard()]);
@@ -104,10 +112,12 @@ final class ArchivedPast implements Past {
                                 shard -> Math.max(0, AreaScan.earliestFor(area.from())) < before[shard],
                                 area.identities().isEmpty(),
 
-                                // With a minute more, to see when a track left the box on its way to the replica's
+                                // With a leg more, to see when a track left the box on its way to the replica's
                                 // first point.
                                 manifest -> new ArchivedTrails(
-                                                archive, manifest, before[manifest.shard()] + Minute.LENGTH_MS)
+                                                archive,
+                                                manifest,
+                                                before[manifest.shard()] + Minute.LENGTH_MS + Crossing.LONGEST_MS)
                                         .area(area));
                     case Question.Identified identified ->
                         fromArchive(
@@ -130,6 +140,25 @@ final class ArchivedPast implements Past {
         return shard < manifests.size() ? Optional.of(manifests.get(shard).of(series)) : Optional.empty();
     }
 
+    /** Once time has stepped back, a replica does not say what it has dropped of the time ahead. 0 if the archive has none of a span. */
+    private long endOfAhead(int shard, Series series, Period span) {
+        return catalog(shard, series)
+                .filter(catalog -> catalog.hasAhead(manifests.get(shard).clock().logTime(), span))
+                .map(catalog -> catalog.latest() + 1)
+                .orElse(0L);
+    }
+
+    /** A track that the replicas know is not sought there, since its reports would count twice. */
+    private static Period soughtAhead(Question question, List<Answer> own) {
+        return switch (question) {
+            case Question.Area area -> new Period(area.from(), area.to());
+            case Question.Tracks tracks
+            when own.stream().allMatch(answer -> answer.chunks().isEmpty()) -> new Period(tracks.from(), tracks.to());
+            case Question.Identified _ -> Extent.ALL.period();
+            default -> Period.before(0);
+        };
+    }
+
     /** A shard that has dropped nothing can still lack what the archive has, if all its copies were wiped. */
     private long lacksBefore(int shard, Series series, long droppedBefore, long earliest, long overlapMs) {
         boolean wasWiped = droppedBefore == 0
@@ -142,7 +171,7 @@ final class ArchivedPast implements Past {
     /** Without the tracks whose newest update is sought, and was found after all that has been dropped. */
     private static Question.Tracks unanswered(Question.Tracks question, List<Answer> answers, long droppedBefore) {
         var ids = new LongOpenHashSet(question.ids());
-        if (question.chunksEach() != Integer.MAX_VALUE) {
+        if (question.chunksEach() < Question.Tracks.ALL_OWN) {
             NewestUpdates.join(answers).stream()
                     .filter(chunk -> chunk.last().time(0) >= droppedBefore)
                     .forEach(chunk -> ids.remove(chunk.id()));
@@ -155,9 +184,8 @@ final class ArchivedPast implements Past {
         List<Period> missing = catalog.missingBeside(answer.droppedBefore());
         return new Answer(
                 Math.min(answer.oldest(), catalog.earliest()),
-                // A playback gives what there is, with its gaps. A track's update from before a gap may not be its
-                // newest.
-                question instanceof Question.Area ? 0 : Period.after(missing),
+                // A read gives what there is, with its gaps.
+                0,
                 answer.holes().and(new Gaps(List.of(), missing)),
                 answer.logTime(),
                 question instanceof Question.Departed ? Math.max(answer.coveredTo(), lacksBefore) : answer.coveredTo(),

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import com.google.common.collect.Iterables;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Origin;
@@ -28,7 +29,7 @@ final class AreaScan {
     private static final int MINUTES_AFTER_A_SPAN = 1;
     /** And of a ship that reports seldom, which may have crossed the box on its way there. */
     private static final int MINUTES_OF_A_CROSSING = (int) Math.ceilDiv(Crossing.LONGEST_MS, Minute.LENGTH_MS);
-    /** A track's first point outside the box says that it has left, or has crossed it. An aircraft's can be 3 km out. */
+    /** A track's first point outside the box says that it has left, or has crossed it. Beyond 3 km, see {@link LongLegs}. */
     private static final double MARGIN_DEG = 0.027;
 
     private static final int MAX_TRACKS_PER_IDENTITY_AND_ERA = 1_000;
@@ -55,9 +56,18 @@ final class AreaScan {
         paths = Paths.toBeSpaced(question.from(), question.to(), question.stepMs());
         surroundings = widened(question.box());
         stalls = ShardHistory.stallsNear(
-                origin,
-                Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS,
-                Minute.of(question.to()) + MINUTES_OF_A_CROSSING);
+                        origin,
+                        Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS,
+                        Minute.of(question.to()) + MINUTES_OF_A_CROSSING)
+                .stream()
+                .filter(stall -> isUnrecorded(stall, minutes))
+                .toList();
+    }
+
+    /** An archive that a release before 0.13.0 wrote last can have a wrong clock's leap among its stalls. */
+    private static boolean isUnrecorded(Period stall, FinalMinutes minutes) {
+        return Iterables.isEmpty(
+                minutes.minutes(OpenMinutes.newestAt(stall.from()) + 1, OpenMinutes.lastFinalAt(stall.to())));
     }
 
     /** Returns the last time that it has covered. */
@@ -214,13 +224,15 @@ final class AreaScan {
         if (stored.hasOnlyCounts()
                 || (!presences.containsKey(stored.id())
                         && !isIn(surroundings, last.latE7(0), last.lonE7(0), stored.identity())
-                        && stored.points().stream().noneMatch(point -> isIn(surroundings, point)))) {
+                        && stored.points().stream().noneMatch(point -> isIn(surroundings, point))
+                        && !mayPassUnseen(stored, minute))) {
             return false;
         }
         Presence presence = presenceOf(stored.id());
         Chunk chunk = stored.spaced();
         noted -= presence.size();
-        List<Phase> phases = (isRestored ? stored : stored.heldUpBy(stalls, minute)).phasesIn(minute);
+        List<Phase> phases =
+                (isRestored ? stored.shownWithin(minute) : stored.heldUpBy(stalls, minute)).phasesIn(minute);
         phases.forEach(presence::add);
         Predicate<Point> isInside = point -> isIn(question.box(), point);
         var inside = new ArrayList<Point>();
@@ -242,6 +254,11 @@ final class AreaScan {
                     .firmUntil(chunk.firmUntil()));
         }
         return true;
+    }
+
+    private boolean mayPassUnseen(Chunk chunk, long minute) {
+        return isWanted(chunk.identity())
+                && LongLegs.placesOn(chunk, minute).stream().anyMatch(place -> place.isIn(surroundings));
     }
 
     /** The chunk's update, moved back to its last point by a time if it is later. */
@@ -282,8 +299,11 @@ final class AreaScan {
     }
 
     private boolean isIn(Bbox box, int latE7, int lonE7, @Nullable String identity) {
-        return box.contains(latE7, lonE7)
-                && (question.identities().isEmpty()
-                        || (identity != null && question.identities().contains(identity)));
+        return box.contains(latE7, lonE7) && isWanted(identity);
+    }
+
+    private boolean isWanted(@Nullable String identity) {
+        return question.identities().isEmpty()
+                || (identity != null && question.identities().contains(identity));
     }
 }

@@ -59,8 +59,7 @@ public record Chunk(
         return version() == NO_VERSION;
     }
 
-    @Nullable
-    String identity() {
+    public @Nullable String identity() {
         return Identity.text(last.identity(0), last.identityText(0));
     }
 
@@ -132,11 +131,37 @@ public record Chunk(
         return held.equals(dated) ? this : with(held);
     }
 
+    /** For a restored one. Backups before 0.13.0 could have it held up for hours by a wrong clock's leap. */
+    Chunk shownWithin(long minute) {
+        long latest = OpenMinutes.finalAt(minute + 1);
+        return points.isEmpty()
+                ? this
+                : with(phases.stream()
+                        .map(phase -> phase.since() > latest
+                                        && !phase.isEndAfterBackup()
+                                        && phase.since() != MinutePhases.FIRST_POINT
+                                ? phase.since(
+                                        phase.isOnScreen()
+                                                ? points.getFirst().time()
+                                                : points.getLast().time() + 1)
+                                : phase)
+                        .toList());
+    }
+
     /** For a backup of a restored chunk, which would else seem to go on until that backup's time. */
     Chunk endedBy(Phase end) {
         return hasEndAfterBackup()
                 ? this
                 : with(Stream.concat(phases.stream(), Stream.of(end)).toList());
+    }
+
+    /** For a track that has ended with no update that says so. It changes this chunk's. */
+    Chunk ended() {
+        if (!last.status(0).isFinal()) {
+            int lasting = last.flags(0) & (TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_IDENTITY_CORRECTED);
+            last.setHead(0, last.version(0), Status.ENDED, last.kind(0), lasting);
+        }
+        return this;
     }
 
     private boolean hasEndAfterBackup() {

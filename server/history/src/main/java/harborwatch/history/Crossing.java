@@ -10,8 +10,8 @@ import java.util.Optional;
  * @param inside when the track was in the box, at a steady speed
  */
 public record Crossing(Period inside, Point start, Point end) {
-    /** A ship may report every three minutes. Over a longer gap nobody knows how it went. */
-    static final long LONGEST_MS = 200_000;
+    /** A ship may report every six minutes. Over a longer gap nobody knows how it went. */
+    public static final long LONGEST_MS = 380_000;
 
     private static final double TURN_E7 = 360e7;
 

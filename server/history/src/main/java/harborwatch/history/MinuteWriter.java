@@ -3,6 +3,7 @@ package harborwatch.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import harborwatch.history.Keys.Table;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteWriter;
@@ -151,7 +152,7 @@ final class MinuteWriter {
         for (Chunk chunk : chunks) {
             lat.accept(chunk.last().latE7(0));
             lon.accept(chunk.last().lonE7(0));
-            for (Point point : chunk.points()) {
+            for (Point point : Iterables.concat(chunk.points(), LongLegs.placesOn(chunk, minute))) {
                 lat.accept(point.latE6() * 10);
                 lon.accept(point.lonE6() * 10);
             }

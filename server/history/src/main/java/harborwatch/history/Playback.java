@@ -18,6 +18,7 @@ import java.util.Map;
  * @param unconfirmed by track, the parts of that time in which it was not vouched for
  * @param crossings by track, for those that passed through the area between two points
  * @param distress by track, for those that had any
+ * @param ways by track, as {@link Presence#runs}
  */
 public record Playback(
         Gaps.Missing missing,
@@ -29,7 +30,8 @@ public record Playback(
         Map<Long, List<Period>> shown,
         Map<Long, List<Period>> unconfirmed,
         Map<Long, List<Crossing>> crossings,
-        Map<Long, List<Distress>> distress) {
+        Map<Long, List<Distress>> distress,
+        Map<Long, List<List<Point>>> ways) {
     public List<Period> gaps() {
         return missing.periods();
     }

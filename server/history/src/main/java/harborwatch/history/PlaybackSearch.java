@@ -32,7 +32,7 @@ final class PlaybackSearch {
                 question = question.during(from, from == question.from() ? to : question.to());
                 continue;
             }
-            Playback playback = join(answers, question.box(), from, question.to(), question.stepMs());
+            Playback playback = join(answers, question.box(), from, question.to(), question.stepMs(), shards);
             long[] silent = longSilent(playback);
             if (silent.length == 0 || question.followed().length > 0) {
                 return playback;
@@ -51,7 +51,7 @@ final class PlaybackSearch {
                 .toArray();
     }
 
-    private static Playback join(List<Answer> answers, Bbox box, long from, long to, long stepMs) {
+    private static Playback join(List<Answer> answers, Bbox box, long from, long to, long stepMs, Past shards) {
         var paths = Paths.toBeSpaced(from, to, stepMs);
         var presences = new HashMap<Long, Presence>();
         for (Answer answer : answers) {
@@ -76,10 +76,13 @@ final class PlaybackSearch {
                 new HashMap<>(),
                 new HashMap<>(),
                 new HashMap<>(),
+                new HashMap<>(),
                 new HashMap<>());
         var spaced = new Paths(from, to, stepMs);
         paths.joined().forEach(path -> spaced.add(path.spaced(to)));
-        for (Chunk track : spaced.joined()) {
+        List<Chunk> tracks = spaced.joined();
+        LongLegs.complete(presences, tracks, box, new Period(from, to), newest, shards);
+        for (Chunk track : tracks) {
             Presence presence = presences.getOrDefault(track.id(), new Presence());
             // A report can be dated a little ahead.
             long lastMs = Chunk.lastTimeOf(track.points());
@@ -95,6 +98,7 @@ final class PlaybackSearch {
                 putIfAny(playback.shown(), track, shown);
                 putIfAny(playback.unconfirmed(), track, presence.unconfirmedIn(span));
                 putIfAny(playback.crossings(), track, crossings);
+                putIfAny(playback.ways(), track, presence.runs(track.points()));
                 putIfAny(playback.distress(), track, presence.emergenciesIn(span));
             }
         }

@@ -1,7 +1,9 @@
 package harborwatch.history;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Degrees;
 import harborwatch.model.Revisions;
 import harborwatch.model.RowBlock;
 import harborwatch.model.TrackRows;
@@ -72,11 +74,11 @@ public record Point(
                 revisions.altM(point));
     }
 
-    Point at(long otherTime) {
+    public Point at(long otherTime) {
         return new Point(otherTime, latE6, lonE6, eastDmps, northDmps, altM, identity);
     }
 
-    /** By its velocity, for a second or two. */
+    /** By its velocity. */
     Point carriedTo(long otherTime) {
         double e6PerDmps = (otherTime - time) / 10_000.0 / METRES_PER_E6;
         double lon = lonE6 + eastDmps * e6PerDmps / Math.cos(Math.toRadians(latE6 / 1e6));
@@ -95,6 +97,30 @@ public record Point(
         int halfwayE6 = Math.abs(other.lonE6 - lonE6) > 180_000_000 ? lonE6 : (lonE6 + other.lonE6) / 2;
         return new Point(
                 (time + other.time) / 2, (latE6 + other.latE6) / 2, halfwayE6, eastDmps, northDmps, altM, identity);
+    }
+
+    /** On the straight way to a later point, at a steady speed. Its altitude is unknown unless both have one. */
+    public Point onWayTo(Point end, long otherTime) {
+        double share = (double) (otherTime - time) / (end.time - time);
+        double lon = lonE6 + share * Math.IEEEremainder(end.lonE6 - lonE6, 360e6);
+        return new Point(
+                otherTime,
+                (int) Math.round(latE6 + share * (end.latE6 - latE6)),
+                (int) Math.round(Math.IEEEremainder(lon, 360e6)),
+                eastDmps,
+                northDmps,
+                altM == NO_ALTITUDE || end.altM == NO_ALTITUDE
+                        ? NO_ALTITUDE
+                        : (int) Math.round(altM + share * (end.altM - altM)),
+                identity);
+    }
+
+    public boolean isIn(Bbox box) {
+        return box.contains(10 * latE6, 10 * lonE6);
+    }
+
+    public double metresTo(Point other) {
+        return Degrees.metresBetween(10 * latE6, 10 * lonE6, 10 * other.latE6, 10 * other.lonE6);
     }
 
     Point withIdentity(@Nullable String other) {

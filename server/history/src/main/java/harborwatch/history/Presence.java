@@ -4,13 +4,18 @@ import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
+import harborwatch.model.Status;
 import harborwatch.model.TrailSpacing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +56,14 @@ final class Presence {
     private final List<Phase> phases = new ArrayList<>(1);
     private final List<Stay> stays = new ArrayList<>(1);
     private @Nullable Point latest;
+
+    /** A point beyond what was read. Only a track that is shown gets one. */
+    void addOutside(Point point) {
+        if (phaseAt(point.time()).isEmpty()) {
+            phases.add(new Phase(Phase.lookOf(Status.LIVE, 0, Condition.NONE), point.time(), Chunk.NO_VERSION));
+        }
+        stays.add(new Stay(point.time(), point.time(), false, List.of(point, point)));
+    }
 
     /** Takes a minute's phases before its points. */
     void add(Phase phase) {
@@ -206,6 +219,50 @@ final class Presence {
             before = before == null || next.last > before.last ? next : before;
         }
         return crossings;
+    }
+
+    /**
+     * Its points in the box, with the ones before and after them and the ends of its crossings. A new run begins where it stayed
+     * outside for some points.
+     */
+    List<List<Point>> runs(List<Point> path) {
+        if (stays.stream().allMatch(Stay::isInside)) {
+            return path.isEmpty() ? List.of() : List.of(path);
+        }
+        var points = new TreeMap<Long, Point>();
+        stays.forEach(stay -> stay.outerEnds.forEach(point -> points.put(point.time(), point)));
+        path.forEach(point -> points.put(point.time(), point));
+        Set<List<Point>> detours = stays.stream().map(Stay::outerEnds).collect(Collectors.toSet());
+        var runs = new ArrayList<List<Point>>();
+        for (Point point : points.values()) {
+            if (runs.isEmpty() || detours.contains(List.of(runs.getLast().getLast(), point))) {
+                runs.add(new ArrayList<>());
+            }
+            runs.getLast().add(point);
+        }
+        return runs;
+    }
+
+    /** Where the track's next point, or the one before, may lie beyond what has been read. */
+    List<LongLegs.LooseEnd> looseEnds(List<Point> path) {
+        var ends = new ArrayList<LongLegs.LooseEnd>();
+        Point before = null;
+        for (List<Point> run : runs(path)) {
+            for (int at = 0; at < run.size(); at++) {
+                Point point = run.get(at);
+                if (before == null || (at > 0 && point.time() - before.time() > UNBROKEN_MS)) {
+                    ends.add(new LongLegs.LooseEnd(point, false));
+                    if (before != null) {
+                        ends.add(new LongLegs.LooseEnd(before, true));
+                    }
+                }
+                before = point;
+            }
+        }
+        if (before != null) {
+            ends.add(new LongLegs.LooseEnd(before, true));
+        }
+        return ends;
     }
 
     /** Those that touch the span. They keep their beginnings, as far as those are known. */

@@ -19,7 +19,10 @@ sealed interface Question {
      * Each track's newest chunks that touch the span. If all of them are asked for, then also the tracks merged into it
      * since {@code from}.
      */
-    record Tracks(long[] ids, long from, long to, int chunksEach) implements Question {}
+    record Tracks(long[] ids, long from, long to, int chunksEach) implements Question {
+        /** All of its chunks, but not the tracks merged into it. */
+        static final int ALL_OWN = Integer.MAX_VALUE - 1;
+    }
 
     /**
      * The points in a box, one a step for each track, in whole minutes until there are about {@code points}. Each track

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,8 +92,11 @@ public final class ShardHistory implements CommitListener {
         if (commit.logTime() < timeline.logTime()) {
             writeAllMinutes();
         } else if (timeline.logTime() > 0 && commit.logTime() - timeline.logTime() > Gaps.SHORTEST_STALL_MS) {
-            origin = origin.withStall(new Period(timeline.logTime() + 1, commit.logTime() - 1));
+            List<Period> unrun = new Period(timeline.logTime() + 1, commit.logTime() - 1).without(timeline.timesRun());
+            origin = origin.withStalls(Stream.concat(origin.gaps().stalls().stream(), unrun.stream())
+                    .toList());
         }
+        endStallAt(commit.logTime());
         newestSequence = commit.position().sequence();
         timeline.advanceTo(commit.logTime());
         observations.advanceTo(timeline);
@@ -117,6 +121,17 @@ public final class ShardHistory implements CommitListener {
                 drop(cut, settled);
                 inventory = takeInventory(cut);
             });
+        }
+    }
+
+    /** One that time has come into was dated by a fast clock. Or else this clock is slow, and its correction notes the rest again. */
+    private void endStallAt(long logTime) {
+        List<Period> stalls = origin.gaps().stalls();
+        if (logTime < Period.after(stalls)) {
+            var reached = new Period(logTime, logTime + Gaps.SHORTEST_STALL_MS);
+            origin = origin.withStalls(stalls.stream()
+                    .map(stall -> stall.overlaps(reached) ? new Period(stall.from(), logTime - 1) : stall)
+                    .toList());
         }
     }
 
@@ -338,7 +353,9 @@ public final class ShardHistory implements CommitListener {
             OpenMinutes restored = OpenMinutes.read(shard, in);
             Holdings held = Holdings.read(in);
             timeline = Timeline.read(in, restored.logTime());
-            origin = Origin.read(in);
+            Origin noted = Origin.read(in);
+            origin = noted.withStalls(timeline.trueStalls(noted.gaps().stalls()));
+            endStallAt(timeline.logTime());
             stored.load();
             isLoaded = true;
             // After the minutes, since this can mark the store as damaged, which ends all reading.

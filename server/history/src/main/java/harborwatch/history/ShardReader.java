@@ -46,7 +46,7 @@ final class ShardReader {
         var paths = new Paths();
         long first = Minute.of(question.from() - TrailSearch.LEAD_MS);
         long last = Math.min(Minute.of(question.to()), view.lastStoredMinute());
-        boolean seeksNewest = question.chunksEach() != Integer.MAX_VALUE && question.from() != Long.MAX_VALUE;
+        boolean seeksNewest = question.chunksEach() < Question.Tracks.ALL_OWN && question.from() != Long.MAX_VALUE;
         // Time may also have stepped back in the cluster that a backup came from. Only a read by id looks at all of
         // those.
         long lastDisordered = Math.max(view.lastMinuteLeft(), question.from() == 0 ? view.lastRestoredMinute() : 0);

@@ -8,8 +8,6 @@ import harborwatch.history.archive.Settled;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Status;
-import harborwatch.model.TrackRows;
 import harborwatch.stream.log.KeyValueStore;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -406,12 +404,7 @@ final class StoredMinutes implements FinalMinutes {
 
     /** The cluster that a restored track was live in is gone, so the track has ended. */
     static Chunk endIfRestored(Chunk chunk, long block) {
-        TrackRows last = chunk.last();
-        if (isRestored(block) && !last.status(0).isFinal()) {
-            int lasting = last.flags(0) & (TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_IDENTITY_CORRECTED);
-            last.setHead(0, last.version(0), Status.ENDED, last.kind(0), lasting);
-        }
-        return chunk;
+        return isRestored(block) ? chunk.ended() : chunk;
     }
 
     private void count(long minute, long generation, long size) {

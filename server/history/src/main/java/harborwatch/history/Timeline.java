@@ -1,11 +1,13 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ShardClock;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How a shard's log time has jumped. A wrong clock looks just like an outage, so neither ages any history: only the
@@ -95,6 +97,34 @@ public final class Timeline implements ShardClock {
             }
         }
         return runningMs;
+    }
+
+    /** The log times through which the shard has run, as far as that is remembered. They include its stalls of up to a minute. */
+    List<Period> timesRun() {
+        var run = new ArrayList<Period>();
+        long startMs = 0;
+        for (Stretch stretch : earlier) {
+            run.add(new Period(startMs + stretch.offsetMs(), stretch.endMs() + stretch.offsetMs()));
+            startMs = stretch.endMs();
+        }
+        run.add(new Period(dateOf(startMs), logTime));
+        // The oldest may stand for several.
+        return run.subList(earlier.size() == MAX_STRETCHES ? 1 : 0, run.size());
+    }
+
+    /**
+     * What was true of some stalls. Releases before 0.13.0 took every leap of a wrong clock for one, also over time
+     * through which the shard has run.
+     */
+    List<Period> trueStalls(List<Period> stalls) {
+        List<Period> run = timesRun();
+        return stalls.stream()
+                .flatMap(stall -> isLeap(stall) ? stall.without(run).stream() : Stream.of(stall))
+                .toList();
+    }
+
+    private static boolean isLeap(Period stall) {
+        return stall.to() - stall.from() + 2 > LONGEST_STEP_RUN_MS;
     }
 
     /** A log time no later than any of those in the last {@code age} of running. */

@@ -105,8 +105,11 @@ final class TrailLayout implements Layout {
         Bbox box = extent.box();
         return extent.period().overlaps(Minute.span(minute, minute))
                 && (box.contains(chunk.last().latE7(0), chunk.last().lonE7(0))
-                        || chunk.points().stream()
-                                .anyMatch(point -> box.contains(point.latE6() * 10, point.lonE6() * 10)));
+                        || placesOf(chunk, minute).anyMatch(point -> point.isIn(box)));
+    }
+
+    private static Stream<Point> placesOf(Chunk chunk, long minute) {
+        return Stream.concat(chunk.points().stream(), LongLegs.placesOn(chunk, minute).stream());
     }
 
     private static void writeBlock(List<FiledChunk> chunks, PackWriter out) {
@@ -120,7 +123,7 @@ final class TrailLayout implements Layout {
             Chunk chunk = filed.decode();
             hasEmergency |= chunk.hasEmergency();
             footprint.add(chunk.last().latE7(0), chunk.last().lonE7(0));
-            chunk.points().forEach(point -> footprint.add(point.latE6() * 10, point.lonE6() * 10));
+            placesOf(chunk, filed.minute()).forEach(point -> footprint.add(point.latE6() * 10, point.lonE6() * 10));
             out.index(Index.TRACK, chunk.id(), out.nextBlock());
             chunk.identities().forEach(identity -> out.index(Index.IDENTITY, identity, chunk.id()));
             if (chunk.last().status(0) == Status.MERGED) {

@@ -13,22 +13,33 @@ import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Kept;
+import harborwatch.history.archive.ObjectStore;
+import harborwatch.history.archive.OldManifests;
+import harborwatch.history.archive.S3Server;
 import harborwatch.history.archive.Series;
 import harborwatch.history.archive.ShardArchiver;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
+import harborwatch.model.Kind;
 import harborwatch.model.ObservationJson;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
+import harborwatch.stream.segment.SegmentEncoder;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -41,11 +52,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -421,6 +435,195 @@ class ArchiveTest {
         assertThat(coast.store.reads)
                 .as("two heads and three pages for each shard")
                 .hasValue(10);
+    }
+
+    @Test
+    void aSlowClockHidesNothingAndLeavesNoGap() {
+        coast.run(60);
+        coast.now -= 3 * 3_600_000;
+        coast.run(5);
+        assertAlike(node -> lines(node, query(minute(0), minute(60), Bbox.WORLD)));
+        assertAlike(node -> play(node, Bbox.WORLD, List.of(), minute(5), minute(20)));
+        coast.now += 3 * 3_600_000;
+        coast.run(5);
+
+        assertAlike(node ->
+                node.history.observations(query(0, END, Bbox.WORLD)).join().gaps());
+        assertThat(coast.archiver.report(coast.now).trails().gaps()).isEmpty();
+    }
+
+    @Test
+    void aFalseGapThatAnEarlierReleaseNotedGoes() {
+        coast.run(60);
+        OldManifests.addGap(coast.store, new Period(minute(-120), minute(40)));
+        assertThat(new ArchiveReader(coast.store)
+                        .observations(query(0, END, Bbox.WORLD))
+                        .oldest())
+                .isGreaterThan(minute(40));
+        coast.run(2);
+
+        assertThat(new ArchiveReader(coast.store)
+                        .observations(query(0, END, Bbox.WORLD))
+                        .oldest())
+                .isLessThan(minute(1));
+    }
+
+    @Test
+    void anArchiveWithAFalseStallIsPlayedBack() {
+        coast.run(60);
+        OldManifests.addStall(coast.store, new Period(minute(-120), minute(60)));
+
+        assertThat(text(new ArchiveReader(coast.store).playback(Bbox.WORLD, List.of(), minute(5), minute(20), 1_000)))
+                .isEqualTo(play(coast.whole, Bbox.WORLD, List.of(), minute(5), minute(20)));
+    }
+
+    @Test
+    void aHeldTrackIsFoundThoughItsEndHasExpired() {
+        use(new Twins(10, Duration.ofHours(1), Duration.ofHours(1), ROOMY));
+        coast.holds = Optional.of(List.of(new Extent(Bbox.WORLD, new Period(minute(1), minute(3)))));
+        coast.run(170);
+
+        List<Chunk> held = coast.archived
+                .history
+                .playback(Bbox.WORLD, List.of(), minute(1), minute(3), 1_000)
+                .join()
+                .tracks();
+        assertThat(held).isNotEmpty().allSatisfy(track -> {
+            assertThat(coast.archived
+                            .history
+                            .trail(track.id(), OptionalLong.of(minute(0)), OptionalLong.of(minute(3)))
+                            .join())
+                    .hasValueSatisfying(
+                            trail -> assertThat(trail.track().points()).isNotEmpty());
+            assertThat(coast.archived
+                            .history
+                            .tracksOf(List.of(String.valueOf(track.identity())), OptionalLong.empty(), 100)
+                            .join())
+                    .extracting(Chunk::id)
+                    .contains(track.id());
+        });
+    }
+
+    @Test
+    void aLatePositionIsFoundAndHeldByItsOwnTime() {
+        use(new Twins(10, Duration.ofHours(1), MONTH, ROOMY));
+        coast.holds = Optional.of(List.of(new Extent(MIDDLE_ROW, new Period(minute(1), minute(3)))));
+        coast.run(80);
+        TrackedObservations late = coast.archived.shards.getFirst().observations;
+        Aside.setLate(
+                late.rows(),
+                late.rows().add("satellite", 1, minute(2), Degrees.toE7(39.2), Degrees.toE7(23)),
+                coast.now);
+        late.tracks().add(999);
+
+        for (int minutes : new int[] {1, 30, 50}) {
+            coast.run(minutes);
+            assertThat(lines(
+                            coast.archived,
+                            query(minute(1), minute(3), MIDDLE_ROW).latecomersUntil(coast.now)))
+                    .singleElement()
+                    .asString()
+                    .contains("satellite");
+        }
+    }
+
+    @Test
+    void anEmptyMountPointOrAShardWithNoManifestIsNotReadAsEmpty() {
+        coast.run(8);
+        coast.store.objects.keySet().removeIf(name -> name.startsWith("manifests/1"));
+        assertThatThrownBy(() -> new ArchiveReader(coast.store)).hasMessageContaining("now has none");
+        assertThatThrownBy(() -> new Archive(new FlakyStore(), () -> 2).manifests(2))
+                .hasMessageContaining("now has none");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatAShardHasLostWithItsDisksIsAGap(boolean isWiped) {
+        coast.run(20);
+        OneNode.Shard shard = coast.archived.shards.getFirst();
+        byte[] checkpoint = shard.machine.checkpoint();
+        coast.run(6);
+        if (isWiped) {
+            coast.archived.shards.set(0, coast.archived.new Shard(0));
+        } else {
+            shard.restartFrom(checkpoint);
+            shard.log.subList((int) shard.sequence, shard.log.size()).clear();
+            shard.encoder = new SegmentEncoder();
+            shard.machine.onLeader(2);
+        }
+        coast.run(2);
+
+        assertThat(coast.archived
+                        .history
+                        .observations(query(minute(27), END, Bbox.WORLD))
+                        .join()
+                        .gaps())
+                .anyMatch(gap ->
+                        gap.from() > minute(19) && gap.encloses(new Period(minute(isWiped ? 25.9 : 20.1), minute(26))));
+    }
+
+    @Test
+    void aFastCraftIsFoundInEveryBoxOnItsWayHoweverFarApartItsPoints() {
+        var random = new Random(14);
+        var times = new TreeSet<Long>();
+        LongToDoubleFunction lonAt = time -> (time - Twins.START) * 0.25 / 111_195;
+        for (long next = coast.now; coast.now < minute(12); coast.now += 1_000) {
+            if (coast.now >= next) {
+                times.add(coast.now);
+                next = coast.now + 2_000 + random.nextInt(58_000);
+                int shard = random.nextInt(2);
+                for (OneNode node : List.of(coast.whole, coast.archived)) {
+                    TrackRows rows = node.shards.get(shard).updates;
+                    int row = rows.add(999);
+                    rows.setHead(row, times.size(), Status.LIVE, Kind.AIRCRAFT, TrackRows.FLAG_WAS_SHOWN);
+                    rows.setPosition(row, coast.now, 0, Degrees.toE7(lonAt.applyAsDouble(coast.now)), 5, 3_000);
+                    rows.setVelocity(row, 250, 0);
+                }
+            }
+            coast.whole.commit(coast.now);
+            coast.archived.commit(coast.now);
+        }
+        coast.run(40);
+
+        for (long time = times.first() + 1_500; time < times.last(); time += 3_000) {
+            Bbox box = Bbox.ofDegrees(lonAt.applyAsDouble(time - 400), -0.001, lonAt.applyAsDouble(time + 400), 0.001);
+            for (OneNode node : List.of(coast.whole, coast.archived)) {
+                assertThat(play(node, box, List.of(), time - 1_000, time + 1_000))
+                        .as("at %d of %s", time, times)
+                        .hasSize(1);
+                assertThat(play(node, box, List.of(), time + 2_000, time + 90_000))
+                        .isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void inABucketAHoldOutlastsRetentionUntilItIsReleased(@TempDir Path folder) throws Exception {
+        try (var server = new S3Server(folder)) {
+            ObjectStore bucket = ObjectStore.at(S3Server.BUCKET + "/coast", server.environment());
+            use(new Twins(15, Duration.ofMinutes(10), Duration.ofMinutes(10), ROOMY, Optional.of(bucket)));
+            coast.holds = Optional.of(List.of(new Extent(MIDDLE_ROW, new Period(minute(2), minute(5)))));
+            coast.run(35);
+            assertThat(lines(coast.archived, query(0, minute(12), Bbox.WORLD)))
+                    .isNotEmpty()
+                    .isEqualTo(lines(coast.whole, query(minute(2), minute(5), MIDDLE_ROW)));
+            assertAlike(node -> play(node, MIDDLE_ROW, List.of(), minute(2), minute(5)));
+
+            coast.holds = Optional.of(List.of());
+            coast.run(3);
+            assertThat(lines(coast.archived, query(0, minute(12), Bbox.WORLD))).isEmpty();
+            assertThat(play(coast.archived, MIDDLE_ROW, List.of(), minute(2), minute(5)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aYoungArchiveSaysThatItReachesNoObservationYet() {
+        coast.run(2);
+        var reader = new ArchiveReader(coast.store);
+        assertThat(lines(reader::observations, query(0, END, Bbox.WORLD))).isEmpty();
+        assertThat(lines(coast.whole, query(0, reader.through(Series.OBSERVATIONS) - 1, Bbox.WORLD)))
+                .isEmpty();
     }
 
     private void use(Twins other) {

@@ -683,7 +683,7 @@ class HistoryTest {
 
         assertThat(playback(Bbox.WORLD, 550, 620, 1_000).tracks())
                 .extracting(Chunk::id, track -> Ints.asList(seconds(track)))
-                .containsExactlyInAnyOrder(tuple(1L, List.of(360)), tuple(3L, List.of(540, 570, 600, 630)));
+                .containsExactlyInAnyOrder(tuple(1L, List.of(360, 720)), tuple(3L, List.of(540, 570, 600, 630)));
     }
 
     @Test

@@ -12,6 +12,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -633,7 +634,15 @@ final class PlaybackTest {
     }
 
     @Test
-    void aShipThatCrossesABoxesEdgeInAStallDoesSoOnTheScreensAsThatEnds() {
+    @KnownBug("restored-playback-dates-entries-early")
+    void aRestoredShipCrossesABoxesEdgeAsTheStallEnds() {
+        crossAnEdgeInAStall();
+        restoreAllBut(-1);
+        assertThat(play(Bbox.ofDegrees(23.005, 38, 23.1, 40), 0, 150, 1).shown())
+                .containsEntry(1L, List.of(new Period(at(76), at(150))));
+    }
+
+    private void crossAnEdgeInAStall() {
         var ship = new Ship(1);
         for (; second < 200; second++) {
             if (second == 76) {
@@ -647,7 +656,11 @@ final class PlaybackTest {
             }
             node.commit(at(second));
         }
+    }
 
+    @Test
+    void aShipThatCrossesABoxesEdgeInAStallDoesSoOnTheScreensAsThatEnds() {
+        crossAnEdgeInAStall();
         assertThat(play(Bbox.ofDegrees(23.005, 38, 23.1, 40), 0, 150, 1).shown())
                 .containsEntry(1L, List.of(new Period(at(76), at(150))));
         assertThat(play(Bbox.ofDegrees(22.9, 38, 23.005, 40), 0, 150, 1).shown())

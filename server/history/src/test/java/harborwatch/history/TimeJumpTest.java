@@ -2,7 +2,10 @@ package harborwatch.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.history.gaps.Origin;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -106,6 +109,52 @@ final class TimeJumpTest {
                         .tracks())
                 .extracting(Chunk::id)
                 .containsExactly(8L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-10_800, -50, 50, 10_800})
+    void theLeapOfAWrongClockHidesNoTimeThatWasRun(int errorS) {
+        sail(7, 0, 600);
+        sail(8, 600 + errorS, 603 + errorS);
+        sail(9, 603, 900);
+
+        assertShown(7, 570, 590);
+        assertShown(9, 610, 630);
+    }
+
+    @Test
+    void aFalseStallThatAnEarlierReleaseNotedIsDisregarded() {
+        sail(7, 0, 600);
+        sail(8, -10_200, -10_197);
+        sail(9, 603, 900);
+        byte[] checkpoint = shard.machine.checkpoint();
+        Origin noted = shard.recorder.origin();
+        var old = new ByteWriter().putBytes(checkpoint, checkpoint.length - ByteWriter.bytesOf(noted::write).length);
+        noted.withStalls(List.of(new Period(START - 10_197_999, START + 602_999)))
+                .write(old);
+
+        shard.restartFrom(old.toBytes());
+
+        assertShown(7, 570, 590);
+    }
+
+    @Test
+    void aStallUnderAFastClockHidesNothingWhenTimeReachesIt() {
+        sail(7, 0, 100);
+        sail(8, 400, 410);
+        sail(8, 450, 460);
+        sail(9, 110, 600);
+
+        assertShown(9, 420, 440);
+    }
+
+    private void assertShown(long id, int fromSecond, int toSecond) {
+        var span = new Period(START + fromSecond * 1000L, START + toSecond * 1000L);
+        Playback playback = node.history
+                .playback(Bbox.WORLD, List.of(), span.from(), span.to(), 1_000)
+                .join();
+        assertThat(playback.shown()).containsEntry(id, List.of(span));
+        assertThat(playback.frozen()).isEmpty();
     }
 
     private void sail(long id, int fromSecond, int toSecond) {

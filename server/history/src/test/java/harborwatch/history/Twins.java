@@ -3,6 +3,7 @@ package harborwatch.history;
 import com.google.common.util.concurrent.MoreExecutors;
 import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.history.archive.Extent;
+import harborwatch.history.archive.ObjectStore;
 import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
@@ -43,9 +44,13 @@ final class Twins implements AutoCloseable, Archiver.Sources {
     private long seq;
 
     Twins(long seed, Duration observations, Duration trails, long diskBytes) {
+        this(seed, observations, trails, diskBytes, Optional.empty());
+    }
+
+    Twins(long seed, Duration observations, Duration trails, long diskBytes, Optional<ObjectStore> otherStore) {
         random = new Random(seed);
         ships = IntStream.range(0, SHIPS).mapToObj(Ship::new).toList();
-        settings = new ArchiveSettings("memory", store, observations, trails);
+        settings = new ArchiveSettings("memory", otherStore.orElse(store), observations, trails);
         archiver = new Archiver(settings, "coast", diskBytes, () -> 0);
         archived = new OneNode(
                 new Retention(Duration.ofMinutes(10), Math.min(diskBytes, 1 << 30)),

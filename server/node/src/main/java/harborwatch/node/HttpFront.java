@@ -152,7 +152,7 @@ final class HttpFront implements AutoCloseable {
         auditLog = new AuditLog(
                 new SavedDeeds(
                         cluster.controller(), data.history().archiver().map(Archiver::deeds), archive::holds, clock),
-                config.data().resolve("unsaved-deeds"),
+                new DeedFolder(config.data().resolve("unsaved-deeds")),
                 clock);
         endpoints = List.of(
                 new IngestEndpoints(

@@ -17,10 +17,12 @@ import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationJson;
+import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.PublishedAlert;
@@ -39,7 +41,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -158,13 +162,15 @@ public final class IncidentBundle {
         zip.setLevel(Deflater.BEST_SPEED);
         var count = new AtomicLong();
         var gaps = new ArrayList<Period>();
-        add(
-                zip,
-                "observations.jsonl",
-                out -> gaps.addAll(ObservationPage.forEach(query(), source::observations, found -> {
-                    count.addAndGet(found.size());
-                    ObservationJson.write(found, out);
-                })));
+        add(zip, "observations.jsonl", out -> {
+            Consumer<TrackedObservations> write = found -> {
+                count.addAndGet(found.size());
+                ObservationJson.write(found, out);
+            };
+            gaps.addAll(ObservationPage.forEach(query(), source::observations, write));
+            ObservationPage.forEach(
+                    query().latecomersUntil(nowMs), source::observations, found -> write.accept(measuredInTime(found)));
+        });
         add(zip, "trails.jsonl", out -> writeLines(out, trails));
         add(zip, "alerts.jsonl", out -> writeJsonLines(out, alerts.stream()));
         add(
@@ -223,6 +229,12 @@ public final class IncidentBundle {
                 || extent.box().contains(place.latE7(), place.lonE7())
                 || tracks.contains(alert.track())
                 || tracks.contains(alert.otherTrack());
+    }
+
+    private TrackedObservations measuredInTime(TrackedObservations later) {
+        return later.pick(IntStream.range(0, later.size())
+                .filter(row -> extent.period().contains(Aside.measuredMs(later.rows(), row)))
+                .toArray());
     }
 
     private ObservationQuery query() {

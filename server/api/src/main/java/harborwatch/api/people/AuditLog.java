@@ -13,7 +13,6 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Verdict;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
@@ -52,11 +51,10 @@ public final class AuditLog implements Endpoints {
     private boolean isWriting;
     private boolean hasMoreOnDisk;
 
-    /** {@code folder} is this node's own, and need not exist. */
-    public AuditLog(SavedDeeds saved, Path folder, InstantSource clock) {
+    public AuditLog(SavedDeeds saved, DeedSpool spool, InstantSource clock) {
         this.saved = saved;
         this.clock = clock;
-        spool = new DeedSpool(folder);
+        this.spool = spool;
     }
 
     @Override

@@ -1,67 +1,13 @@
 package harborwatch.api.people;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.io.MoreFiles;
-import harborwatch.storage.disk.DurableFiles;
-import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.Map;
-import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** A file on this node's disk for each deed that the controller has yet to save. Its methods block, and are for one thread at a time. */
-record DeedSpool(Path folder) {
-    private static final Logger LOG = LoggerFactory.getLogger(DeedSpool.class);
-    private static final String SUFFIX = ".deed";
+/** Where a node keeps the deeds that the controller has yet to save, past a kill. Its methods block, and are for one thread at a time. */
+public interface DeedSpool {
+    void put(String id, String row);
 
-    /** On a failing disk the deed goes ahead all the same, and the node's log has it. */
-    void put(String id, String row) {
-        try {
-            DurableFiles.createFolder(folder);
-            DurableFiles.write(folder.resolve(id + SUFFIX), row.getBytes(UTF_8));
-        } catch (IOException e) {
-            warn(e);
-        }
-    }
+    void remove(String id);
 
-    void remove(String id) {
-        try {
-            Files.deleteIfExists(folder.resolve(id + SUFFIX));
-        } catch (IOException e) {
-            warn(e);
-        }
-    }
-
-    /** By id. A damaged file is passed over, and stays. */
-    Map<String, String> some(int most) {
-        var rows = new TreeMap<String, String>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
-            for (Iterator<Path> each = files.iterator(); each.hasNext() && rows.size() < most; ) {
-                readInto(rows, each.next());
-            }
-        } catch (NoSuchFileException _) {
-            // No deed has ever had to wait.
-        } catch (IOException e) {
-            warn(e);
-        }
-        return rows;
-    }
-
-    private static void readInto(Map<String, String> rows, Path file) {
-        try {
-            rows.put(MoreFiles.getNameWithoutExtension(file), new String(DurableFiles.read(file), UTF_8));
-        } catch (IOException e) {
-            warn(e);
-        }
-    }
-
-    private static void warn(IOException e) {
-        LOG.warn("deed-spool-failed reason=\"{}\"", e.toString());
-    }
+    /** By id. */
+    Map<String, String> some(int most);
 }

@@ -4,22 +4,25 @@ import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Shape;
 import harborwatch.history.Chunk;
+import harborwatch.history.Crossing;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
-import harborwatch.model.Degrees;
 import harborwatch.model.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds in trails when tracks were in a shape, or went through it, at a speed between two others. */
 record Passages(Shape shape, double overMps, double underMps) {
-    /** As far as playback joins two points. */
-    private static final long LONGEST_LEG_MS = 200_000;
 
-    /** All of one track's times there. {@code first} is its position then, or the one before if it only passed through. */
+    /** A long leg is not quite the same line on the globe as on the map. */
+    private static final double MARGIN_M = 100;
+
+    /** All of one track's times there. {@code first} is its position then, or where its leg began in the span if it only passed through. */
     record Passage(
             long track,
             Kind kind,
@@ -38,81 +41,102 @@ record Passages(Shape shape, double overMps, double underMps) {
         }
     }
 
-    /** A ship that reports each three minutes can pass through between two points that are this far out. */
+    /** A playback of this has every track that may have been there, and the legs by which it came and went. */
     Bbox surroundings() {
-        return shape.box(Math.min(3_000, underMps * LONGEST_LEG_MS / 1_000));
+        return shape.box(MARGIN_M);
     }
 
     List<Passage> in(Playback past) {
         var span = new Period(past.coveredFrom(), past.coveredTo());
         Bbox box = shape.box(1);
-        return past.tracks().stream()
-                .flatMap(trail -> of(trail, past.shown().getOrDefault(trail.id(), List.of()), span, box).stream())
-                .toList();
-    }
-
-    private Optional<Passage> of(Chunk trail, List<Period> shown, Period span, Bbox box) {
-        Passage found = null;
-        Point before = null;
-        for (Point point : trail.points()) {
-            if (span.contains(point.time())
-                    && shape.beyondM(point.altM() == Point.NO_ALTITUDE ? Double.NaN : point.altM()) == 0) {
-                boolean counts = isWanted(point.speedMps()) && isInside(point, box);
-                if (counts
-                        || (before != null
-                                && passes(before, point, box)
-                                && staysNear(shown, Math.max(span.from(), before.time()), point.time()))) {
-                    Point first = counts || before == null ? point : before;
-                    var next = new Passage(
-                            trail.id(),
-                            trail.last().kind(0),
-                            first,
-                            point.time(),
-                            counts ? point.speedMps() : speedMps(first, point),
-                            point.identity());
-                    found = found == null ? next : found.and(next);
-                }
-            }
-            before = point;
+        var passages = new ArrayList<Passage>();
+        for (Chunk trail : past.tracks()) {
+            var search = new Search(trail, past.shown().getOrDefault(trail.id(), List.of()), span, box);
+            past.ways().getOrDefault(trail.id(), List.of()).stream()
+                    .flatMap(way -> IntStream.range(0, way.size())
+                            .mapToObj(at -> from(way.get(at), at + 1 < way.size() ? way.get(at + 1) : null, search)))
+                    .flatMap(Optional::stream)
+                    .reduce(Passage::and)
+                    .ifPresent(passages::add);
         }
-        return Optional.ofNullable(found);
+        return passages;
     }
 
-    private boolean isWanted(double speedMps) {
-        return speedMps > overMps && speedMps < underMps;
+    private record Search(Chunk trail, List<Period> shown, Period span, Bbox box) {
+        Passage passage(Point first, long lastMs, double speedMps) {
+            // A point outside the playback's box has no identity of its own.
+            return new Passage(
+                    trail.id(),
+                    trail.last().kind(0),
+                    first,
+                    lastMs,
+                    speedMps,
+                    first.identity() == null ? trail.identity() : first.identity());
+        }
+    }
+
+    /** As in a playback, a track was there by its last position for as long as that was shown, or on its way to the next. */
+    private Optional<Passage> from(Point point, @Nullable Point next, Search search) {
+        Period span = search.span;
+        if (point.time() > span.to() || (next != null && next.time() <= span.from())) {
+            return Optional.empty();
+        }
+        boolean isShown =
+                span.contains(point.time()) || search.shown.stream().anyMatch(period -> period.contains(span.from()));
+        if (isShown && isInside(point, search.box)) {
+            long time = Math.max(span.from(), point.time());
+            return Optional.of(search.passage(point.at(time), time, point.speedMps()))
+                    .filter(this::isWanted);
+        }
+        if (next == null
+                || next.time() - point.time() > Crossing.LONGEST_MS
+                || (span.contains(next.time()) && isInside(next, search.box))) {
+            return Optional.empty();
+        }
+        Period part = withinHeights(point, next).intersection(span);
+        if (part.from() > part.to()) {
+            return Optional.empty();
+        }
+        Point start = point.onWayTo(next, part.from());
+        return Optional.of(
+                        search.passage(start, part.to(), point.metresTo(next) * 1_000 / (next.time() - point.time())))
+                .filter(passage -> isWanted(passage) && touches(start, point.onWayTo(next, part.to()), search.box));
+    }
+
+    private boolean isWanted(Passage passage) {
+        return passage.leastMps > overMps && passage.leastMps < underMps;
     }
 
     private boolean isInside(Point point, Bbox box) {
-        return shape.hasArea()
-                && box.contains(10 * point.latE6(), 10 * point.lonE6())
-                && shape.depthM(placeOf(point)) >= 0;
+        return (point.altM() == Point.NO_ALTITUDE || shape.beyondM(point.altM()) == 0) && isOver(point, box);
     }
 
-    /** From outside to outside. */
-    private boolean passes(Point from, Point to, Bbox box) {
-        int west = 10 * Math.min(from.lonE6(), to.lonE6());
-        int east = 10 * Math.max(from.lonE6(), to.lonE6());
-        boolean wraps = (long) east - west > Degrees.toE7(180);
-        var leg = new Bbox(
-                wraps ? east : west,
-                10 * Math.min(from.latE6(), to.latE6()),
-                wraps ? west : east,
-                10 * Math.max(from.latE6(), to.latE6()));
-        return to.time() - from.time() <= LONGEST_LEG_MS
-                && leg.intersects(box)
-                && isWanted(speedMps(from, to))
-                && shape.liesBetween(placeOf(from), placeOf(to))
-                && !isInside(from, box)
-                && !isInside(to, box);
+    private boolean isOver(Point point, Bbox box) {
+        return shape.hasArea() && point.isIn(box) && shape.depthM(placeOf(point)) >= 0;
     }
 
-    /** Else the track may have gone round. */
-    private static boolean staysNear(List<Period> shown, long from, long to) {
-        return shown.stream().anyMatch(period -> period.encloses(new Period(from, to)));
+    /** The part of a leg that is between the shape's altitudes, or all of it if its own is unknown. */
+    private Period withinHeights(Point start, Point end) {
+        var whole = new Period(start.time(), end.time());
+        if (start.altM() == Point.NO_ALTITUDE || end.altM() == Point.NO_ALTITUDE) {
+            return whole;
+        }
+        if (start.altM() == end.altM()) {
+            return shape.beyondM(start.altM()) == 0 ? whole : Period.before(0);
+        }
+        double msPerM = (double) (end.time() - start.time()) / (end.altM() - start.altM());
+        double atFloor = start.time() + (shape.minAltM() - start.altM()) * msPerM;
+        double atCeiling = start.time() + (shape.maxAltM() - start.altM()) * msPerM;
+        return whole.intersection(new Period((long) Math.min(atFloor, atCeiling), (long) Math.max(atFloor, atCeiling)));
     }
 
-    private static double speedMps(Point from, Point to) {
-        return Globe.metres(placeOf(from), placeOf(to)) * 1_000 / (to.time() - from.time());
+    private boolean touches(Point start, Point end, Bbox box) {
+        return boxOf(start).spanning(boxOf(end)).intersects(box)
+                && (isOver(start, box) || isOver(end, box) || shape.liesBetween(placeOf(start), placeOf(end)));
+    }
+
+    private static Bbox boxOf(Point point) {
+        return new Bbox(10 * point.lonE6(), 10 * point.latE6(), 10 * point.lonE6(), 10 * point.latE6());
     }
 
     private static S2Point placeOf(Point point) {

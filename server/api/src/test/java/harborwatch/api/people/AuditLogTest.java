@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import harborwatch.api.FakeNode;
+import harborwatch.api.FakeSpool;
 import harborwatch.api.FolderArchive;
 import harborwatch.api.http.Deed;
 import harborwatch.api.http.Replies;
@@ -42,6 +43,7 @@ final class AuditLogTest {
     private final AtomicLong nowMs = new AtomicLong(START_MS);
     private final InstantSource clock = () -> Instant.ofEpochMilli(nowMs.get());
     private final List<Extent> holds = new ArrayList<>();
+    private final FakeSpool spool = new FakeSpool();
     private final Path folder;
     private final FolderArchive archive;
     private SavedDeeds saved;
@@ -173,10 +175,10 @@ final class AuditLogTest {
         }
 
         node.commit = CompletableFuture.allOf();
-        while (read().deeds().size() < 3) {
-            startWith(null);
-            log.start();
-            Thread.sleep(200);
+        startWith(null);
+        log.start();
+        while (!spool.rows.isEmpty()) {
+            Thread.sleep(10);
         }
         assertThat(read().deeds()).map(Deed::status).containsExactly(200, 200, 200);
     }
@@ -184,7 +186,7 @@ final class AuditLogTest {
     private void startWith(@Nullable FolderArchive shelf) {
         saved = new SavedDeeds(
                 node, Optional.ofNullable(shelf).map(it -> it.archiver().deeds()), () -> Optional.of(holds), clock);
-        log = new AuditLog(saved, folder.resolve("unsaved"), clock);
+        log = new AuditLog(saved, spool, clock);
     }
 
     private void passDays(int days) {

@@ -14,6 +14,7 @@ import harborwatch.model.Hull;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.UnknownFormatException;
+import harborwatch.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,17 @@ class NameWriterTest {
         assertThat(node.directory.findAt(Identity.mmsi(1), backedUpAt))
                 .extracting(Name::name)
                 .isEqualTo("GARBLED");
+    }
+
+    @Test
+    @KnownBug("playback-forgets-old-names")
+    void aNameIsFoundAtItsTimeAfterAHundredRenamings() {
+        long start = nowMs;
+        for (int each = 0; each < 100; each++) {
+            nowMs = start + each * 60_000L;
+            one.put(NORTH, named(1, "NAME " + each)).join();
+        }
+        assertThat(one.directory.findAt(Identity.mmsi(1), start)).isEqualTo(named(1, "NAME 0"));
     }
 
     @Test

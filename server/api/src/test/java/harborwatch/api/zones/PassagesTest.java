@@ -39,16 +39,45 @@ class PassagesTest {
         assertThat(find(0, "", List.of(at(0, -0.001, 5), at(60, 0.001, 5)), ALWAYS))
                 .as("too fast")
                 .isEmpty();
-        assertThat(find(0, "", slow, new Period(0, 50_000), new Period(150_000, 200_000)))
+        assertThat(findOn(0, "", 1.5, List.of(slow.subList(0, 1), slow.subList(1, 2)), ALWAYS))
                 .as("it went round")
                 .isEmpty();
+    }
+
+    @Test
+    void aShipThatDidNotReportInTheSpanCountsByWhereItWasThen() {
+        List<Point> anchored = List.of(at(0, 0.0001, 0), at(360, 0.0001, 0));
+        assertThat(find(0, "\"radius_m\":100", anchored, new Period(100_000, 200_000)))
+                .singleElement()
+                .matches(found -> found.first().time() == 100_000);
+
+        List<Point> crossing = List.of(at(0, -0.001, 6), at(360, 0.001, 6));
+        assertThat(find(0, "", crossing, new Period(170_000, 190_000)))
+                .singleElement()
+                .matches(found -> found.first().time() == 170_000 && found.lastMs() == 190_000);
+        assertThat(find(0, "", crossing, new Period(0, 170_000))).isEmpty();
+        assertThat(find(0, "", crossing, new Period(190_000, 400_000))).isEmpty();
+    }
+
+    @Test
+    void aClimbingCraftCountsByItsHeightWhereItCrossed() {
+        List<List<Point>> climb = List.of(List.of(
+                new Point(0, 0, -10_000, 1_000, 0, 100, null), new Point(20_000, 0, 10_000, 1_000, 0, 500, null)));
+        assertThat(findOn(0, "\"max_alt_m\":350", 999, climb, ALWAYS)).hasSize(1);
+        assertThat(findOn(0, "\"max_alt_m\":250", 999, climb, ALWAYS)).isEmpty();
+        assertThat(findOn(0, "\"min_alt_m\":350", 999, climb, ALWAYS)).isEmpty();
     }
 
     private static Point at(int second, double lon, int eastDmps) {
         return new Point(1_000L * second, 0, (int) Math.round(lon * 1e6), eastDmps, 0, Point.NO_ALTITUDE, null);
     }
 
-    private static List<Passages.Passage> find(int lon, String properties, List<Point> points, Period... shown) {
+    private static List<Passages.Passage> find(int lon, String properties, List<Point> points, Period span) {
+        return findOn(lon, properties, 1.5, List.of(points), span);
+    }
+
+    private static List<Passages.Passage> findOn(
+            int lon, String properties, double underMps, List<List<Point>> way, Period span) {
         String line = """
             {"type":"Feature","geometry":{"type":"LineString","coordinates":[[%1$s,-0.1],[%1$s,0.1]]},"properties":{%2$s}}""".formatted(lon, properties);
         var last = new TrackRows(1);
@@ -56,14 +85,15 @@ class PassagesTest {
         var past = new Playback(
                 Gaps.NONE.ofObservations(0),
                 ALWAYS.to(),
-                0,
-                ALWAYS.to(),
+                span.from(),
+                span.to(),
                 List.of(),
-                List.of(new Chunk(0, 1, last, points, List.of())),
-                Map.of(7L, List.of(shown)),
+                List.of(new Chunk(0, 1, last, List.of(), List.of())),
+                Map.of(7L, List.of(span)),
                 Map.of(),
                 Map.of(),
-                Map.of());
-        return new Passages(OrderJson.zone("cable", Replies.JSON.readTree(line)).shape(), -1, 1.5).in(past);
+                Map.of(),
+                Map.of(7L, way));
+        return new Passages(OrderJson.zone("cable", Replies.JSON.readTree(line)).shape(), -1, underMps).in(past);
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.history.archive;
 
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Catalog(
         Series series, List<Day> days, long through, long droppedBefore, long expiredBefore, List<Period> gaps) {
+    /** More than the rest of a minute that has begun early. */
+    private static final long AHEAD_MS = 120_000;
+
     static Catalog empty(Series series) {
         return new Catalog(series, List.of(), 0, 0, 0, List.of());
     }
@@ -52,6 +56,27 @@ public record Catalog(
                 nowDroppedBefore == 0 ? droppedBefore : nowDroppedBefore,
                 expiredBefore,
                 gapsBeside(nowDroppedBefore));
+    }
+
+    /**
+     * While a clock is slow, {@code through} is too. What was archived before then lies ahead of it, and is no gap once time has
+     * leapt forward again.
+     */
+    Catalog afterLeap(long fromLogTime, long leapMs) {
+        return leapMs > 0 && latest() > fromLogTime + Gaps.LATEST_MS
+                ? new Catalog(series, days, through, Math.max(droppedBefore, through + leapMs), expiredBefore, gaps)
+                : this;
+    }
+
+    /** Whether it may have something in a span that lies well ahead of a log time, as after a clock has stepped back. */
+    public boolean hasAhead(long logTime, Period span) {
+        Period ahead = span.intersection(new Period(logTime + AHEAD_MS, Long.MAX_VALUE));
+        return ahead.from() <= ahead.to()
+                && days.stream().anyMatch(day -> day.span().overlaps(ahead));
+    }
+
+    Catalog withGaps(Stream<Period> others) {
+        return new Catalog(series, days, through, droppedBefore, expiredBefore, Period.union(others));
     }
 
     Catalog expiredTo(long time) {

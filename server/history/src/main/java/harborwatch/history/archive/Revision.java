@@ -44,6 +44,33 @@ final class Revision {
         this.inventory = inventory;
         clock = base.clock().at(inventory);
         catalogs = new ArrayList<>(base.catalogs());
+        Manifest.Clock before = base.clock();
+        long leapMs = clock.logTime() - before.logTime() - (clock.runningMs() - before.runningMs());
+        catalogs.replaceAll(catalog -> catalog.afterLeap(before.logTime(), leapMs));
+        forgotten()
+                .ifPresent(lost -> List.of(Series.OBSERVATIONS, Series.TRAILS)
+                        .forEach(series -> change(
+                                series,
+                                catalog -> catalog.withGaps(Stream.concat(
+                                        catalog.gaps().stream(),
+                                        Stream.of(new Period(Math.min(lost.from(), catalog.through()), lost.to())))))));
+    }
+
+    /** The time around the last manifest, if the shard knows nothing of that: it was wiped, or came back with old disks. */
+    private Optional<Period> forgotten() {
+        Manifest.Clock before = base.clock();
+        long begunAt = clock.logTime() - clock.runningMs();
+        return clock.runningMs() < before.runningMs()
+                        && begunAt > before.logTime()
+                        && stallAt(before.logTime()).isEmpty()
+                ? Optional.of(new Period(before.logTime(), begunAt - 1))
+                : stallAt(before.logTime());
+    }
+
+    private Optional<Period> stallAt(long time) {
+        return inventory.origin().gaps().stalls().stream()
+                .filter(stall -> stall.contains(time))
+                .findAny();
     }
 
     boolean hasSteppedBack() {

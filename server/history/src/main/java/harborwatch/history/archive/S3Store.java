@@ -47,9 +47,7 @@ final class S3Store implements ObjectStore {
         client = Client.s3()
                 .region(region)
                 .credentials(session == null ? Credentials.of(key, secret) : Credentials.of(key, secret, session))
-                // The host is signed as it is written, but is sent without its scheme's usual port.
-                .baseUrlFactory(
-                        (_, _) -> endpoint.replaceFirst(endpoint.startsWith("https") ? ":443/?$" : ":80/?$", "/"))
+                .baseUrlFactory((_, _) -> withoutUsualPort(endpoint))
                 .connectTimeout(PATIENCE_S, TimeUnit.SECONDS)
                 .readTimeout(PATIENCE_S, TimeUnit.SECONDS)
                 .retryMaxAttempts(ATTEMPTS)
@@ -97,6 +95,11 @@ final class S3Store implements ObjectStore {
     @Override
     public void delete(String name) {
         send(object(name).method(HttpMethod.DELETE), 404);
+    }
+
+    /** The host is signed as it is written, but is sent without that. */
+    static String withoutUsualPort(String endpoint) {
+        return endpoint.replaceFirst(endpoint.startsWith("https") ? ":443/?$" : ":80/?$", "");
     }
 
     private Request object(String name) {

@@ -113,6 +113,7 @@ public final class ShardArchiver {
 
     private boolean keepUp(Upkeep upkeep, Duration retention, Optional<List<Extent>> holds) {
         Series series = upkeep.layout().series();
+        unlessDamaged(series, upkeep::narrowGaps);
         for (Day day : upkeep.revision().of(series).days()) {
             holds.ifPresent(known -> unlessDamaged(
                     List.of(series, day.number(), retention), () -> upkeep.expire(day, retention, known)));

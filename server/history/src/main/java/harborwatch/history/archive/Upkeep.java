@@ -1,5 +1,7 @@
 package harborwatch.history.archive;
 
+import com.google.common.collect.Lists;
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
@@ -13,6 +15,8 @@ import java.util.Optional;
 /** What becomes of one series' packs after their upload: they are merged by the hour, indexed by the day, and expire. */
 record Upkeep(Revision revision, Layout layout) {
     private static final long HOUR_MS = 3_600_000;
+    /** Between two packs that are no further apart, nothing was reported. */
+    private static final long LULL_MS = 400_000;
     /** A merge has all its blocks in memory. */
     private static final long MERGED_RAW_BYTES = 64 << 20;
 
@@ -33,6 +37,36 @@ record Upkeep(Revision revision, Layout layout) {
         } else if (day.number() < Day.of(catalog.through())) {
             index(day);
         }
+    }
+
+    /**
+     * Takes what is recorded out of the gaps that reads go to the archive for. A true gap has no pack well within it, but releases
+     * before 0.13.0 noted false ones after a slow clock.
+     */
+    void narrowGaps() {
+        Catalog catalog = revision.of(layout.series());
+        List<Period> left = catalog.gaps().stream()
+                .flatMap(gap ->
+                        gap.without(gap.to() < catalog.droppedBefore() ? recordedIn(catalog, gap) : List.of()).stream())
+                .toList();
+        revision.change(layout.series(), _ -> catalog.withGaps(left.stream()));
+    }
+
+    private List<Period> recordedIn(Catalog catalog, Period gap) {
+        List<Period> spans = revision.archive
+                .packs(catalog, gap)
+                .filter(pack -> !pack.isMerged())
+                .map(PackEntry::span)
+                .toList();
+        if (spans.stream()
+                .noneMatch(span -> span.from() > gap.from() + 2 * Gaps.LATEST_MS
+                        && (span.from() < gap.to() - 2 * Gaps.LATEST_MS || span.to() == gap.to())
+                        && span.to() <= gap.to())) {
+            return List.of();
+        }
+        return Lists.transform(
+                Period.union(spans.stream().map(span -> new Period(span.from(), span.to() + LULL_MS))),
+                run -> new Period(run.from(), run.to() - LULL_MS));
     }
 
     /** Of an expired pack, only what is held stays. */
@@ -78,8 +112,8 @@ record Upkeep(Revision revision, Layout layout) {
     }
 
     /** A layout may keep a little more than is held. */
-    private static List<Extent> near(Period span, List<Extent> holds) {
-        var around = new Period(span.from() - HOUR_MS, span.to() + HOUR_MS);
+    private List<Extent> near(Period span, List<Extent> holds) {
+        var around = new Period(span.from() - HOUR_MS - layout.latenessMs(), span.to() + HOUR_MS);
         return holds.stream().filter(hold -> hold.period().overlaps(around)).toList();
     }
 
@@ -150,7 +184,8 @@ record Upkeep(Revision revision, Layout layout) {
         var out = new PackWriter();
         layout.write(
                 revision.contentsOf(packs.stream()
-                        .flatMap(pack -> revision.archive.open(pack.head()).blocks().stream())
+                        .flatMap(pack ->
+                                layout.blocksFor(revision.archive, revision.archive.open(pack.head()), kept).stream())
                         .map(Pack.Block::piece)),
                 kept,
                 out);

@@ -49,10 +49,6 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
         return new Gaps(List.of(), List.of(), List.of(period), List.of());
     }
 
-    public static Gaps stall(Period period) {
-        return new Gaps(List.of(), List.of(), List.of(), List.of(period));
-    }
-
     public Gaps and(Gaps more) {
         return new Gaps(
                 both(observations, more.observations),

@@ -17,8 +17,8 @@ public record Origin(Gaps gaps, long asOf) {
         return asOf == 0 ? this : new Origin(gaps.and(Gaps.outage(new Period(asOf + 1, time - 1))), asOf);
     }
 
-    public Origin withStall(Period stall) {
-        return new Origin(gaps.and(Gaps.stall(stall)), asOf);
+    public Origin withStalls(List<Period> stalls) {
+        return new Origin(new Gaps(gaps.observations(), gaps.trails(), gaps.outages(), stalls), asOf);
     }
 
     public void write(ByteWriter out) {

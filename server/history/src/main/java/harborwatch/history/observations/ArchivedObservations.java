@@ -81,6 +81,11 @@ public final class ArchivedObservations {
     }
 
     private List<Pack.Block> blocksOf(Pack pack) {
+        if (query.onlyLate()) {
+            return archive.blocksIn(pack, query.box()).stream()
+                    .filter(ObservationLayout.blocksWithLate(archive, pack)::contains)
+                    .toList();
+        }
         if (!query.tracks().isEmpty()) {
             return archive.blocksWith(pack, Index.TRACK, query.tracks());
         }

@@ -1,14 +1,17 @@
 package harborwatch.history.observations;
 
+import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Footprint;
 import harborwatch.history.archive.Index;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Layout;
+import harborwatch.history.archive.Pack;
 import harborwatch.history.archive.PackWriter;
 import harborwatch.history.archive.Series;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
+import harborwatch.model.Aside;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
@@ -22,6 +25,7 @@ import harborwatch.stream.segment.SegmentPart;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -37,6 +41,14 @@ import java.util.stream.Stream;
  * into several by place, with its late reports apart, so that each block covers little water and few seconds.
  */
 public final class ObservationLayout implements Layout {
+    /** A late position is filed under its arrival. */
+    static final long LATENESS_MS = 86_400_000;
+
+    // Keys of the index that are no identity's: of the blocks with late positions, and of all in a pack that tells
+    // those.
+    private static final long HAS_LATE = 1;
+    private static final long TELLS_LATE = 2;
+
     private static final int ROWS_PER_BLOCK = 24_000;
     /** Its earliest rows, if a segment fills several blocks. */
     private static final int LATE_ONE_IN = 8;
@@ -85,6 +97,28 @@ public final class ObservationLayout implements Layout {
         });
     }
 
+    @Override
+    public long latenessMs() {
+        return LATENESS_MS;
+    }
+
+    @Override
+    public List<Pack.Block> blocksFor(Archive archive, Pack pack, List<Extent> kept) {
+        List<Pack.Block> late = blocksWithLate(archive, pack);
+        return pack.blocks().stream()
+                .filter(block -> kept.stream()
+                        .anyMatch(extent -> extent.box().intersects(block.box())
+                                && (extent.period().overlaps(block.span()) || late.contains(block))))
+                .toList();
+    }
+
+    /** Those that may have late positions, which in a pack from before 0.13.0 is all. */
+    static List<Pack.Block> blocksWithLate(Archive archive, Pack pack) {
+        return archive.lookUp(pack, Index.IDENTITY, LongSet.of(TELLS_LATE)).length == 0
+                ? pack.blocks()
+                : archive.blocksWith(pack, Index.IDENTITY, LongSet.of(HAS_LATE));
+    }
+
     static void forEachLane(ByteBuffer block, Consumer<ByteBuffer> visitor) {
         for (var in = new ByteReader(block); in.remaining() > 0; ) {
             visitor.accept(in.take(in.getCount()));
@@ -107,7 +141,8 @@ public final class ObservationLayout implements Layout {
 
     private static boolean isIn(List<Extent> extents, Observations rows, int row) {
         for (Extent extent : extents) {
-            if (extent.period().contains(rows.time[row]) && extent.box().contains(rows.latE7[row], rows.lonE7[row])) {
+            if ((extent.period().contains(rows.time[row]) || extent.period().contains(Aside.measuredMs(rows, row)))
+                    && extent.box().contains(rows.latE7[row], rows.lonE7[row])) {
                 return true;
             }
         }
@@ -148,7 +183,11 @@ public final class ObservationLayout implements Layout {
         var footprint = new Footprint();
         for (int row = 0; row < rows.size(); row++) {
             footprint.add(rows.latE7[row], rows.lonE7[row]);
+            if (Aside.isLate(rows, row)) {
+                out.index(Index.IDENTITY, HAS_LATE, out.nextBlock());
+            }
         }
+        out.index(Index.IDENTITY, TELLS_LATE, out.nextBlock());
         new LongOpenHashSet(block.tracks()).forEach(track -> out.index(Index.TRACK, track, out.nextBlock()));
         LongOpenHashSet.toSet(Arrays.stream(rows.identity, 0, rows.size()).filter(key -> key != Identity.NONE))
                 .forEach(identity -> out.index(Index.IDENTITY, identity, out.nextBlock()));

@@ -15,20 +15,39 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * @param tracks empty for any
  * @param identity the key that the observation itself carries, or {@link Identity#NONE} for any
  * @param sensor empty for any
+ * @param onlyLate only late positions are wanted. A node of 0.12.0 gives the others too.
  */
 public record ObservationQuery(
-        Cursor after, Cursor through, LongSet tracks, long identity, String sensor, Bbox box, int limit) {
+        Cursor after,
+        Cursor through,
+        LongSet tracks,
+        long identity,
+        String sensor,
+        Bbox box,
+        int limit,
+        boolean onlyLate) {
+    public ObservationQuery(
+            Cursor after, Cursor through, LongSet tracks, long identity, String sensor, Bbox box, int limit) {
+        this(after, through, tracks, identity, sensor, box, limit, false);
+    }
+
+    /** For the late positions that came after its end, up to a time, and may have been measured before that. */
+    public ObservationQuery latecomersUntil(long time) {
+        Cursor end = Cursor.before(Math.min(through.time() + ObservationLayout.LATENESS_MS, time + 1));
+        return new ObservationQuery(through, end, tracks, identity, sensor, box, limit, true);
+    }
+
     /** True if the index finds them, so that little is read. */
     public boolean isIndexed() {
         return !tracks.isEmpty() || identity != Identity.NONE;
     }
 
     public ObservationQuery with(LongSet otherTracks, int otherLimit) {
-        return new ObservationQuery(after, through, otherTracks, identity, sensor, box, otherLimit);
+        return new ObservationQuery(after, through, otherTracks, identity, sensor, box, otherLimit, onlyLate);
     }
 
     public ObservationQuery between(Cursor otherAfter, Cursor otherThrough) {
-        return new ObservationQuery(otherAfter, otherThrough, tracks, identity, sensor, box, limit);
+        return new ObservationQuery(otherAfter, otherThrough, tracks, identity, sensor, box, limit, onlyLate);
     }
 
     /** Empty for any. */
@@ -47,12 +66,13 @@ public record ObservationQuery(
                 && (tracks.isEmpty() || tracks.contains(found.track()))
                 && (identity == Identity.NONE || identity == found.identity())
                 && (sensor.isEmpty() || sensor.equals(found.sensor()))
+                && (!onlyLate || found.isLate())
                 && box.contains(found.latE7(), found.lonE7());
     }
 
     /** A bit for each row of a block that matches, apart from its time and place. */
     long candidates(String itsSensor, PlotBlock block) {
-        if (identity != Identity.NONE || !(sensor.isEmpty() || sensor.equals(itsSensor))) {
+        if (onlyLate || identity != Identity.NONE || !(sensor.isEmpty() || sensor.equals(itsSensor))) {
             return 0;
         }
         return tracks.isEmpty() ? -1 : block.rowsOf(tracks);
@@ -63,9 +83,10 @@ public record ObservationQuery(
         through.write(out);
         out.putVarint(tracks.size()).putLongs(tracks.toLongArray(), tracks.size());
         box.write(out.putLong(identity).putString(sensor));
-        out.putVarint(limit);
+        out.putVarint(limit).putByte(onlyLate ? 1 : 0);
     }
 
+    /** It must be the last thing in its input, since those of 0.12.0 are shorter. */
     public static ObservationQuery read(ByteReader in) {
         Cursor after = Cursor.read(in);
         Cursor through = Cursor.read(in);
@@ -78,6 +99,7 @@ public record ObservationQuery(
                 in.getLong(),
                 in.getString(),
                 Bbox.read(in),
-                in.getVarintAsInt());
+                in.getVarintAsInt(),
+                in.remaining() > 0 && in.getByte() != 0);
     }
 }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ObjectStoreTest {
     @Test
@@ -59,6 +61,18 @@ class ObjectStoreTest {
         assertThatThrownBy(() -> ObjectStore.at("/var/archive", Map.of())).hasMessageContaining("file:///folder");
         assertThatThrownBy(() -> ObjectStore.at("s3://bucket/coast", Map.of()))
                 .hasMessageContaining("AWS_ACCESS_KEY_ID");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "http://store:80,http://store",
+        "https://store:443/,https://store",
+        "http://store:443,http://store:443",
+        "https://store:80,https://store:80",
+        "http://store:8080,http://store:8080"
+    })
+    void theHostIsSignedAsItIsSent(String endpoint, String signed) {
+        assertThat(S3Store.withoutUsualPort(endpoint)).isEqualTo(signed);
     }
 
     private static void check(ObjectStore store, int many) {

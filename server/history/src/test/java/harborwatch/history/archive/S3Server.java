@@ -18,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** SeaweedFS on loopback. Its program {@code weed} must be on the path, where {@code run-tests} puts it. */
-final class S3Server implements AutoCloseable {
-    static final String BUCKET = "s3://harbor";
+public final class S3Server implements AutoCloseable {
+    public static final String BUCKET = "s3://harbor";
 
     /** Each has a port for HTTP and one for gRPC. */
     private static final List<String> SERVICES = List.of("s3", "master", "volume", "filer");
@@ -33,7 +33,7 @@ final class S3Server implements AutoCloseable {
     private final Process process;
 
     /** Returns once it can store objects. */
-    S3Server(Path folder) throws IOException, InterruptedException {
+    public S3Server(Path folder) throws IOException, InterruptedException {
         var command = new ArrayList<>(List.of(
                 "weed",
                 "server",
@@ -72,7 +72,7 @@ final class S3Server implements AutoCloseable {
     }
 
     /** All that a client needs. */
-    Map<String, String> environment() {
+    public Map<String, String> environment() {
         return Map.of(
                 "AWS_ENDPOINT_URL_S3",
                 "http://127.0.0.1:" + port,

@@ -2,6 +2,7 @@ package harborwatch.stream.segment;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
@@ -120,6 +121,10 @@ public final class LaneReader {
 
     public long identity() {
         return ((value(Fields.SHAPE) >> Fields.IDENTITY) & 1) == 0 ? Identity.NONE : value(Fields.IDENTITY);
+    }
+
+    public boolean isLate() {
+        return ((value(Fields.SHAPE) >> Fields.KIND_SHIFT) & Aside.LATE) != 0;
     }
 
     public void addTo(TrackedObservations batch) {

@@ -1,0 +1,105 @@
+package harborwatch.api.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.history.Playback;
+import harborwatch.history.archive.Extent;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Aside;
+import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackedObservations;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Priority;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+
+class IncidentBundleTest implements IncidentBundle.Source {
+    private static final long FROM = 1_800_000_000_000L;
+    private static final long NOW = FROM + 7_200_000;
+
+    private final TrackedObservations saved = new TrackedObservations();
+    private final List<Alert> open = new ArrayList<>();
+
+    @Test
+    void farAlertsDoNotCountTowardTheLimit() throws IOException {
+        for (int id = 0; id <= 50_000; id++) {
+            var alert = new AlertDraft(id, Cause.DISTRESS, Priority.EMERGENCY, FROM, new Alert.Origin(0, 1, FROM));
+            alert.place = new Place(id == 50_000 ? 0 : Degrees.toE7(40), 0, 5);
+            open.add(alert.toAlert());
+        }
+        assertThat(linesOf("alerts.jsonl")).hasSize(1);
+    }
+
+    @Test
+    void aLatePositionOfThePeriodIsThereThoughItCameAfterIt() throws IOException {
+        Observations rows = saved.rows();
+        for (long measured : new long[] {FROM + 1_000, FROM + 61_000}) {
+            Aside.setLate(rows, rows.add("satellite", measured - FROM, measured, 0, 0), FROM + 3_600_000);
+            saved.tracks().add(7);
+        }
+        assertThat(linesOf("observations.jsonl")).singleElement().asString().contains("" + (FROM + 1_000));
+    }
+
+    @Override
+    public ObservationPage observations(ObservationQuery query) {
+        var span = new Period(query.after().time(), query.through().time() - 1);
+        int[] found = IntStream.range(0, saved.size())
+                .filter(row -> span.contains(saved.rows().time[row]))
+                .toArray();
+        return new ObservationPage(saved.pick(found), query.through(), 0, Gaps.NONE, 0);
+    }
+
+    @Override
+    public Playback playback(Bbox box, long from, long to, long stepMs) {
+        return new Playback(
+                Gaps.NONE.ofObservations(0),
+                NOW,
+                from,
+                to,
+                List.of(),
+                List.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of());
+    }
+
+    @Override
+    public IncidentBundle.Alerts alerts(Period span, Predicate<Alert> isWanted, int limit) {
+        return new IncidentBundle.Alerts(
+                open.stream().filter(isWanted).limit(limit).toList(), List.of());
+    }
+
+    private List<String> linesOf(String file) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        new IncidentBundle(
+                        this,
+                        new Extent(Bbox.ofDegrees(-1, -1, 1, 1), new Period(FROM, FROM + 60_000)),
+                        Optional.empty(),
+                        NOW)
+                .write(bytes, "north-desk", NOW, List.of());
+        try (var zip = new ZipInputStream(new ByteArrayInputStream(bytes.toByteArray()))) {
+            while (!zip.getNextEntry().getName().equals(file)) {}
+            return new String(zip.readAllBytes(), UTF_8).lines().toList();
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package harborwatch.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import harborwatch.api.people.DeedSpool;
+import harborwatch.storage.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A file on this node's disk for each deed that the controller has yet to save. */
+record DeedFolder(Path folder) implements DeedSpool {
+    private static final Logger LOG = LoggerFactory.getLogger(DeedFolder.class);
+    private static final String SUFFIX = ".deed";
+
+    /** On a failing disk the deed goes ahead all the same, and the node's log has it. */
+    @Override
+    public void put(String id, String row) {
+        try {
+            DurableFiles.createFolder(folder);
+            DurableFiles.write(folder.resolve(id + SUFFIX), row.getBytes(UTF_8));
+        } catch (IOException e) {
+            warn(e);
+        }
+    }
+
+    @Override
+    public void remove(String id) {
+        try {
+            Files.deleteIfExists(folder.resolve(id + SUFFIX));
+        } catch (IOException e) {
+            warn(e);
+        }
+    }
+
+    /** A damaged file is passed over, and stays. */
+    @Override
+    public Map<String, String> some(int most) {
+        var rows = new TreeMap<String, String>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
+            for (Iterator<Path> each = files.iterator(); each.hasNext() && rows.size() < most; ) {
+                readInto(rows, each.next());
+            }
+        } catch (NoSuchFileException _) {
+            // No deed has ever had to wait.
+        } catch (IOException e) {
+            warn(e);
+        }
+        return rows;
+    }
+
+    private static void readInto(Map<String, String> rows, Path file) {
+        try {
+            rows.put(MoreFiles.getNameWithoutExtension(file), new String(DurableFiles.read(file), UTF_8));
+        } catch (IOException e) {
+            warn(e);
+        }
+    }
+
+    private static void warn(IOException e) {
+        LOG.warn("deed-spool-failed reason=\"{}\"", e.toString());
+    }
+}

@@ -1,0 +1,22 @@
+package harborwatch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeedFolderTest {
+    @Test
+    void itHasTheNewestOfEachDeedUntilThatIsRemoved(@TempDir Path data) {
+        var folder = new DeedFolder(data.resolve("unsaved-deeds"));
+        assertThat(folder.some(9)).isEmpty();
+        folder.put("1-a", "asked");
+        folder.put("1-a", "answered");
+        folder.put("2-b", "asked");
+        assertThat(folder.some(1)).hasSize(1);
+        folder.remove("2-b");
+        assertThat(folder.some(9)).isEqualTo(Map.of("1-a", "answered"));
+    }
+}
