@@ -10,7 +10,6 @@ import harborwatch.alerts.patrol.Patrol;
 import harborwatch.alerts.patrol.Pose;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.model.Tables;
-import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Origin;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Fleet;
@@ -121,7 +120,7 @@ final class RuleAlerts implements Alerter {
         for (Case one : cases.onTrack(subject.track())) {
             if (one.isActive() && subject.identity() != null) {
                 if (one.alert.identity != null && !one.alert.identity.equals(subject.identity())) {
-                    one.note(Alert.SYSTEM, "Its identity was %s.".formatted(one.alert.identity), nowMs);
+                    one.notes.remark("Its identity was %s.".formatted(one.alert.identity), nowMs);
                 }
                 one.alert.identity = subject.identity();
                 cases.touchLazily(one);
