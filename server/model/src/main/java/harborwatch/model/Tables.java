@@ -195,8 +195,13 @@ public final class Tables {
 
     /** Gives up a row to another shard. */
     public void release(TableRow.Key key) {
-        if (remove(key) != null) {
+        TableRow row = remove(key);
+        if (row != null) {
             released.add(key);
+            // It must leave as it is committed.
+            if (following.remove(key) && puts.putIfAbsent(key, row) == null) {
+                reanchored.add(key);
+            }
         }
     }
 
