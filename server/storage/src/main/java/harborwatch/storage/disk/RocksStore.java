@@ -354,7 +354,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
         if (!(failure.getCause() instanceof RocksDBException cause)
                 || cause.getStatus() == null
                 || cause.getStatus().getCode() != Status.Code.IOError) {
-            return unflushed != null;
+            return unflushed != null || failure instanceof AwaitsReopening;
         }
         lifetime.writeLock().lock();
         try {
@@ -458,6 +458,19 @@ public final class RocksStore implements KeyValueStore, Closeable {
 
     /** Makes all writes so far durable. Writes carry on meanwhile. */
     void flush() throws IOException {
+        try {
+            flushOnce();
+        } catch (IOException e) {
+            // RocksDB repeats an old error until it is opened again, and no write may come to do that.
+            if (damage != null || !mayPass(e)) {
+                throw e;
+            }
+            reopen();
+            flushOnce();
+        }
+    }
+
+    private void flushOnce() throws IOException {
         synchronized (flushing) {
             use(db -> {
                 List<List<byte[]>> ranges = List.copyOf(seriesToDelete);
@@ -494,6 +507,15 @@ public final class RocksStore implements KeyValueStore, Closeable {
         });
     }
 
+    /** Another thread may have reopened the store by the time that this is caught. */
+    private static final class AwaitsReopening extends IOException {
+        private static final long serialVersionUID = 1;
+
+        AwaitsReopening() {
+            super("the store is closed until it can be written");
+        }
+    }
+
     private <T> T use(Use<T> use) throws IOException {
         lifetime.readLock().lock();
         try {
@@ -502,7 +524,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
                 throw new DamageException(known);
             }
             if (db == null) {
-                throw new IOException("the store is closed");
+                throw unflushed == null ? new IOException("the store is closed") : new AwaitsReopening();
             }
             return use.apply(db);
         } catch (RocksDBException e) {

@@ -234,6 +234,24 @@ final class RocksStoreTest {
     }
 
     @Test
+    void aFlushWorksAgainOnceTheFaultHasPassedThoughNothingIsWritten(@TempDir Path root) throws Exception {
+        Path real = Files.createDirectory(root.resolve("real"));
+        try (var store = new RocksStore(Files.createSymbolicLink(root.resolve("store"), real))) {
+            store.create();
+            store.put(key(0), new byte[1]);
+            Files.move(real, root.resolve("away"));
+            assertThatThrownBy(store::flush).isInstanceOf(IOException.class);
+            Files.move(root.resolve("away"), real);
+
+            store.flush();
+
+            var keys = new ArrayList<byte[]>();
+            store.scan(key(0), key(ERAS), (key, _) -> keys.add(key));
+            assertThat(keys).containsExactly(key(0));
+        }
+    }
+
+    @Test
     void aStoreThatItsReaderFindsDamagedAnswersNothingMore(@TempDir Path folder) throws IOException {
         try (var store = new RocksStore(folder)) {
             store.create();
