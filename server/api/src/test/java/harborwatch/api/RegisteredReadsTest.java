@@ -3,9 +3,13 @@ package harborwatch.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.alerts.SectorEndpoints;
+import harborwatch.api.sensors.LastKnown;
+import harborwatch.api.sensors.LastKnownEndpoint;
+import harborwatch.model.Names;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 final class RegisteredReadsTest {
@@ -19,6 +23,20 @@ final class RegisteredReadsTest {
             assertThat(server.send(server.request("/v1/sectors", TestServer.ADMIN))
                             .body())
                     .contains("North");
+        }
+    }
+
+    @Test
+    void aNodeThatMayHaveMissedALastKnownPositionDoesNotListThem() throws Exception {
+        var node = new FakeNode();
+        var endpoint = new LastKnownEndpoint(
+                new LastKnown(node, InstantSource.system()), (_, _) -> new CompletableFuture<>(), Names.NONE);
+        try (var server = new TestServer(node, "127.0.0.1", TestServer.ROOMY, endpoint)) {
+            node.unanswered = true;
+
+            assertThat(server.send(server.request("/v1/last-known", TestServer.ADMIN))
+                            .statusCode())
+                    .isEqualTo(503);
         }
     }
 }

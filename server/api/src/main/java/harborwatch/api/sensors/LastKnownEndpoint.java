@@ -32,7 +32,7 @@ public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names n
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/last-known", Access.READ_IN_AREA, request -> {
+        routes.getRegistered("/v1/last-known", Access.READ_IN_AREA, request -> {
             Bbox box = Params.bbox(request);
             Replies.after(request, Replies.IN_TURN, () -> lastKnown.in(box), known -> {
                 if (known.isEmpty()) {

@@ -8,9 +8,14 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Tables;
+import harborwatch.control.state.Upgrade;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.FormatException;
+import harborwatch.model.Levels;
 import harborwatch.model.ObservationRules;
+import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.tracking.SensorEstimate;
@@ -124,7 +129,7 @@ public final class SensorEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        peers.respond(CHANNEL, (node, request) -> CompletableFuture.supplyAsync(this::localReport));
+        peers.respond(CHANNEL, (node, request) -> CompletableFuture.supplyAsync(() -> reportFor(node)));
         routes.get(
                 "/v1/sensors",
                 Access.STATUS,
@@ -178,9 +183,17 @@ public final class SensorEndpoints implements Endpoints {
                 .thenApplyAsync(done -> combine(reports));
     }
 
-    private ByteBuffer localReport() {
+    /** A report does not say how many verdicts it counts. 0.10.0 has one fewer than later releases, so each side goes by the other's. */
+    private int verdictsOf(int node) {
+        boolean lacksExpired = Upgrade.programIn(registry.table(Tables.LEVELS), node)
+                .filter(program -> program.levels().highest() == Levels.FIRST)
+                .isPresent();
+        return Verdict.EXPIRED.ordinal() + (lacksExpired ? 0 : 1);
+    }
+
+    private ByteBuffer reportFor(int node) {
         var out = new ByteWriter().putByte(VERSION);
-        ledger.write(out);
+        ledger.write(out, verdictsOf(node));
         List<SensorEstimate> estimates = localEstimates.get();
         out.putVarint(estimates.size());
         for (SensorEstimate estimate : estimates) {
@@ -194,8 +207,12 @@ public final class SensorEndpoints implements Endpoints {
         var tallies = new TreeMap<String, SensorTally>();
         var estimates = new HashMap<String, List<SensorEstimate>>();
         var missing = new ArrayList<Integer>();
-        reports.forEach((node, report) ->
-                report.join().ifPresentOrElse(bytes -> read(bytes, tallies, estimates), () -> missing.add(node)));
+        reports.forEach((node, report) -> {
+            int verdicts = verdictsOf(node);
+            report.join()
+                    .filter(bytes -> isReadable(bytes, verdicts))
+                    .ifPresentOrElse(bytes -> read(bytes, verdicts, tallies, estimates), () -> missing.add(node));
+        });
         long now = ledger.now();
         Map<String, SensorHabits> known = memory.habits(now);
         Set<String> muted = registry.table(MUTED).keySet();
@@ -215,11 +232,24 @@ public final class SensorEndpoints implements Endpoints {
         return new Reply(now, missing, sensors);
     }
 
+    /** One that is not must spoil none of the others. */
+    private static boolean isReadable(ByteBuffer report, int verdicts) {
+        try {
+            read(report.duplicate(), verdicts, new HashMap<>(), new HashMap<>());
+            return true;
+        } catch (FormatException e) {
+            return false;
+        }
+    }
+
     private static void read(
-            ByteBuffer report, Map<String, SensorTally> tallies, Map<String, List<SensorEstimate>> estimates) {
+            ByteBuffer report,
+            int verdicts,
+            Map<String, SensorTally> tallies,
+            Map<String, List<SensorEstimate>> estimates) {
         var in = new ByteReader(report).expectVersion("a node's report on sensors", VERSION);
         for (int left = in.getCount(); left > 0; left--) {
-            tallies.computeIfAbsent(in.getString(), sensor -> new SensorTally()).add(in);
+            tallies.computeIfAbsent(in.getString(), sensor -> new SensorTally()).add(in, verdicts);
         }
         for (int left = in.getCount(); left > 0; left--) {
             var estimate =

@@ -73,11 +73,11 @@ public final class SensorLedger {
         return clock.millis();
     }
 
-    void write(ByteWriter out) {
+    void write(ByteWriter out, int verdicts) {
         sweep(clock.millis());
         Map<String, SensorTally> current = new HashMap<>(tallies);
         out.putVarint(current.size());
-        current.forEach((sensor, tally) -> tally.write(out.putString(sensor)));
+        current.forEach((sensor, tally) -> tally.write(out.putString(sensor), verdicts));
     }
 
     private SensorTally tally(String sensor, long now) {

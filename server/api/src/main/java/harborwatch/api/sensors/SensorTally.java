@@ -61,20 +61,19 @@ final class SensorTally {
         return Math.max(lastHeard, lastRefusedAt);
     }
 
-    synchronized void write(ByteWriter out) {
+    /** With the counts of the first so many verdicts. */
+    synchronized void write(ByteWriter out, int verdicts) {
         out.putVarint(bursts)
                 .putVarint(received)
                 .putVarint(lastHeard)
                 .putVarint(lastRefusedAt)
                 .putString(lastRefusal);
         out.putFloat((float) recentReports).putFloat((float) recentLatenessMs);
-        for (long count : refused) {
-            out.putVarint(count);
-        }
+        Arrays.stream(refused, 0, verdicts).forEach(out::putVarint);
     }
 
     /** Adds a tally that {@link #write} wrote. */
-    synchronized void add(ByteReader in) {
+    synchronized void add(ByteReader in, int verdicts) {
         bursts = Math.max(bursts, in.getVarintAsInt());
         received += in.getVarint();
         long heard = in.getVarint();
@@ -87,7 +86,7 @@ final class SensorTally {
         fadeTo(heard);
         recentReports += in.getFloat() * fading(lastHeard - heard);
         recentLatenessMs += in.getFloat() * fading(lastHeard - heard);
-        for (int reason = 0; reason < refused.length; reason++) {
+        for (int reason = 0; reason < verdicts; reason++) {
             refused[reason] += in.getVarint();
         }
     }

@@ -3,6 +3,7 @@ package harborwatch.api.sensors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.FakeNode;
+import harborwatch.control.registry.Tables;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
@@ -24,6 +25,7 @@ class SensorWatchTest implements Peers {
     private volatile Set<Integer> reachable = Set.of(1, 2, 3);
     private volatile Set<String> dead = Set.of();
 
+    private volatile int verdicts = 10;
     private final FakeNode registry = new FakeNode();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final SensorLedger ofNode2 = ledger();
@@ -81,6 +83,17 @@ class SensorWatchTest implements Peers {
         reportAndWatch();
     }
 
+    @Test
+    void theShorterReportOfRelease0100IsReadOnceThatNodeIsKnownToRunIt() {
+        reportAndWatch();
+        verdicts = 9;
+        sensors.judge().join();
+
+        registry.tables.remove("sensors");
+        registry.tables.put(Tables.LEVELS, Map.of("2", "1 1 0.10.0"));
+        reportAndWatch();
+    }
+
     private void reportAndWatch() {
         var batch = new Observations();
         batch.add("radar", 1, nowMs.get(), 0, 0);
@@ -101,7 +114,7 @@ class SensorWatchTest implements Peers {
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
         var report = new ByteWriter().putByte(1);
-        (node == 2 ? ofNode2 : ledger()).write(report);
+        (node == 2 ? ofNode2 : ledger()).write(report, verdicts);
         return reachable.contains(node)
                 ? CompletableFuture.completedFuture(report.putVarint(0).view())
                 : CompletableFuture.failedFuture(new IOException("the link is down"));

@@ -46,8 +46,11 @@ public record Upgrade(ClusterState state) {
 
     /** Empty for a node that has not run since 0.9.0, or has only just joined. */
     public Optional<Program> programOf(int node) {
-        return Optional.ofNullable(state.table(Tables.LEVELS).get(Integer.toString(node)))
-                .map(Program::of);
+        return programIn(state.table(Tables.LEVELS), node);
+    }
+
+    public static Optional<Program> programIn(Map<String, String> levels, int node) {
+        return Optional.ofNullable(levels.get(Integer.toString(node))).map(Program::of);
     }
 
     /** The members, dead ones too, that are not known to run at a level. */
