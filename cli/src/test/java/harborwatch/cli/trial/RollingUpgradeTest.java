@@ -11,9 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingUpgradeTest {
-    /** The release before this one has the same level. The one before that makes the level rise. */
+    /** The last release of each earlier level. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.10.0", "0.11.0"})
+    @ValueSource(strings = {"0.10.0", "0.12.0"})
     void nodesOfAnEarlierReleaseAreReplacedUnderLoadAndNoAnswerIsWrong(String release, @TempDir Path folder)
             throws Exception {
         var command = new FaultsCommand();
