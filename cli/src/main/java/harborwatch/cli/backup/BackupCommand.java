@@ -39,6 +39,8 @@ import tools.jackson.databind.JsonNode;
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 public final class BackupCommand implements Callable<Integer> {
+    private static final int KEYS_SHOWN = 20;
+
     @Spec
     private CommandSpec spec;
 
@@ -109,6 +111,10 @@ public final class BackupCommand implements Callable<Integer> {
                     "The cluster has lost part of %,d items that this backup holds. The backup keeps both versions.%n",
                     outcome.outlived());
         }
+        outcome.lostRows()
+                .forEach((table, keys) -> out.printf(
+                        "The cluster has gone back to an older %s. For %,d entries, a restore gives what this backup held, unless they are put again: %s%n",
+                        table, keys.size(), String.join(", ", keys.subList(0, Math.min(keys.size(), KEYS_SHOWN)))));
         outcome.damaged().forEach(item -> out.println(item.id() + " is damaged, and the cluster no longer has it."));
         Manifest.describe(outcome.missed())
                 .forEach(gap -> out.println(gap + " They expired before they could be copied."));
@@ -117,7 +123,7 @@ public final class BackupCommand implements Callable<Integer> {
                 "Backed up %sas of %s: %,d items, for which %,.1f MB were copied.%n",
                 isWhole ? "" : "the rest ",
                 Instant.ofEpochMilli(now.time()),
-                outcome.manifest().items().size(),
+                outcome.manifest().allItems().size(),
                 bytesCopied / 1e6);
         if (!isWhole) {
             return 1;

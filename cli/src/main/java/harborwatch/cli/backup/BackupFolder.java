@@ -101,7 +101,7 @@ record BackupFolder(Path path, Consumer<String> warnings) {
         byte[] json = Replies.JSON.writeValueAsBytes(manifest);
         write(path.resolve(MANIFEST_COPY), json);
         write(path.resolve(MANIFEST), json);
-        var kept = new ArrayList<>(manifest.items());
+        var kept = new ArrayList<>(manifest.allItems());
         for (Path pin : pins()) {
             Optional<Manifest> pinned = pinnedBy(pin);
             if (pinned.isEmpty() && Files.exists(pin)) {
@@ -109,10 +109,10 @@ record BackupFolder(Path path, Consumer<String> warnings) {
                         + " is damaged or unreadable, so old versions stay; delete it unless a restore is unfinished");
                 return;
             }
-            pinned.ifPresent(each -> kept.addAll(each.items()));
+            pinned.ifPresent(each -> kept.addAll(each.allItems()));
         }
         Set<Path> needed = kept.stream().flatMap(this::filesOf).collect(Collectors.toSet());
-        Set<String> ids = manifest.items().stream().map(BackupItem::id).collect(Collectors.toSet());
+        Set<String> ids = manifest.allItems().stream().map(BackupItem::id).collect(Collectors.toSet());
         try (Stream<Path> files = Files.list(parts())) {
             for (Path file : files.filter(file -> !needed.contains(file)).toList()) {
                 if (ids.contains(file.getFileName().toString().split("\\.", -1)[0])) {

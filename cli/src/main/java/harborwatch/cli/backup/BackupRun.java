@@ -32,8 +32,14 @@ final class BackupRun {
      * @param missed the gaps that are new
      * @param damaged the items that the cluster could not replace
      * @param outlived how many items hold something that the cluster has since lost
+     * @param lostRows by table, the keys of what people entered and the cluster has newly lost
      */
-    record Outcome(Manifest manifest, Gaps missed, List<BackupItem> damaged, int outlived) {}
+    record Outcome(
+            Manifest manifest,
+            Gaps missed,
+            List<BackupItem> damaged,
+            int outlived,
+            Map<String, List<String>> lostRows) {}
 
     private final BackupFolder folder;
     private final Listing now;
@@ -42,6 +48,7 @@ final class BackupRun {
     /** The versions of each item. */
     private final Map<String, List<BackupItem>> held = new TreeMap<>();
 
+    private final Map<String, List<String>> lostRows = new TreeMap<>();
     private int outlived;
 
     BackupRun(BackupFolder folder, Optional<Manifest> earlier, Listing now, Source source) {
@@ -50,14 +57,15 @@ final class BackupRun {
         this.source = source;
         Gaps expired = Gaps.inTrails(Period.before(now.trailsFrom()));
         before = earlier.orElse(new Manifest(0, now.cluster(), now.time(), now.completeFrom(), List.of(), expired));
-        before.items().forEach(item -> versionsOf(item).add(item));
+        before.allItems().forEach(item -> versionsOf(item).add(item));
     }
 
     Outcome run() throws IOException, InterruptedException {
         Gaps missed = expiredSinceTheLastRun();
-        var listed = new Manifest(0, now.cluster(), now.time(), now.completeFrom(), now.items(), now.gaps());
+        var listed = new Manifest(
+                0, now.cluster(), now.time(), now.completeFrom(), now.items(), now.gaps(), now.laterItems(), null);
         var checked = new HashSet<Path>();
-        for (BackupItem item : soonestToExpireFirst(now.items())) {
+        for (BackupItem item : soonestToExpireFirst(listed.allItems())) {
             if (folder.isIntact(item) || copy(item)) {
                 add(item);
                 checked.add(folder.fileOf(item, 0));
@@ -76,9 +84,20 @@ final class BackupRun {
             completeFrom = now.completeFrom();
             gaps = gaps.and(Gaps.inObservations(Period.before(now.time())));
         }
-        var manifest = new Manifest(BackupFolder.FORMAT, now.cluster(), now.time(), completeFrom, items, gaps);
+        var later = new HashSet<String>();
+        Stream.concat(before.laterItems().stream(), now.laterItems().stream()).forEach(item -> later.add(item.id()));
+        now.items().forEach(item -> later.remove(item.id()));
+        var manifest = new Manifest(
+                BackupFolder.FORMAT,
+                now.cluster(),
+                now.time(),
+                completeFrom,
+                items.stream().filter(item -> !later.contains(item.id())).toList(),
+                gaps,
+                items.stream().filter(item -> later.contains(item.id())).toList(),
+                now.lineage() == null ? null : now.lineage().version());
         folder.save(manifest);
-        return new Outcome(manifest, missed, damaged, outlived);
+        return new Outcome(manifest, missed, damaged, outlived, lostRows);
     }
 
     /** Segments are numbered, so no clock decides whether one was missed. */
@@ -170,12 +189,9 @@ final class BackupRun {
             List<byte[]> parts =
                     folder.read(item).orElseThrow(() -> new IOException(item.id() + " cannot be read back"));
             if (item.kind().equals(BackupItem.TABLE)) {
-                Optional<BackupItem> former = FormerEntries.areKeptOf(item)
-                        ? FormerEntries.write(folder, versions, before.time(), item, parts)
-                        : Optional.empty();
+                var former = new FormerEntries(folder, List.copyOf(versions), before.time(), isRewound());
                 versions.clear();
-                versions.add(item);
-                former.ifPresent(versions::add);
+                versions.addAll(former.beside(item, parts, keys -> lostRows.put(item.id(), keys)));
                 return;
             }
             versions.removeIf(earlier -> folder.read(earlier)
@@ -184,6 +200,13 @@ final class BackupRun {
             outlived += versions.isEmpty() ? 0 : 1;
         }
         versions.add(item);
+    }
+
+    /** Whether the cluster has gone on from older tables than the last run saw. */
+    private boolean isRewound() {
+        return before.registryVersion() != null
+                && now.lineage() != null
+                && !now.lineage().includes(before.registryVersion());
     }
 
     /** All that can be told of a version that is damaged. */

@@ -1,63 +1,94 @@
 package harborwatch.cli.backup;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import harborwatch.api.alerts.LostAlerts;
 import harborwatch.api.history.BackupEndpoints;
+import harborwatch.api.history.BackupTable;
 import harborwatch.api.standards.LostNames;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
 import harborwatch.history.BackupItem;
 import harborwatch.model.ByteReader;
-import harborwatch.model.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Keeps the names and alerts that a backup held and the cluster no longer has, as another version of their table. */
-final class FormerEntries {
-    private static final String NAMES = BackupItem.TABLE + "-names";
+/**
+ * Keeps what a backup held of a table and the cluster no longer has, as another version of that table.
+ *
+ * @param earlier the versions as of the time {@code earlierAt}
+ * @param isRewound whether the registry has lost changes since then. If not, what is gone from it was deleted on purpose.
+ */
+record FormerEntries(BackupFolder folder, List<BackupItem> earlier, long earlierAt, boolean isRewound) {
+    private static final String FORMER = "before-";
 
     /** A restored cluster must have room for them all, and for its tokens. */
     private static final int MAX_CHARS = Registry.MAX_CHARS / 4 * 3;
 
-    private FormerEntries() {}
-
-    /** A token, a mute or a sensor that is gone may have been taken away on purpose. */
-    static boolean areKeptOf(BackupItem table) {
-        return table.id().equals(NAMES) || table.id().equals(BackupEndpoints.ALERTS_ITEM);
+    /** Gives the table's versions, in the order of loading. {@code onLost} is told the keys that a rewind has cost. */
+    List<BackupItem> beside(BackupItem current, List<byte[]> currentParts, Consumer<List<String>> onLost)
+            throws IOException {
+        BackupTable kind = BackupTable.of(current.id()).orElse(null);
+        Map<String, String> now = tableOf(currentParts.stream());
+        List<Map.Entry<String, String>> former = switch (kind) {
+            case NAMES -> lostNames(held(), earlierAt, now);
+            case ALERTS -> List.copyOf(LostAlerts.between(held(), now).entrySet());
+            case ORDERS, SECTORS, NOTES, HOLDS, AUDIT -> lostRows(now, onLost);
+            // It is safer to be without a token or a mute, and the rest is soon learnt again.
+            case null, default -> List.of();
+        };
+        if (former.isEmpty()) {
+            return List.of(current);
+        }
+        // Of an alert, the version that is loaded first counts. Of any other row, the last does.
+        List<BackupItem> versions = List.of(current, write(current, former));
+        return kind == BackupTable.ALERTS ? versions.reversed() : versions;
     }
 
-    /**
-     * Empty if there are none. It must be loaded after the current version, some of whose entries it may replace.
-     *
-     * @param earlier the versions as of the time {@code earlierAt}, in the order of loading
-     */
-    static Optional<BackupItem> write(
-            BackupFolder folder,
-            List<BackupItem> earlier,
-            long earlierAt,
-            BackupItem current,
-            List<byte[]> currentParts)
-            throws IOException {
-        Map<String, String> now = tableOf(currentParts.stream());
-        Map<String, String> held =
-                tableOf(earlier.stream().flatMap(folder::filesOf).flatMap(file -> folder.read(file).stream()));
-        List<Map.Entry<String, String>> former = current.id().equals(NAMES)
-                ? lostNames(held, earlierAt, now)
-                : List.copyOf(Maps.filterKeys(held, id -> !now.containsKey(id)).entrySet());
-        List<List<Map.Entry<String, String>>> parts = Lists.partition(former, BackupEndpoints.ENTRIES_PER_PART);
-        var item = new BackupItem(current.id(), "before-" + current.version(), parts.size(), 0);
-        for (int part = 0; part < parts.size(); part++) {
-            Map<String, String> table =
-                    parts.get(part).stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-            BackupFolder.write(folder.fileOf(item, part), ByteWriter.bytesOf(out -> Change.writeTable(out, table)));
+    private Map<String, String> held() {
+        Map<String, String> rows = earlierRows(false);
+        rows.putAll(earlierRows(true));
+        return rows;
+    }
+
+    private Map<String, String> earlierRows(boolean areFormer) {
+        return tableOf(earlier.stream()
+                .filter(item -> item.version().startsWith(FORMER) == areFormer)
+                .flatMap(folder::filesOf)
+                .flatMap(file -> folder.read(file).stream()));
+    }
+
+    /** A lost row stays until the cluster changes its key. */
+    private List<Map.Entry<String, String>> lostRows(Map<String, String> now, Consumer<List<String>> onLost) {
+        Map<String, String> last = earlierRows(false);
+        Map<String, String> lost = earlierRows(true);
+        Predicate<String> hasChanged = key -> !Objects.equals(last.get(key), now.get(key));
+        if (isRewound) {
+            Map<String, String> newly = Maps.filterKeys(last, hasChanged::test);
+            lost.putAll(newly);
+            if (!newly.isEmpty()) {
+                onLost.accept(newly.keySet().stream().sorted().toList());
+            }
+        } else {
+            lost.keySet().removeIf(hasChanged);
         }
-        return former.isEmpty() ? Optional.empty() : Optional.of(item);
+        return List.copyOf(lost.entrySet());
+    }
+
+    private BackupItem write(BackupItem current, List<Map.Entry<String, String>> former) throws IOException {
+        Map<String, String> rows = ImmutableMap.copyOf(former);
+        var item = new BackupItem(current.id(), FORMER + current.version(), BackupEndpoints.partsOf(rows), 0);
+        for (int part = 0; part < item.parts(); part++) {
+            BackupFolder.write(folder.fileOf(item, part), BackupEndpoints.partOf(rows, part, item.parts()));
+        }
+        return item;
     }
 
     private static List<Map.Entry<String, String>> lostNames(

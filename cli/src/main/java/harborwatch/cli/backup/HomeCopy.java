@@ -35,7 +35,7 @@ final class HomeCopy {
     Path pin(Manifest manifest, String mark) throws IOException {
         Files.createDirectories(
                 copy.parts(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        List<Path> files = manifest.items().stream()
+        List<Path> files = manifest.allItems().stream()
                 .filter(BackupItem::mayChange)
                 .filter(item -> !BackedUpTokens.areIn(item))
                 .flatMap(original::filesOf)

@@ -8,7 +8,9 @@ import harborwatch.stream.segment.SegmentEncoder;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup holds.
@@ -16,8 +18,18 @@ import java.util.stream.Stream;
  * @param time all that had been acknowledged by then is in the items, or in the gaps
  * @param completeFrom no observation from this time on had expired when the first backup was begun
  * @param items an id can have several versions, if none holds all of another
+ * @param laterItems those that an earlier release could not restore, and so must not see
+ * @param registryVersion that of the cluster's tables when they were listed, which releases up to 0.12.0 do not note
  */
-record Manifest(int format, String cluster, long time, long completeFrom, List<BackupItem> items, Gaps gaps) {
+record Manifest(
+        int format,
+        String cluster,
+        long time,
+        long completeFrom,
+        List<BackupItem> items,
+        Gaps gaps,
+        List<BackupItem> laterItems,
+        @Nullable Long registryVersion) {
     /** What is saved is dated at most this long before, if it is forwarded across a takeover. */
     static final long LATEST_MS = Verdict.LATE_AFTER_MS + 5_000;
 
@@ -25,6 +37,23 @@ record Manifest(int format, String cluster, long time, long completeFrom, List<B
 
     Manifest {
         gaps = Objects.requireNonNullElse(gaps, Gaps.NONE);
+        laterItems = Objects.requireNonNullElse(laterItems, List.of());
+    }
+
+    Manifest(int format, String cluster, long time, long completeFrom, List<BackupItem> items, Gaps gaps) {
+        this(format, cluster, time, completeFrom, items, gaps, List.of(), null);
+    }
+
+    List<BackupItem> allItems() {
+        return Stream.concat(items.stream(), laterItems.stream()).toList();
+    }
+
+    /** When its oldest item of a kind began. */
+    OptionalLong startOf(String kind) {
+        return items.stream()
+                .filter(item -> item.kind().equals(kind))
+                .mapToLong(BackupItem::start)
+                .min();
     }
 
     /** What would be missing without an item. */

@@ -13,7 +13,9 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -45,6 +47,11 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--skip-damaged", description = "Load the rest if some items are damaged or missing.")
     private boolean skipsDamaged;
 
+    @Option(
+            names = "--allow-expiry",
+            description = "Load it even if the cluster's retention will delete its oldest history.")
+    private boolean allowsExpiry;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
@@ -55,13 +62,13 @@ public final class RestoreCommand implements Callable<Integer> {
             if (!skipsDamaged) {
                 requireIntact(newest, folder, out);
             }
-            Manifest manifest = source.begin(newest, client);
+            Manifest manifest = source.begin(newest, allowsExpiry ? Map.of() : needsOf(newest, folder), client);
             if (manifest.time() != newest.time()) {
                 out.println("Carrying on with the backup that this restore began with. The folder has a later one.");
             }
             Gaps gaps = manifest.gaps();
             int whole = 0;
-            for (BackupItem item : inOrder(manifest.items())) {
+            for (BackupItem item : inOrder(manifest.allItems())) {
                 if (load(item, manifest, folder, source, client)) {
                     whole++;
                 } else if (skipsDamaged) {
@@ -85,13 +92,31 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     private static void requireIntact(Manifest manifest, BackupFolder folder, PrintWriter out) {
-        List<BackupItem> damaged =
-                manifest.items().stream().filter(item -> !folder.isIntact(item)).toList();
+        List<BackupItem> damaged = manifest.allItems().stream()
+                .filter(item -> !folder.isIntact(item))
+                .toList();
         damaged.forEach(item -> out.println(item.id() + " is damaged or missing."));
         out.flush();
         if (!damaged.isEmpty()) {
             throw new UserError("the backup is damaged, so nothing was restored; --skip-damaged loads the rest");
         }
+    }
+
+    /** By these the cluster tells whether it would keep it all. */
+    private static Map<String, Long> needsOf(Manifest manifest, BackupFolder folder) {
+        long bytes = manifest.items().stream()
+                .filter(item -> !item.kind().equals(BackupItem.TABLE))
+                .mapToLong(item -> Math.max(
+                        item.storedBytes(),
+                        folder.filesOf(item)
+                                .mapToLong(file -> file.toFile().length())
+                                .sum()))
+                .sum();
+        var needs = new HashMap<>(Map.of("bytes", bytes));
+        for (String kind : List.of(BackupItem.OBSERVATIONS, BackupItem.TRAILS)) {
+            manifest.startOf(kind).ifPresent(start -> needs.put(kind + "_from", start));
+        }
+        return needs;
     }
 
     /** By time within a kind, which is the order in which items expire. Versions keep their order. */

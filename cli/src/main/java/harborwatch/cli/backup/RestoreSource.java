@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,9 +90,10 @@ final class RestoreSource implements AutoCloseable {
     }
 
     /** Begins with the newest backup, or carries on with the one that the cluster has begun. Returns which. */
-    Manifest begin(Manifest newest, HarborClient client) throws IOException, InterruptedException {
+    Manifest begin(Manifest newest, Map<String, Long> needs, HarborClient client)
+            throws IOException, InterruptedException {
         try {
-            offer(newest, client);
+            offer(newest, needs, client);
             spare.remove(inUse);
             return newest;
         } catch (RefusedException refusal) {
@@ -101,7 +103,7 @@ final class RestoreSource implements AutoCloseable {
                     .toList();
             for (Path pin : ownFirst) {
                 Optional<Manifest> earlier = folder.pinnedBy(pin);
-                if (earlier.isPresent() && isTaken(earlier.get(), client)) {
+                if (earlier.isPresent() && isTaken(earlier.get(), needs, client)) {
                     inUse = pin;
                     return earlier.get();
                 }
@@ -134,17 +136,20 @@ final class RestoreSource implements AutoCloseable {
         }
     }
 
-    private static boolean isTaken(Manifest manifest, HarborClient client) throws IOException, InterruptedException {
+    private static boolean isTaken(Manifest manifest, Map<String, Long> needs, HarborClient client)
+            throws IOException, InterruptedException {
         try {
-            offer(manifest, client);
+            offer(manifest, needs, client);
             return true;
         } catch (RefusedException e) {
             return false;
         }
     }
 
-    private static void offer(Manifest manifest, HarborClient client) throws IOException, InterruptedException {
-        byte[] name = Replies.JSON.writeValueAsBytes(Map.of("backup", manifest.cluster() + "/" + manifest.time()));
-        Retries.patiently(() -> client.post("/v1/restore", name));
+    private static void offer(Manifest manifest, Map<String, Long> needs, HarborClient client)
+            throws IOException, InterruptedException {
+        var order = new TreeMap<String, Object>(needs);
+        order.put("backup", manifest.cluster() + "/" + manifest.time());
+        Retries.patiently(() -> client.post("/v1/restore", Replies.JSON.writeValueAsBytes(order)));
     }
 }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.history.BackupEndpoints.Listing;
 import harborwatch.control.state.Change;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Leaps;
+import harborwatch.control.topology.Topology;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups.Expiry;
 import harborwatch.history.gaps.Gaps;
@@ -11,6 +14,12 @@ import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.SegmentCopy;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCodec;
+import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Priority;
 import harborwatch.stream.segment.Lanes;
 import harborwatch.stream.segment.Span;
 import java.io.IOException;
@@ -20,12 +29,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs of a backup against a cluster of one shard, whose segment N is minute N. */
 final class BackupRunTest {
@@ -37,6 +49,8 @@ final class BackupRunTest {
     private long now = minute(3);
     private Expiry expiry = new Expiry(0, 0);
     private long trailsFrom;
+    private ClusterState registry = new ClusterState(1, Topology.empty(new CellMap(9, 1)), Map.of());
+    private List<BackupItem> laterItems = List.of();
 
     BackupRunTest(@TempDir Path path) throws IOException {
         folder = new BackupFolder(path, warnings::add);
@@ -77,13 +91,53 @@ final class BackupRunTest {
 
     @Test
     void alertsThatTheClusterNoLongerHasStayInTheirLastVersion() throws Exception {
-        run(table("alerts", Map.of("a", "a1", "b", "b1")));
-        run(table("alerts", Map.of("b", "b2")));
+        run(table("alerts", Map.of("a", "a1", "b", alert(1, false))));
+        run(table("alerts", Map.of("b", alert(2, false))));
 
         assertThat(run(table("alerts", Map.of("c", "c1"))).manifest().items().stream()
                         .flatMap(item -> folder.read(item).orElseThrow().stream())
                         .flatMap(part -> Change.readTable(new ByteReader(part)).values().stream()))
-                .containsExactlyInAnyOrder("a1", "b2", "c1");
+                .containsExactlyInAnyOrder("a1", alert(2, false), "c1");
+    }
+
+    @Test
+    void aCloseAndANoteThatTheClusterHasLostAreLoadedFirst() throws Exception {
+        run(table("alerts", Map.of("a", alert(2, true, "all rescued"))));
+
+        for (int again = 0; again < 2; again++) {
+            assertThat(versionsAfterRun("alerts", Map.of("a", alert(900, false, "any news yet?")))
+                            .getFirst())
+                    .isEqualTo(Map.of("a", alert(2, true, "all rescued", "any news yet?")));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"orders", "sectors", "notes", "holds", "audit"})
+    void whatARewindHasCostStaysUntilItIsChangedAndWhatWasDeletedDoesNot(String name) throws Exception {
+        ClusterState oldDisk = registry;
+        run(table(name, Map.of("deleted", "", "edited", "first")));
+        registry = new Leaps(registry).to(100);
+        Map<String, String> whole = Map.of("added", "", "edited", "second");
+        assertThat(rowsAfterRun(name, whole)).isEqualTo(whole);
+
+        registry = new Leaps(oldDisk).to(200);
+        assertThat(run(table(name, Map.of("edited", "first"))).lostRows())
+                .isEqualTo(Map.of("table-" + name, List.of("added", "edited")));
+
+        assertThat(rowsAfterRun(name, Map.of("edited", "first"))).isEqualTo(whole);
+        assertThat(rowsAfterRun(name, Map.of())).containsOnlyKeys("added");
+    }
+
+    @Test
+    void tablesThatAnEarlierReleaseWouldRefuseAreKeptOutOfItsSight() throws Exception {
+        run(table("names", Map.of()), table("notes", Map.of()));
+        laterItems = List.of(table("notes", Map.of("n", "")));
+
+        run(table("names", Map.of()));
+
+        Manifest saved = folder.requireManifest();
+        assertThat(saved.items()).map(BackupItem::id).containsExactly("table-names");
+        assertThat(saved.allItems()).containsAll(laterItems).allMatch(folder::isIntact);
     }
 
     @Test
@@ -200,18 +254,44 @@ final class BackupRunTest {
 
     private BackupRun.Outcome run(BackupItem... items) throws IOException, InterruptedException {
         var listing = new Listing(
-                "coast", ++now - 1, expiry.before(), List.of(items), List.of(expiry), trailsFrom, Gaps.NONE);
+                "coast",
+                ++now - 1,
+                expiry.before(),
+                List.of(items),
+                List.of(expiry),
+                trailsFrom,
+                Gaps.NONE,
+                laterItems,
+                new Leaps(registry).lineage());
         return new BackupRun(folder, folder.manifest(), listing, (item, _) -> contents.getOrDefault(item, new byte[0]))
                 .run();
     }
 
-    /** As a restore loads them. */
     private Map<String, String> namesAfterRun(Map<String, String> ofCluster) throws Exception {
-        var names = new HashMap<String, String>();
-        run(table("names", ofCluster)).manifest().items().stream()
+        return rowsAfterRun("names", ofCluster);
+    }
+
+    /** As a restore loads them. */
+    private Map<String, String> rowsAfterRun(String name, Map<String, String> ofCluster) throws Exception {
+        var rows = new HashMap<String, String>();
+        versionsAfterRun(name, ofCluster).forEach(rows::putAll);
+        return rows;
+    }
+
+    private List<Map<String, String>> versionsAfterRun(String name, Map<String, String> ofCluster) throws Exception {
+        return run(table(name, ofCluster)).manifest().items().stream()
                 .flatMap(item -> folder.read(item).orElseThrow().stream())
-                .forEach(part -> names.putAll(Change.readTable(new ByteReader(part))));
-        return names;
+                .map(part -> Change.readTable(new ByteReader(part)))
+                .toList();
+    }
+
+    /** A longer note is a later one. */
+    private static String alert(long version, boolean isClosed, String... notes) {
+        var alert = new AlertDraft(1, Cause.DISTRESS, Priority.EMERGENCY, START, new Alert.Origin(0, 1, START));
+        alert.version = version;
+        alert.closed = isClosed ? new Alert.Mark("officer", START) : null;
+        Stream.of(notes).forEach(note -> alert.notes.add(new Alert.Note("officer", START + note.length(), note)));
+        return Base64.getEncoder().encodeToString(AlertCodec.encode(alert.toAlert()));
     }
 
     private static String stored(int minute, String text) {

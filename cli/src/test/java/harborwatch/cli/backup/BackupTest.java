@@ -10,6 +10,8 @@ import harborwatch.cli.cluster.LocalCluster;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
 import harborwatch.client.Sender;
+import harborwatch.history.BackupItem;
+import harborwatch.history.gaps.Gaps;
 import harborwatch.model.Observations;
 import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
@@ -107,6 +109,7 @@ final class BackupTest {
             cluster.startAll();
             cluster.awaitReady();
             damageIsFoundBeforeAnythingIsLoaded(fresh);
+            historyThatWouldExpireAtOnceIsRefused(fresh);
             aClusterIsNotBackedUpHalfRestored(fresh);
             aCommandThatCannotFinishARestoreLoadsNothing(fresh);
             Files.writeString(backup.resolve("manifest"), "damaged, so that its copy has to serve");
@@ -128,6 +131,8 @@ final class BackupTest {
                 assertThat(restored.required("trail")).isNotEmpty().isEqualTo(trail.required("trail"));
             }
             try (var client = new HarborClient(fresh.urls(), oldAdmin)) {
+                assertThat(JSON.readTree(client.get("/v1/audit")).findValuesAsString("request"))
+                        .contains("POST /v1/tokens");
                 startMs = System.currentTimeMillis() - 8_000;
                 report(client, 1);
                 List<String> all = lines(client, "/v1/observations");
@@ -200,6 +205,17 @@ final class BackupTest {
 
         execute(0, "token", "restore", backup.toString(), data, "--except=" + id);
         assertThat(execute(0, "token", "list", data)).contains("cron").doesNotContain(id);
+    }
+
+    private void historyThatWouldExpireAtOnceIsRefused(ClusterFolder fresh) throws IOException {
+        var ancient = new BackupFolder(work.resolve("ancient"), _ -> {});
+        var minute = new BackupItem("trails-1000000020000-0", "final" + (1L << 40), 1, 0);
+        Files.createDirectories(ancient.parts());
+        BackupFolder.write(ancient.fileOf(minute, 0), new byte[1]);
+        ancient.save(new Manifest(BackupFolder.FORMAT, "coast", minute.start(), 0, List.of(minute), Gaps.NONE));
+
+        assertThat(run("restore", fresh, ancient.path(), 1))
+                .contains("nothing was restored", "history_hours: ", "history_gib: 1024");
     }
 
     private void aClusterIsNotBackedUpHalfRestored(ClusterFolder fresh) throws IOException {

@@ -85,7 +85,7 @@ public final class Archiver {
     final long mostBytes;
 
     private final Archive archive;
-    private final ArchiveSettings settings;
+    final ArchiveSettings settings;
     private final String cluster;
     private final Map<ShardHistory, Replica> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, Failure> failures = new ConcurrentSkipListMap<>();

@@ -6,6 +6,7 @@ import harborwatch.history.observations.SegmentCopy;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,13 @@ public record BackupItem(
     /** If so, the next backup is likely to replace this version. */
     public boolean mayChange() {
         return kind().equals(OBSERVATIONS) ? !SegmentCopy.isWhole(version) : !version.startsWith(FINAL);
+    }
+
+    /** What a final minute took in its store, with its indexes. Else 0. */
+    public long storedBytes() {
+        return version.startsWith(FINAL)
+                ? Objects.requireNonNullElse(Longs.tryParse(version.substring(FINAL.length())), 0L)
+                : 0;
     }
 
     /** Tells the minute's shard when its restored tracks ended, which it does not know. As a new version, it is copied again. */

@@ -1,5 +1,7 @@
 package harborwatch.history;
 
+import harborwatch.history.archive.ArchiveSettings;
+import harborwatch.history.archive.Series;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -9,12 +11,17 @@ import harborwatch.stream.cluster.Peers;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Copies the cluster's observations and trails out, item by item, and takes those of another cluster in. Thread-safe. */
@@ -57,6 +64,9 @@ public final class Backups {
 
     /** A shard's segments with numbers {@code below} one have expired. Their observations were {@code before} a time. */
     public record Expiry(long below, long before) {}
+
+    /** The age of a backup's oldest observations and trails, and the size of both together. */
+    public record Needs(Duration observations, Duration trails, long bytes) {}
 
     public Backups(History history, Peers peers, Directory directory, Workers workers) {
         this.history = history;
@@ -111,6 +121,34 @@ public final class Backups {
         return Shards.ask(peers, directory, request)
                 .thenApply(bytes ->
                         new ByteWriter(bytes.remaining()).putBytes(bytes).toBytes());
+    }
+
+    /** The settings to raise, each with its least value, before this cluster would keep all of a backup. */
+    public List<String> settingsFor(Needs needs) {
+        var settings = new ArrayList<String>();
+        Optional<ArchiveSettings> archive = history.archiver().map(archiver -> archiver.settings);
+        Map.of(Series.OBSERVATIONS, needs.observations, Series.TRAILS, needs.trails).entrySet().stream()
+                .filter(age -> age.getValue()
+                                .compareTo(archive.map(its -> its.retentionOf(age.getKey()))
+                                        .orElse(Duration.ZERO))
+                        > 0)
+                .map(Map.Entry::getValue)
+                .max(Comparator.naturalOrder())
+                .filter(age -> age.compareTo(history.retention.maxAge()) > 0)
+                .ifPresent(age -> settings.add("history_hours: " + (age.toHours() + 1)));
+        long mostReplicas = IntStream.range(0, directory.shardCount())
+                .boxed()
+                .flatMap(shard -> directory.replicas(shard).stream())
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
+        double bytesOnANode = (double) needs.bytes * mostReplicas / directory.shardCount();
+        // With an archive, nothing goes before that has it.
+        if (archive.isEmpty() && bytesOnANode > history.retention.maxBytes()) {
+            settings.add("history_gib: %.0f (on a disk of twice that)".formatted(Math.ceil(bytesOnANode / (1 << 30))));
+        }
+        return settings;
     }
 
     /** Says what the restored cluster lacks, and when the backup's tracks ended. It also makes every shard give out track ids that the backup cannot have. */

@@ -50,7 +50,7 @@ public final class History implements AutoCloseable {
     private final Peers peers;
     private final Directory directory;
     private final IntFunction<CompletableFuture<Long>> barrier;
-    private final Retention retention;
+    final Retention retention;
     private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
     private final Budget budget;
     private final Optional<Archiver> archiver;

@@ -5,6 +5,7 @@ import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
 import harborwatch.control.Workers;
 import harborwatch.control.plan.GroupReport;
+import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Topology;
@@ -58,6 +59,10 @@ record ClusterView(
     @Override
     public int self() {
         return peers.self();
+    }
+
+    ClusterState state() {
+        return copy.get();
     }
 
     @Override

@@ -187,7 +187,7 @@ final class HttpFront implements AutoCloseable {
                         ranBefore070,
                         data.backups(),
                         new AlertBackup(data.alerts(), desk),
-                        isFinalized,
+                        cluster::state,
                         cluster.controller(),
                         tokens,
                         clock),

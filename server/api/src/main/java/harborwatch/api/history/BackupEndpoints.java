@@ -4,8 +4,6 @@ import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
-import harborwatch.api.alerts.NoteEndpoints;
-import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -13,8 +11,10 @@ import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
-import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Leaps;
+import harborwatch.control.state.Upgrade;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups;
 import harborwatch.history.gaps.Gaps;
@@ -24,38 +24,29 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /** What the commands {@code backup} and {@code restore} call. */
 public final class BackupEndpoints implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(BackupEndpoints.class);
-    private static final String TOKENS = "tokens";
-    private static final String ALERTS = "alerts";
-    /** The tables of the registry that are worth keeping, and the shards' alerts. */
-    private static final List<String> TABLES = List.of(
-            "names",
-            "sensors",
-            "muted-sensors",
-            SectorEndpoints.TABLE,
-            NoteEndpoints.TABLE,
-            TOKENS,
-            ALERTS,
-            Tables.ORDERS);
-
     private static final String TABLE_PREFIX = BackupItem.TABLE + "-";
+    public static final String TOKENS_ITEM = BackupTable.TOKENS.itemId();
 
-    public static final String TOKENS_ITEM = TABLE_PREFIX + TOKENS;
-    public static final String ALERTS_ITEM = TABLE_PREFIX + ALERTS;
     /** In place of an item's id. */
     private static final String GAPS = "gaps";
 
@@ -75,7 +66,7 @@ public final class BackupEndpoints implements Endpoints {
     private final String cluster;
     private final Backups backups;
     private final AlertBackup alerts;
-    private final BooleanSupplier hasOrders;
+    private final Supplier<ClusterState> state;
     private final Registry registry;
     private final Tokens tokens;
     private final InstantSource clock;
@@ -86,6 +77,8 @@ public final class BackupEndpoints implements Endpoints {
      * A {@link Backups.Listing} with the tables.
      *
      * @param time all that had been acknowledged by then is in the items
+     * @param laterItems those that an earlier release could not restore. Its commands pass over them.
+     * @param lineage that of the registry
      */
     public record Listing(
             String cluster,
@@ -94,7 +87,14 @@ public final class BackupEndpoints implements Endpoints {
             List<BackupItem> items,
             List<Backups.Expiry> expiries,
             long trailsFrom,
-            Gaps gaps) {}
+            Gaps gaps,
+            List<BackupItem> laterItems,
+            Leaps.@Nullable Lineage lineage) {
+        /** Releases up to 0.12.0 give neither of the last two. */
+        public Listing {
+            laterItems = Objects.requireNonNullElse(laterItems, List.of());
+        }
+    }
 
     /** {@code ranBefore070} is whether a release before 0.7.0 founded the cluster. */
     public BackupEndpoints(
@@ -102,7 +102,7 @@ public final class BackupEndpoints implements Endpoints {
             BooleanSupplier ranBefore070,
             Backups backups,
             AlertBackup alerts,
-            BooleanSupplier hasOrders,
+            Supplier<ClusterState> state,
             Registry registry,
             Tokens tokens,
             InstantSource clock) {
@@ -110,7 +110,7 @@ public final class BackupEndpoints implements Endpoints {
         this.cluster = cluster;
         this.backups = backups;
         this.alerts = alerts;
-        this.hasOrders = hasOrders;
+        this.state = state;
         this.registry = registry;
         this.tokens = tokens;
         this.clock = clock;
@@ -140,7 +140,10 @@ public final class BackupEndpoints implements Endpoints {
                                 "a restore is unfinished; run it to its end, or give it up with DELETE /v1/restore");
                     }
                     var items = new ArrayList<>(stored.items());
-                    items.addAll(tables);
+                    var laterItems = new ArrayList<BackupItem>();
+                    ClusterState listed = state.get();
+                    int level = new Upgrade(listed).level();
+                    tables.forEach((table, item) -> (table.isLaterThan(level) ? laterItems : items).add(item));
                     return Replies.JSON.writeValueAsBytes(new Listing(
                             cluster,
                             now,
@@ -148,25 +151,23 @@ public final class BackupEndpoints implements Endpoints {
                             items,
                             stored.expiries(),
                             stored.trailsFrom(),
-                            stored.gaps()));
+                            stored.gaps(),
+                            laterItems,
+                            new Leaps(listed).lineage()));
                 }));
     }
 
-    private CompletableFuture<List<BackupItem>> tableItems(long now) {
-        var items = new ArrayList<BackupItem>();
+    private CompletableFuture<Map<BackupTable, BackupItem>> tableItems(long now) {
+        Map<BackupTable, BackupItem> items = new EnumMap<>(BackupTable.class);
         CompletableFuture<Void> listed = registry.sync();
-        for (String name : TABLES) {
-            // An earlier release would refuse to restore it.
-            if (name.equals(Tables.ORDERS) && !hasOrders.getAsBoolean()) {
-                continue;
-            }
-            listed = listed.thenCompose(_ -> table(name))
-                    .thenAccept(table -> items.add(new BackupItem(TABLE_PREFIX + name, "at" + now, partsOf(table), 0)));
+        for (BackupTable table : BackupTable.values()) {
+            listed = listed.thenCompose(_ -> rowsOf(table))
+                    .thenAccept(rows -> items.put(table, new BackupItem(table.itemId(), "at" + now, partsOf(rows), 0)));
         }
         return listed.thenApply(_ -> items);
     }
 
-    private static int partsOf(Map<String, String> table) {
+    public static int partsOf(Map<String, String> table) {
         long chars = table.values().stream().mapToLong(String::length).sum();
         return 1 + Math.max(table.size() / ENTRIES_PER_PART, (int) (chars / CHARS_PER_PART));
     }
@@ -193,29 +194,44 @@ public final class BackupEndpoints implements Endpoints {
         var item = new BackupItem(
                 request.pathParam("item"), version, parts, Params.number(request, "as_of", 0, Long.MAX_VALUE, 0));
         if (item.id().startsWith(TABLE_PREFIX)) {
+            BackupTable table = tableOf(item.id());
+            // The listing may have come from a node with a newer copy.
             Replies.when(
                     request,
-                    table(tableOf(item.id())).thenApply(table -> partOf(table, part, parts)),
+                    registry.sync().thenCompose(_ -> rowsOf(table)).thenApplyAsync(rows -> partOf(rows, part, parts)),
                     bytes -> Replies.bytes(request, "application/octet-stream", bytes));
         } else {
             Replies.bounded(request, reads, "application/octet-stream", () -> backups.read(item, part));
         }
     }
 
-    private static byte[] partOf(Map<String, String> table, int part, int parts) {
+    public static byte[] partOf(Map<String, String> table, int part, int parts) {
         Map<String, String> entries = Maps.filterKeys(table, key -> Math.floorMod(key.hashCode(), parts) == part);
         return ByteWriter.bytesOf(out -> Change.writeTable(out, entries));
     }
 
     private void begin(RoutingContext request) {
-        String backup = Params.order(request, BACKUP).path(BACKUP).asString("");
+        JsonNode order = Params.order(request, BACKUP, "observations_from", "trails_from", "bytes");
+        String backup = order.path(BACKUP).asString("");
         if (backup.isEmpty()) {
             throw new ApiException(400, "backup must name the backup");
         }
+        long now = clock.millis();
+        var needs = new Backups.Needs(
+                Duration.ofMillis(now - order.path("observations_from").asLong(now)),
+                Duration.ofMillis(now - order.path("trails_from").asLong(now)),
+                order.path("bytes").asLong(0));
         Replies.when(request, backups.list(), held -> {
-            if (!held.items().isEmpty()
-                    && !backup.equals(registry.table(RESTORE).get(BACKUP))) {
+            boolean hasBegun = backup.equals(registry.table(RESTORE).get(BACKUP));
+            if (!hasBegun && !held.items().isEmpty()) {
                 throw new ApiException(409, "this cluster already holds observations; restore into a new, empty one");
+            }
+            List<String> settings = backups.settingsFor(needs);
+            if (!hasBegun && !settings.isEmpty()) {
+                throw new ApiException(
+                        409,
+                        "nothing was restored, since this cluster would at once delete the backup's oldest history. Give each node at least "
+                                + String.join(" and ", settings) + ", or restore with --allow-expiry");
             }
             LOG.info("restore-begun by={}", Routes.caller(request).id());
             // Until the restore says what it has left out, no time that it may bring is whole.
@@ -261,11 +277,11 @@ public final class BackupEndpoints implements Endpoints {
             Origin origin = Origin.read(new ByteReader(content));
             return backups.restoreGaps(origin.gaps(), origin.asOf());
         }
-        if (id.equals(ALERTS_ITEM)) {
+        if (id.equals(BackupTable.ALERTS.itemId())) {
             return alerts.restore(Change.readTable(new ByteReader(content)));
         }
         return id.startsWith(TABLE_PREFIX)
-                ? registry.update(tableOf(id), Change.readTable(new ByteReader(content)), Set.of())
+                ? registry.update(tableOf(id).table, Change.readTable(new ByteReader(content)), Set.of())
                 : backups.restore(id, content, completeFrom, asOf);
     }
 
@@ -273,18 +289,16 @@ public final class BackupEndpoints implements Endpoints {
         answerWhen(request, registry.update(RESTORE, Map.of(), Set.of(BACKUP)));
     }
 
-    private CompletableFuture<Map<String, String>> table(String name) {
-        return name.equals(ALERTS)
-                ? alerts.table(Replies.SPARE_TIME)
-                : CompletableFuture.completedFuture(name.equals(TOKENS) ? tokens.encodeAll() : registry.table(name));
+    private CompletableFuture<Map<String, String>> rowsOf(BackupTable table) {
+        return switch (table) {
+            case ALERTS -> alerts.table(Replies.SPARE_TIME);
+            case TOKENS -> CompletableFuture.completedFuture(tokens.encodeAll());
+            default -> CompletableFuture.completedFuture(registry.table(table.table));
+        };
     }
 
-    private static String tableOf(String id) {
-        String name = id.substring(TABLE_PREFIX.length());
-        if (!TABLES.contains(name)) {
-            throw new ApiException(400, "a backup has no such table");
-        }
-        return name;
+    private static BackupTable tableOf(String id) {
+        return BackupTable.of(id).orElseThrow(() -> new ApiException(400, "a backup has no such table"));
     }
 
     private static void answerWhen(RoutingContext request, CompletionStage<Void> done) {

@@ -16,6 +16,8 @@ paths:
                   time: {type: integer, format: int64}
                   complete_from: {type: integer, format: int64}
                   items: {type: array, items: {type: object, required: [id, version, parts, as_of]}}
+                  later_items: {type: array, description: 'More items, which an earlier release could not restore.', items: {type: object}}
+                  lineage: {type: object, description: Tells whether the cluster has lost changes since an earlier listing.}
                   expiries: {type: array, description: How far each shard's observations have expired., items: {type: object}}
                   trails_from: {type: integer, format: int64}
                   gaps: {type: object, description: The periods that the cluster lacks for other reasons.}
@@ -89,10 +91,17 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [backup], properties: {backup: {type: string}}}
+            schema:
+              type: object
+              required: [backup]
+              properties:
+                backup: {type: string}
+                observations_from: {type: integer, format: int64, description: The time of its oldest observation.}
+                trails_from: {type: integer, format: int64, description: The time of its oldest trail.}
+                bytes: {type: integer, format: int64, description: The size of both together.}
       responses:
         '200': {description: Parts may be sent., content: {application/json: {schema: {type: object}}}}
-        '409': {$ref: '#/components/responses/Error', description: The cluster is not empty.}
+        '409': {$ref: '#/components/responses/Error', description: 'The cluster is not empty, or would not keep so much history.'}
         default: {$ref: '#/components/responses/Error'}
     delete:
       operationId: finishRestore

@@ -30,17 +30,23 @@ public record Leaps(ClusterState state) {
         return new ClusterState(version, state.topology(), Map.copyOf(tables));
     }
 
-    /** Whether a version can only be of another history. */
-    boolean skip(long version) {
-        Map.Entry<Long, Long> next = startsByEnd().higherEntry(version);
-        return next != null && next.getValue() < version;
+    /** The versions that a state has had, without the state. */
+    public record Lineage(long version, NavigableMap<Long, Long> startsByEnd) {
+        public boolean includes(long earlier) {
+            Map.Entry<Long, Long> next = startsByEnd.higherEntry(earlier);
+            return earlier <= (next == null ? version : next.getValue());
+        }
+    }
+
+    public Lineage lineage() {
+        return new Lineage(state.version(), startsByEnd());
     }
 
     /** Whether this state went on from one with a lower version. */
     public boolean descendFrom(ClusterState earlier) {
         NavigableMap<Long, Long> own = startsByEnd();
         Map.Entry<Long, Long> theirLast = new Leaps(earlier).startsByEnd().lastEntry();
-        return !skip(earlier.version())
+        return lineage().includes(earlier.version())
                 && (theirLast == null
                         || own.containsKey(theirLast.getKey())
                         || (own.size() >= KEPT && theirLast.getKey() < own.firstKey()));

@@ -100,7 +100,7 @@ public final class StateCopy {
     /** Completes once this copy holds {@code version}, which the controller's leader has just given as its own. */
     public CompletableFuture<Void> fetch(int leader, long version) {
         return new Pull(leader, version, true).run().thenRun(() -> {
-            if (new Leaps(state).skip(version)) {
+            if (!new Leaps(state).lineage().includes(version)) {
                 var _ = peers.request(leader, NEWS, ownVersion().view(), NEWS_TIMEOUT_MS);
                 throw new CompletionException(new IOException("this node's state is not of the controller's history"));
             }

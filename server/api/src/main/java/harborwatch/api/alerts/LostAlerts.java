@@ -1,0 +1,54 @@
+package harborwatch.api.alerts;
+
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCodec;
+import harborwatch.model.alert.AlertDraft;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Finds what an earlier {@link AlertBackup} knows and the cluster's does not: whole alerts, and closes and notes that it has lost. */
+public final class LostAlerts {
+    /** An alert with so many drops its oldest on purpose. */
+    private static final int MOST_NOTES = 100;
+
+    private LostAlerts() {}
+
+    /** The rows that outrank those of {@code current}. */
+    public static Map<String, String> between(Map<String, String> held, Map<String, String> current) {
+        var lost = new LinkedHashMap<String, String>();
+        held.forEach((id, was) -> {
+            String is = current.get(id);
+            if (is == null) {
+                lost.put(id, was);
+            } else if (!is.equals(was)) {
+                Alert later = decode(is);
+                Alert both = merged(decode(was), later);
+                if (!both.equals(later)) {
+                    lost.put(id, Base64.getEncoder().encodeToString(AlertCodec.encode(both)));
+                }
+            }
+        });
+        return lost;
+    }
+
+    private static Alert merged(Alert earlier, Alert later) {
+        // Whoever closed it did not see a later escalation.
+        boolean staysClosed = earlier.isClosed() && !later.isClosed() && later.escalatedIn() <= earlier.escalatedIn();
+        AlertDraft both = (staysClosed ? earlier : later).draft();
+        both.notes.addAll(Stream.concat(earlier.notes().stream(), later.notes().stream())
+                .filter(note -> !note.by().equals(Alert.SYSTEM) && !both.notes.contains(note))
+                .limit(Math.max(0, MOST_NOTES - both.notes.size()))
+                .toList());
+        if (both.notes.size() > later.notes().size()) {
+            both.notes.sort(Comparator.comparingLong(Alert.Note::timeMs));
+        }
+        return both.toAlert();
+    }
+
+    private static Alert decode(String row) {
+        return AlertCodec.decode(Base64.getDecoder().decode(row));
+    }
+}

@@ -1,0 +1,50 @@
+package harborwatch.api.history;
+
+import harborwatch.api.alerts.NoteEndpoints;
+import harborwatch.api.alerts.SectorEndpoints;
+import harborwatch.control.registry.Tables;
+import harborwatch.history.BackupItem;
+import harborwatch.model.Levels;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** The tables of a backup: those of the registry that are worth keeping, and the shards' alerts. */
+public enum BackupTable {
+    NAMES("names", Levels.FIRST),
+    SENSORS("sensors", Levels.FIRST),
+    MUTED_SENSORS("muted-sensors", Levels.FIRST),
+    TOKENS(Tables.TOKENS, Levels.FIRST),
+    ALERTS("alerts", Levels.FIRST),
+    SECTORS(SectorEndpoints.TABLE, Levels.SECOND),
+    NOTES(NoteEndpoints.TABLE, Levels.SECOND),
+    ORDERS(Tables.ORDERS, Levels.SECOND),
+    AUDIT(Tables.AUDIT, Levels.THIRD),
+    AUDIT_DROPPED("audit-dropped", Levels.THIRD),
+    HOLDS("holds", Levels.THIRD),
+    LAST_KNOWN("last-known", Levels.THIRD);
+
+    final String table;
+
+    /** Every release that runs at this level can restore it. The others refuse a whole backup whose items include it. */
+    private final int level;
+
+    BackupTable(String table, int level) {
+        this.table = table;
+        this.level = level;
+    }
+
+    public static Optional<BackupTable> of(String itemId) {
+        return Arrays.stream(values())
+                .filter(table -> table.itemId().equals(itemId))
+                .findAny();
+    }
+
+    public String itemId() {
+        return BackupItem.TABLE + "-" + table;
+    }
+
+    /** Whether a release that the cluster may go back to lacks it. Even a finalized one may, by way of its backup. */
+    boolean isLaterThan(int clusterLevel) {
+        return level > Math.min(clusterLevel, Levels.OWN.highest() - 1);
+    }
+}
