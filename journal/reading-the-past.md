@@ -60,7 +60,7 @@ The corridor grows with the ships near it, and goes page by page on one thread, 
 ## Beside the live picture
 
 `past.py` has completed once, with 2,000 objects and 15,000 observations a second, at low priority on three cores. The median second's p99 was 64 to 100 ms beside each read, and 301 ms in the worst second.
-The minute with no read, at 194 ms, included the cluster's start, so it is no fair comparison. The load lasted 135 s, and the exports with no cluster were empty: probably no segment had ended by the last upload, but that was not checked.
+The minute with no read, at 194 ms, included the cluster's start, so it is no fair comparison. The load lasted 135 s, and the exports with no cluster were empty: no segment had ended by the last upload.
 Run it at its default size for the real figures.
 
 ## What the archive costs

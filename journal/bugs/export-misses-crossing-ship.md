@@ -8,4 +8,4 @@
 Both the console and `/v1/history` judged a track by its points alone. The export said "No track was here", and playback had no period to play.
 See [the journal](../crossings-and-stalls.md).
 
-**What is left.** A way is found if it took at most 200 s. Its ends are looked for 3 km around the box, so one that is longer than that can be missed where it spans the turn of a minute or a change of shard.
+For longer ways, see [a later fix](passages-miss-fast-craft.md).

@@ -6,4 +6,4 @@
 - Test: `PlaybackTest.aShipThatCrossesABoxesEdgeInAStallDoesSoOnTheScreensAsThatEnds`
 
 `Presence` dated an entry into the box, and an exit, by its report. One that lies in a stall is now dated by the end of that, as phases were.
-A backup does not say which shard a stall was of, so restored history still dates them by their reports. Its `frozen` tells of the stall.
+Restored history has [a bug of its own](restored-playback-dates-entries-early.md).

@@ -2,6 +2,7 @@ package harborwatch.history;
 
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.Catalog;
+import harborwatch.history.archive.Day;
 import harborwatch.history.archive.Index;
 import harborwatch.history.archive.Manifest;
 import harborwatch.history.archive.Pack;
@@ -14,12 +15,15 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Answers one question from the minutes that the archive has of one shard, before a time. It blocks on the store. */
@@ -143,13 +147,23 @@ final class ArchivedTrails {
     }
 
     private Stream<FiledChunk> chunksOf(LongSet ids, Period span) {
-        return ids.isEmpty() ? Stream.empty() : read(ids, span).flatMap(read -> read.chunks.stream());
+        return ids.isEmpty()
+                ? Stream.empty()
+                : read(ids, span).flatMap(read -> read.chunks.stream()).filter(eachOnce());
     }
 
-    /** Once time has stepped back, here or before a restore, the newest update can be in any minute. */
+    /** A minute is stored twice if its object was missing for a while. */
+    private static Predicate<FiledChunk> eachOnce() {
+        var seen = new HashSet<List<Object>>();
+        return filed -> seen.add(List.of(filed.minute(), filed.generation(), ByteBuffer.wrap(filed.encoded())));
+    }
+
+    /** Once time has stepped back, here or before a restore, or a day is stored twice, the newest update can be in any pack. */
     private Stream<FiledChunk> newestOf(long id, Period span, int count) {
-        boolean isInOrder =
-                manifest.clock().stepsBack() == 0 && manifest.origin().asOf() == 0;
+        boolean isInOrder = manifest.clock().stepsBack() == 0
+                && manifest.origin().asOf() == 0
+                && catalog.days().stream().map(Day::number).distinct().count()
+                        == catalog.days().size();
         LongSet ids = LongSet.of(id);
         return Archive.each(
                         archive.packs(catalog, span, Index.TRACK, ids).toList().reversed().stream(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.ArchiveException;
@@ -624,6 +625,61 @@ class ArchiveTest {
         assertThat(lines(reader::observations, query(0, END, Bbox.WORLD))).isEmpty();
         assertThat(lines(coast.whole, query(0, reader.through(Series.OBSERVATIONS) - 1, Bbox.WORLD)))
                 .isEmpty();
+    }
+
+    @Test
+    void objectsThatArePutBackCountNothingTwice() {
+        coast.run(10);
+        Map<String, byte[]> copy =
+                Map.copyOf(Maps.filterKeys(coast.store.objects, name -> name.startsWith("shard-0/trails")));
+        coast.store.objects.keySet().removeAll(copy.keySet());
+        new ShardArchiver(0, "coast", new Archive(coast.store), coast.settings)
+                .advance(
+                        Objects.requireNonNull(
+                                coast.archived.shards.getFirst().recorder.inventory()),
+                        2,
+                        coast::holds);
+        coast.store.objects.putAll(copy);
+        coast.run(40);
+
+        assertReadsAlike(new Random(16), 60);
+    }
+
+    @Test
+    void whatHadExpiredBeforeARestoredBackupStaysAGap() {
+        long oldest;
+        try (var earlier = new Twins(17, MONTH, MONTH, ROOMY)) {
+            earlier.run(50);
+            oldest = earlier.archived.history.reach(earlier.now).observationsFrom();
+            coast.now = minute(55);
+            for (int idle = 0; idle < 8; idle++) {
+                coast.now += 30_000;
+                coast.archived.commit(coast.now);
+                coast.archived.history.tendArchive(coast, coast.now);
+            }
+            for (BackupItem item : earlier.archived.backups.list().join().items()) {
+                coast.archived
+                        .backups
+                        .restore(
+                                item.id(),
+                                earlier.archived.backups.read(item, 0).join(),
+                                oldest,
+                                earlier.now)
+                        .join();
+            }
+        }
+        coast.run(5);
+
+        assertThat(coast.archived
+                        .history
+                        .observations(query(0, END, Bbox.WORLD))
+                        .join()
+                        .oldest())
+                .isEqualTo(oldest);
+        assertThat(new ArchiveReader(coast.store)
+                        .observations(query(0, END, Bbox.WORLD))
+                        .oldest())
+                .isEqualTo(oldest);
     }
 
     private void use(Twins other) {

@@ -642,6 +642,22 @@ final class PlaybackTest {
                 .containsEntry(1L, List.of(new Period(at(76), at(150))));
     }
 
+    @Test
+    @KnownBug("long-silent-flight-is-missed")
+    void anAircraftIsFoundInTheMiddleOfALongSilence() {
+        var aircraft = new Ship(1);
+        while (second < 300) {
+            if (second == 55 || second == 125) {
+                aircraft.lon = second == 55 ? 22.9 : 23.1;
+                aircraft.report();
+                node.shards.getFirst().updates.setVelocity(0, 247, 0);
+            }
+            tick();
+        }
+        assertThat(play(Bbox.ofDegrees(22.999, 38.99, 23.001, 39.01), 0, 200, 1).tracks())
+                .hasSize(1);
+    }
+
     private void crossAnEdgeInAStall() {
         var ship = new Ship(1);
         for (; second < 200; second++) {

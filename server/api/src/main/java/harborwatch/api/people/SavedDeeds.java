@@ -1,7 +1,9 @@
 package harborwatch.api.people;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import harborwatch.api.http.Deed;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
@@ -31,7 +33,6 @@ import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,8 +48,8 @@ public final class SavedDeeds {
     private static final String TABLE = "audit";
     /** Its one row has the time of the newest deed that was dropped. */
     private static final String DROPPED = "audit-dropped";
-    /** By the URL of each archive that the cluster has had, a {@link Shelved}. */
-    private static final String SHELVED = "audit-shelved";
+    /** By the number of each day that the archive should have, a {@link Shelved}. */
+    private static final String SHELVED = "audit-days";
     /** A deed that has no status after so long may never get one. */
     private static final long ANSWERED_WITHIN_MS = 60_000;
 
@@ -60,8 +61,8 @@ public final class SavedDeeds {
     record Page(
             List<Deed> deeds, @Nullable Long next, @Nullable Long droppedUntil) {}
 
-    /** The last object that went to an archive, and the time of the newest deed there. */
-    private record Shelved(String object, long until) {}
+    /** How many objects a day has been given, and the time of its newest deed. */
+    private record Shelved(int objects, long until) {}
 
     private final Registry registry;
     private final Optional<DeedShelf> archive;
@@ -109,22 +110,20 @@ public final class SavedDeeds {
             }
         };
         registry.table(TABLE).values().forEach(take);
-        archive.ifPresent(shelf -> shelf.read(span, take));
+        Map<String, String> shelved = registry.table(SHELVED);
+        Multiset<Long> found = archive.map(shelf -> shelf.read(span, take)).orElseGet(HashMultiset::create);
         Long next =
                 byId.size() > MOST_IN_A_PAGE ? byId.pollLastEntry().getValue().time() : null;
-        long missingUntil = leftInOtherArchives(span).reduce(droppedUntil(), Math::max);
+        long missingUntil = LongStream.rangeClosed(DeedShelf.dayOf(span.from()), DeedShelf.dayOf(span.to()))
+                .filter(day -> found.count(day) < shelvedOn(day, shelved).objects)
+                .map(day -> shelvedOn(day, shelved).until)
+                .reduce(droppedUntil(), Math::max);
         return new Page(List.copyOf(byId.values()), next, missingUntil >= span.from() ? missingUntil : null);
     }
 
-    /** The time of the newest deed in each, unless its objects were copied to this one. */
-    private LongStream leftInOtherArchives(Period span) {
-        return registry.table(SHELVED).entrySet().stream()
-                .filter(row -> archive.filter(shelf -> shelf.url().equals(row.getKey()))
-                        .isEmpty())
-                .map(row -> Replies.JSON.readValue(row.getValue(), Shelved.class))
-                .filter(last -> last.until >= span.from()
-                        && archive.filter(shelf -> shelf.has(last.object)).isEmpty())
-                .mapToLong(Shelved::until);
+    private static Shelved shelvedOn(long day, Map<String, String> table) {
+        String row = table.get(Long.toString(day));
+        return row == null ? new Shelved(0, 0) : Replies.JSON.readValue(row, Shelved.class);
     }
 
     /** The archive is given deeds long before the share is full, so that a new one seldom waits for it. */
@@ -214,14 +213,11 @@ public final class SavedDeeds {
     }
 
     private void move(DeedShelf shelf, long day, SortedMap<String, String> rows) {
-        String object = shelf.add(day, List.copyOf(rows.values()));
-        long until = Stream.ofNullable(registry.table(SHELVED).get(shelf.url()))
-                .mapToLong(row -> Replies.JSON.readValue(row, Shelved.class).until)
-                .reduce(timeOf(rows.lastKey()), Math::max);
-        registry.update(
-                        SHELVED,
-                        Map.of(shelf.url(), Replies.JSON.writeValueAsString(new Shelved(object, until))),
-                        Set.of())
+        Shelved before = shelvedOn(day, registry.table(SHELVED));
+        int objects = before.objects + (shelf.add(day, List.copyOf(rows.values())) ? 1 : 0);
+        var after = new Shelved(
+                Math.max(objects, shelf.objectsOf(day).size()), Math.max(before.until, timeOf(rows.lastKey())));
+        registry.update(SHELVED, Map.of(Long.toString(day), Replies.JSON.writeValueAsString(after)), Set.of())
                 .join();
         // One that has got its status meanwhile goes again.
         Map<String, String> now = registry.table(TABLE);
@@ -237,6 +233,12 @@ public final class SavedDeeds {
         long nowMs = clock.millis();
         if (expiredInHour.getAndSet(nowMs / EXPIRE_EVERY_MS) != nowMs / EXPIRE_EVERY_MS) {
             holds.get().ifPresent(held -> shelf.expire(nowMs, held, this::noteDropped));
+            Set<String> over = registry.table(SHELVED).keySet().stream()
+                    .filter(day -> Long.parseLong(day) < DeedShelf.dayOf(droppedUntil()))
+                    .collect(Collectors.toSet());
+            if (!over.isEmpty()) {
+                registry.update(SHELVED, Map.of(), over).join();
+            }
         }
     }
 

@@ -135,8 +135,8 @@ paths:
       summary: The tracks that were in a box during a span of time
       description: >-
         Each track is as it was at the reply's `to`, but may have a later `version`, and a first name that was heard
-        later. A track that passed through the box between two points is listed if they are at most 380 s apart. If both are
-        over 3 km from the box, its course at one must lead there. `frozen` has the last 500 such times, from 0.10.0 on. An identity keeps
+        later. A track that passed through the box between two points is listed if they are at most 380 s apart.
+        `frozen` has the last 500 such times, from 0.10.0 on. An identity keeps
         about twenty former names. A gap lasts up to 32 minutes longer here than among the observations, since a silent
         track is played back from an earlier minute.
       parameters:

@@ -120,13 +120,18 @@ final class AuditLogTest {
         Path object = Objects.requireNonNull(Iterables.getLast(
                 MoreFiles.fileTraverser().breadthFirst(archive.folder().resolve("audit"))));
         Files.writeString(Path.of(object + ".1.unfinished"), "{\"id\":\"00");
-        Files.writeString(
+        Path old = Files.writeString(
                 object.resolveSibling(UUID.randomUUID() + ".jsonl"),
                 Files.readString(object).replace("-1\"", "-2\""));
         assertThat(days()).as("with one that is named as 0.12.0 did").containsExactly(0L, 0L);
 
         Files.writeString(object, Files.readString(object).replace("POST", "PUT"));
         assertThatThrownBy(this::read).hasMessageContaining(object.getFileName() + " is damaged");
+
+        Files.delete(object);
+        Files.delete(old);
+        passDays(1);
+        assertThat(read().droppedUntil()).isEqualTo(START_MS);
     }
 
     @Test

@@ -2,6 +2,8 @@ package harborwatch.history.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import harborwatch.history.gaps.Period;
 import java.time.LocalDate;
@@ -11,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * The audit log's part of an archive: for each day by UTC, objects with a line for each deed. Thread-safe. Its methods block,
@@ -39,34 +40,39 @@ public final class DeedShelf {
         return Day.of(time);
     }
 
-    public String url() {
-        return settings.url();
-    }
-
-    /** Returns the object's name. */
-    public String add(long day, List<String> lines) {
+    /** False if it had just these already. */
+    public boolean add(long day, List<String> lines) {
         byte[] content = (String.join("\n", lines) + "\n").getBytes(UTF_8);
         String name = folderOf(day) + fileOf(content);
         checkThatItIsBegun();
-        archive.store.create(name, content);
+        boolean isNew = archive.store.create(name, content);
         // The share may have gone meanwhile.
         checkThatItIsBegun();
-        return name;
+        return isNew;
     }
 
-    public boolean has(String name) {
-        return archive.store.list(name.substring(0, name.lastIndexOf('/') + 1)).contains(name);
-    }
-
-    /** Gives the lines of the days that touch a span. An object counts as damaged if the reader fails on it. */
-    public void read(Period span, Consumer<String> reader) {
-        var _ = manifests();
-        LongStream.rangeClosed(Day.of(span.from()), Day.of(span.to()))
-                .mapToObj(day -> archive.store.list(folderOf(day)))
-                .flatMap(List::stream)
-                // A folder also lists the files that are being written, or were at a kill.
+    /** The names of a day's. */
+    public List<String> objectsOf(long day) {
+        // A folder also lists the files that are being written, or were at a kill.
+        return archive.store.list(folderOf(day)).stream()
                 .filter(name -> name.endsWith(SUFFIX))
-                .forEach(name -> read(name, reader));
+                .toList();
+    }
+
+    /**
+     * Gives the lines of the days that touch a span, and returns each day as often as it has objects. An object counts as damaged if
+     * the reader fails on it.
+     */
+    public Multiset<Long> read(Period span, Consumer<String> reader) {
+        var _ = manifests();
+        Multiset<Long> days = HashMultiset.create();
+        for (long day = Day.of(span.from()); day <= Day.of(span.to()); day++) {
+            for (String name : objectsOf(day)) {
+                read(name, reader);
+                days.add(day);
+            }
+        }
+        return days;
     }
 
     /**

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * One replica's observations at one moment, as its checkpoint holds them.
  *
  * @param stored oldest first
- * @param keptFrom no observation from this time on was saved by a release that kept none
+ * @param keptFrom no observation from this time on was saved by a release that kept none, or had expired before a restored backup
  */
 public record Holdings(List<Segment> stored, Segment open, ByteBuffer[] openLanes, Expired expired, long keptFrom) {
     public void write(ByteWriter out) {

@@ -135,6 +135,8 @@ public final class ObservationStore {
         var segment = new Segment(open.number() - 1, copy.startedAt(), writtenAt, copy.span(), copy.bytes(), digest);
         store(segment, copy.lanes());
         synchronized (this) {
+            // An archive makes up for what has expired here, but never had these.
+            keptFrom = Math.max(keptFrom, backupFrom);
             append(segment);
             setExpired(expired.and(new Expired.End(backupFrom, runningAt(backupFrom, clock))), clock);
         }
@@ -160,7 +162,7 @@ public final class ObservationStore {
         return expired.below();
     }
 
-    /** The time in which the shard ran a release that kept no observations. */
+    /** The time in which the shard ran a release that kept no observations, or that had expired before its backup. */
     public synchronized Period unkept() {
         return Period.before(keptFrom);
     }
