@@ -3,6 +3,8 @@ package harborwatch.stream.shard;
 import harborwatch.model.CellSet;
 import harborwatch.model.CellSet.Range;
 import harborwatch.model.Cells;
+import harborwatch.model.TableRow;
+import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A worker's moves that are under way. A large one goes in slices, so that no record is held up for long. All of them share a
@@ -18,6 +21,7 @@ import java.util.stream.IntStream;
 final class CellMoves {
     private static final int MAX_MOVES = 128;
     private static final int TRACKS_PER_RECORD = 2_000;
+    private static final int BYTES_OF_A_TRACK = 2_000;
     /** Giving and taking tracks is work on top of the usual. */
     private static final int TRACKS_PER_MS = 5;
 
@@ -51,12 +55,12 @@ final class CellMoves {
      *
      * @param pendingIds those of the records that are not yet in {@code state}
      */
-    boolean start(CellSet cells, int receiver, ShardState state, List<IdSet> pendingIds, long nowMs) {
+    boolean start(CellSet cells, int receiver, ShardState state, Tables tables, List<IdSet> pendingIds, long nowMs) {
         if (moves.size() >= MAX_MOVES
                 || moves.stream().anyMatch(move -> cells.ranges().stream().anyMatch(move.cells::intersects))) {
             return false;
         }
-        long[] places = placesOfTracks(state.tracks(), cells);
+        long[] places = placesOfTracks(state.tracks(), tables, cells);
         long first = 0;
         for (int from = 0; first < CellSet.END; ) {
             long end = endOfSlice(places, from);
@@ -114,13 +118,23 @@ final class CellMoves {
         return windowIds - moves.stream().mapToInt(CellMove::idsUnderWay).sum();
     }
 
-    private static long[] placesOfTracks(TrackRows rows, CellSet cells) {
+    /** A track with many alerts or notes counts several times. */
+    private static long[] placesOfTracks(TrackRows rows, Tables tables, CellSet cells) {
         return IntStream.range(0, rows.size())
-                .mapToLong(row -> Cells.leafAt(rows.latE7(row), rows.lonE7(row)))
-                .filter(cells::contains)
-                .map(CellSet::placeOf)
+                .boxed()
+                .flatMapToLong(row -> {
+                    long leaf = Cells.leafAt(rows.latE7(row), rows.lonE7(row));
+                    return cells.contains(leaf)
+                            ? LongStream.generate(() -> CellSet.placeOf(leaf))
+                                    .limit(weightOf(tables.onTrack(rows.id(row))))
+                            : LongStream.empty();
+                })
                 .sorted()
                 .toArray();
+    }
+
+    private static long weightOf(List<TableRow> rows) {
+        return 1 + rows.stream().mapToLong(TableRow::bytes).sum() / BYTES_OF_A_TRACK;
     }
 
     /** At the edge of a cell, unless that one cell has too many tracks. */

@@ -34,6 +34,7 @@ import harborwatch.tracking.Parcel;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
+import harborwatch.tracking.track.Part;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -317,7 +318,7 @@ final class Composer {
 
     boolean startMove(CellSet cells, int receiver, List<IdSet> pendingIds) {
         return territory.ownership().belongsTo(cells, shard)
-                && moves.start(cells, receiver, state, pendingIds, context.monotonicMs());
+                && moves.start(cells, receiver, state, tables, pendingIds, context.monotonicMs());
     }
 
     void onRenamed(LongList identities) {

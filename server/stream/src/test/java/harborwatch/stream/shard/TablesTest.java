@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
@@ -15,10 +16,13 @@ import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
+import harborwatch.stream.message.Message.Receipt;
+import harborwatch.testing.KnownBug;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.pipeline.Tracker;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The cluster simulation follows rows through handoffs, moves and faults. These are the cases that it does not reach. */
@@ -115,6 +119,51 @@ final class TablesTest {
                 .containsExactly(
                         inCell(1).with(new byte[] {9}), inCell(2), inCell(3).with(new byte[] {9}));
         assertThat(rig.evidence).containsKey("rows-0");
+    }
+
+    @Test
+    void cellsWhoseTracksHaveMoreRowsThanARecordHoldsMoveInSlices() {
+        assertThat(tracksLeftAfterAMove(40, 1)).isZero();
+    }
+
+    @Test
+    @KnownBug("handoff-of-heavy-alerts-has-no-bound")
+    void soDoesOneTrackThatHasThemAll() {
+        assertThat(tracksLeftAfterAMove(1, 40)).isZero();
+    }
+
+    private int tracksLeftAfterAMove(int tracks, int mebibytesEach) {
+        rig.replica.onLeader(1);
+        IntStream.rangeClosed(1, tracks).forEach(request -> serve(1, request));
+        TrackRows all = rig.replica.snapshot().tracks();
+        var payload = new byte[1 << 20];
+        keeper = (tables, _, _) -> {
+            int next = tables.rows(TABLE).size();
+            if (next < tracks * mebibytesEach) {
+                tables.put(onTrack(next, all.id(next % tracks)).with(payload));
+            }
+        };
+        runAndConfirmTransfers(100);
+        keeper = TableKeeper.NONE;
+        long cell = Cells.parent(Cells.leafAt(all.latE7(0), all.lonE7(0)), 0);
+        assertThat(rig.replica.moveCells(CellSet.of(cell), 1)).isTrue();
+        runAndConfirmTransfers(240);
+        return tracks
+                - rig.commits.stream()
+                        .mapToInt(commit -> commit.released().length)
+                        .sum();
+    }
+
+    private void runAndConfirmTransfers(int ticks) {
+        for (int tick = 0; tick < ticks; tick++) {
+            rig.tick();
+            rig.commitAppended(1);
+            rig.commits
+                    .getLast()
+                    .ledger()
+                    .transfers()
+                    .forEach(sent -> rig.replica.receive(new Receipt(0, 1, sent.number())));
+        }
     }
 
     private void serve(long term, int request) {
