@@ -253,6 +253,9 @@ final class RuleAlerts implements Alerter {
                     .formatted(key == 0 ? "many rules" : "its rule");
             storms.put(key, storm);
         }
+        if (rule.priority().compareTo(storm.alert.priority) > 0) {
+            storm.escalate(rule.priority(), nowMs);
+        }
         storm.alert.count++;
         cases.add(storm);
     }

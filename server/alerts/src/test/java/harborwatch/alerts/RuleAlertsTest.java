@@ -319,6 +319,38 @@ final class RuleAlertsTest {
         assertThat(coast.only().on()).isEqualTo(Cause.ENTER);
     }
 
+    @Test
+    void theAlertThatCountsForManyRulesIsAsGraveAsTheGravest() {
+        Zone[] all = zones(60, Cause.ENTER);
+        order(Arrays.stream(all)
+                .map(zone -> zone.id().equals("z9") ? zone : asCaution(zone))
+                .toArray(Zone[]::new));
+        fleet(400);
+        coast.pass(3_000);
+
+        assertThat(coast.alerts.values().stream()
+                        .filter(alert -> String.valueOf(alert.text()).contains("many rules")))
+                .extracting(Alert::priority)
+                .containsExactly(Priority.ALARM);
+    }
+
+    private static Zone asCaution(Zone zone) {
+        Rule rule = zone.rules().getFirst();
+        return new Zone(
+                zone.id(),
+                zone.shape(),
+                List.of(new Rule(
+                        rule.key(),
+                        rule.owner(),
+                        rule.on(),
+                        Priority.CAUTION,
+                        rule.schedule(),
+                        rule.kinds(),
+                        rule.except(),
+                        rule.limits(),
+                        null)));
+    }
+
     private List<Ship> fleet(int size) {
         List<Ship> ships = IntStream.range(0, size)
                 .mapToObj(boat -> coast.ship(0, "uas:" + boat, 0))

@@ -12,8 +12,6 @@ final class SensorAlarm {
     /** In a storm, sound feeds fall silent for up to 40 s. */
     static final long DEAD_AFTER_MS = 45_000;
 
-    private static final int MOST = 500;
-
     private final AlertDesk desk;
     private long listenedMs;
     private long listeningSinceMs;
@@ -38,7 +36,6 @@ final class SensorAlarm {
         if (hasListenedLongEnough(nowMs)) {
             var dead = new TreeMap<String, Long>();
             silent.filter(sensor -> silenceOf(sensor) > DEAD_AFTER_MS)
-                    .limit(MOST)
                     .forEach(sensor -> dead.put(sensor.sensor(), nowMs - silenceOf(sensor)));
             var _ = desk.submit(List.of(new DeadSensors(dead)));
         }
