@@ -9,18 +9,21 @@ import harborwatch.api.http.Replies;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
+import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.PublishedAlert;
 import harborwatch.picture.alerts.AlertLines;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes alerts for clients, each with its craft's name as it is now. Thread-safe. */
 final class AlertJson implements AlertLines {
     private record CursorLine(
             String cursor,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> missingShards) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> missingShards,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> skipped) {}
 
     private final Names names;
 
@@ -45,8 +48,9 @@ final class AlertJson implements AlertLines {
     }
 
     @Override
-    public byte[] cursor(String text, List<Integer> missingShards) {
-        return lineOf(new CursorLine(text, missingShards));
+    public byte[] cursor(String text, List<Integer> missingShards, Set<Long> skipped) {
+        return lineOf(new CursorLine(
+                text, missingShards, skipped.stream().map(TrackRows::idText).toList()));
     }
 
     private static byte[] lineOf(Object value) {

@@ -18,6 +18,10 @@ final class AlertRead {
     private static final long DEADLINE_MS = 3_000;
     /** For a shard that was missing already. */
     private static final long SHORT_DEADLINE_MS = 300;
+    /** The cursor must fit an address, also when a stream has added to it. */
+    private static final int MOST_FLOORS = 500;
+
+    private static final int MOST_ROUNDS = 5;
 
     final CompletableFuture<AlertList> result = new CompletableFuture<>();
 
@@ -26,6 +30,9 @@ final class AlertRead {
     private long cameAtAwakeMs;
     private Barriers barriers;
     private int loads = -1;
+    private int rounds;
+    /** Where the copies stood before the barriers were asked for. These cover all that led up to it. */
+    private AlertCursor beforeBarriers = new AlertCursor(0);
 
     AlertRead(Loop loop, Predicate<Alert> isWanted) {
         this.loop = loop;
@@ -54,12 +61,12 @@ final class AlertRead {
             result.completeExceptionally(PictureException.unconfirmed(numbersOf(behind)));
         } else if ((behind.isEmpty() && !shards.isEmpty())
                 || waitedMs >= (areMissing ? SHORT_DEADLINE_MS : DEADLINE_MS)) {
-            result.complete(listOf(shards, behind));
+            endRound(shards, behind);
         }
         return result.isDone();
     }
 
-    private AlertList listOf(List<ShardAlerts> shards, List<ShardAlerts> missing) {
+    private void endRound(List<ShardAlerts> shards, List<ShardAlerts> missing) {
         var cursor = new AlertCursor(loop.context().wallTimeMs().getAsLong());
         Map<Long, Alert> sure = new HashMap<>();
         Map<Long, Alert> unsure = new HashMap<>();
@@ -76,9 +83,25 @@ final class AlertRead {
         // The version before one that is newer than the barriers may not have reached its own shard's copy.
         sure.values().stream()
                 .filter(alert -> isAfterBarrier(alert.origin(), shards) || isAfterBarrier(alert.previous(), shards))
+                .filter(alert -> !hasItsPastIn(cursor, alert))
                 .forEach(cursor::onGivenEarly);
-        return new AlertList(
-                wanted(sure).toList(), numbersOf(missing), wanted(unsure).toList(), cursor.text(loop.level()));
+        if (cursor.floors.size() <= MOST_FLOORS) {
+            result.complete(new AlertList(
+                    wanted(sure).toList(), numbersOf(missing), wanted(unsure).toList(), cursor.text(loop.level())));
+        } else if (++rounds < MOST_ROUNDS) {
+            beforeBarriers = cursor;
+            barriers = new Barriers(loop);
+            cameAtAwakeMs = loop.awakeMs();
+        } else {
+            result.completeExceptionally(new PictureException(
+                    PictureException.Reason.UNAVAILABLE, "the alerts are changing too fast to be listed; ask again"));
+        }
+    }
+
+    private boolean hasItsPastIn(AlertCursor cursor, Alert alert) {
+        Alert.Origin before = alert.previous();
+        return cursor.covers(alert.origin().shard(), alert.origin().sequence())
+                && (before == null || beforeBarriers.covers(before.shard(), before.sequence()));
     }
 
     private boolean isAfterBarrier(Alert.@Nullable Origin origin, List<ShardAlerts> shards) {

@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * One subscriber's stream of alerts. A version waits for nothing but the one before it, which another shard may have
- * published. If that shard is missing, it goes ahead, and the older one is left out.
+ * published. If that shard is missing, it goes ahead, and the next cursor line says that the older one is left out.
  */
 final class AlertStream {
     private static final long MOST_UNSENT_BYTES = 1 << 20;
@@ -33,6 +35,7 @@ final class AlertStream {
     private final long cameAtAwakeMs;
     private final List<ChangeReader> readers = new ArrayList<>();
 
+    private final Set<Long> skipped = new TreeSet<>();
     private final Unlisted unlisted;
     private Map<Long, Long> floorsToDrop = Map.of();
     private Barriers afterFloors;
@@ -82,7 +85,12 @@ final class AlertStream {
         }
         var pieces = new ArrayList<byte[]>();
         readers.forEach(reader -> read(reader, pieces));
-        unlisted.poll(shards).forEach(alert -> pieces.add(lines.alert(alert)));
+        for (Alert lacking : unlisted.poll(shards)) {
+            pieces.add(lines.alert(lacking));
+            if (lacking.previous() != null) {
+                skipped.add(lacking.id());
+            }
+        }
         dropFloors();
         if (!pieces.isEmpty() || loop.nowMs() >= cursorDueAtMs) {
             send(pieces);
@@ -171,6 +179,10 @@ final class AlertStream {
         if (!isInTurn) {
             cursor.onGivenEarly(alert);
         }
+        // A list that lacked a shard may have lacked this alert.
+        if (!isInTurn || (alert.previous() != null && !cursor.isComplete())) {
+            skipped.add(alert.id());
+        }
         pieces.add(lines.alert(alert));
     }
 
@@ -182,7 +194,8 @@ final class AlertStream {
         if (readers.stream().noneMatch(ChangeReader::isFetching)) {
             cursor.timeMs = loop.context().wallTimeMs().getAsLong();
         }
-        pieces.add(lines.cursor(cursor.text(loop.level()), missing));
+        pieces.add(lines.cursor(cursor.text(loop.level()), missing, skipped));
+        skipped.clear();
         subscriber.send(pieces);
         hasSent = true;
         cursorDueAtMs = loop.nowMs() + CURSOR_INTERVAL_MS;

@@ -69,7 +69,7 @@ final class Unlisted {
 
     /** Returns what the client is now known to lack, in the order in which to give it. */
     List<Alert> poll(List<ShardAlerts> shards) {
-        if (!cursor.isComplete() && cursor.moves.size() + cursor.floors.size() > MOST_COUNTED) {
+        if (cursor.moves.size() + cursor.floors.size() > MOST_COUNTED) {
             throw new PictureException(
                     PictureException.Reason.GONE,
                     "too many alerts have moved while a shard was missing; read the list of alerts again");

@@ -42,6 +42,9 @@ final class AlertCluster implements Directory {
     final List<Alert> published = new ArrayList<>();
 
     boolean isStill;
+    /** So many more are raised in each of the first shard's records. */
+    int storm;
+
     long logsStartAtIndex;
 
     private final List<Node> nodes = new ArrayList<>();
@@ -128,14 +131,12 @@ final class AlertCluster implements Directory {
                 puts.put(move.alert.id(), isStill || random.nextBoolean() ? move.alert : next(log, move.alert));
             }
         }
+        IntStream.range(0, log.shard == 0 ? storm : 0).forEach(_ -> raise(log, puts));
         var released = new ArrayList<Long>();
         List<Alert> open =
                 log.held.values().stream().filter(alert -> !alert.isClosed()).toList();
         if (!isStill && random.nextInt(40) == 0) {
-            var raised =
-                    new AlertDraft(published.size() + 1L, Cause.DISTRESS, Priority.EMERGENCY, nowMs, originIn(log));
-            published.add(raised.toAlert());
-            puts.put(raised.id, published.getLast());
+            raise(log, puts);
         } else if (!isStill && !open.isEmpty() && random.nextInt(4) == 0) {
             Alert alert = open.get(random.nextInt(open.size()));
             alert = random.nextInt(4) > 0 ? next(log, alert) : alert;
@@ -147,6 +148,12 @@ final class AlertCluster implements Directory {
             }
         }
         log.commit(nowMs, List.copyOf(puts.values()), released, random.nextInt(20) == 0);
+    }
+
+    private void raise(AlertLog log, Map<Long, Alert> puts) {
+        var raised = new AlertDraft(published.size() + 1L, Cause.DISTRESS, Priority.EMERGENCY, nowMs, originIn(log));
+        published.add(raised.toAlert());
+        puts.put(raised.id, published.getLast());
     }
 
     private Alert next(AlertLog log, Alert alert) {

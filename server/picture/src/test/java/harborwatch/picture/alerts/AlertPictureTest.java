@@ -163,6 +163,23 @@ final class AlertPictureTest {
     }
 
     @Test
+    void aListThatIsReadInAStormHasACursorThatFitsAnAddress() {
+        for (int seed = 0; seed < 4; seed++) {
+            var cluster = new AlertCluster(seed);
+            var _ = cluster.read(1);
+            cluster.storm = 2_000;
+            var watcher = new Watcher(cluster.read(1));
+            assertThat(AlertCursor.parse(watcher.cursor).floors.size()).isLessThanOrEqualTo(500);
+
+            cluster.storm = 0;
+            cluster.isStill = true;
+            watcher.connect(cluster.node(2));
+            cluster.run(4_000);
+            assertThat(watcher.versions.equals(newest(cluster.published))).isTrue();
+        }
+    }
+
+    @Test
     void aNodeThatIsCutOffEndsItsStreamsAndAnswersNoRead() {
         var cluster = new AlertCluster(1);
         var watcher = new Watcher(cluster.read(1));

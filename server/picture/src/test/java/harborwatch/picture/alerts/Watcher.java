@@ -10,9 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A client that reads the list and then follows the stream. It fails at once if a version goes back, or comes twice. */
+/** A client that reads the list and then follows the stream. It fails at once if a version goes back, or comes twice, or if a skip is not marked. */
 final class Watcher {
     final Map<Long, Long> versions = new HashMap<>();
     final List<Alert> streamed = new ArrayList<>();
@@ -41,6 +42,7 @@ final class Watcher {
 
     private final class Connection implements AlertLines, Subscriber {
         private final int number;
+        private final List<Long> gaps = new ArrayList<>();
 
         Connection(int number) {
             this.number = number;
@@ -50,12 +52,17 @@ final class Watcher {
         public byte[] alert(Alert alert) {
             Long before = versions.put(alert.id(), alert.version());
             assertThat(alert.version()).as("alert %d", alert.id()).isGreaterThan(before == null ? 0 : before);
+            if (alert.version() > (before == null ? 1 : before + 1)) {
+                gaps.add(alert.id());
+            }
             streamed.add(alert);
             return new byte[0];
         }
 
         @Override
-        public byte[] cursor(String text, List<Integer> missing) {
+        public byte[] cursor(String text, List<Integer> missing, Set<Long> skipped) {
+            assertThat(gaps).as("skipped").allMatch(skipped::contains);
+            gaps.clear();
             missingShards = missing;
             return text.getBytes(UTF_8);
         }
