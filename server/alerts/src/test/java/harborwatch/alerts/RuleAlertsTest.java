@@ -26,10 +26,12 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
+import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -233,16 +235,7 @@ final class RuleAlertsTest {
     void heavyAlertsThatAllChangeAtOnceAreSavedInBoundedRecords(String how) {
         order(zone(0, Cause.ENTER));
         List<Ship> ships = fleet(400);
-        for (int note = 0; note < 10; note++) {
-            String text = note + "x".repeat(10_000);
-            for (List<Alert> some : Lists.partition(coast.active(), 20)) {
-                coast.tellAll(
-                        0,
-                        some.stream()
-                                .map(alert -> new Act(Action.ACKNOWLEDGE, alert.id(), alert.version(), "north", text))
-                                .toList());
-            }
-        }
+        acknowledgeAllWithLongNotes();
         switch (how) {
             case "moved" -> {
                 order(zone(9_000, Cause.ENTER));
@@ -349,6 +342,84 @@ final class RuleAlertsTest {
                         rule.except(),
                         rule.limits(),
                         null)));
+    }
+
+    @Test
+    void heavyAlertsOfDistressGoStaleAndLoseTheirTracksInBoundedRecords() {
+        List<Ship> ships = fleet(400);
+        ships.forEach(ship -> ship.reports("ais", Emergency.DISTRESS));
+        coast.pass(3_000);
+        acknowledgeAllWithLongNotes();
+        coast.pass(1_000_000);
+        ships.forEach(Ship::ends);
+        coast.pass(3_000);
+
+        assertThat(coast.mostBytes).isLessThan(8 << 20);
+        assertThat(coast.alerts.values().stream()
+                        .filter(alert -> alert.isStale() && alert.isLost())
+                        .count())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void aSearchThroughMillionsOfPairsIsSpreadOverSteps() {
+        var hullsAskedFor = new AtomicLong();
+        fleet(1_500);
+        for (int boat = 0; boat < 1_500; boat++) {
+            Ship ship = coast.ship(0, "uas:fast-" + boat, -300);
+            ship.northMps = 10;
+            ship.sailsTo(-300);
+        }
+        coast.step();
+        Names counted = _ -> {
+            hullsAskedFor.incrementAndGet();
+            return null;
+        };
+        coast.rules[0] = new Edition(new Rulebook(List.of(zones(1, Cause.COLLISION)), counted), 1);
+        long mostPairs = 0;
+        for (int step = 0; step < 15; step++) {
+            coast.step();
+            // Judging a pair asks at least four times.
+            mostPairs = Math.max(mostPairs, hullsAskedFor.getAndSet(0) / 4);
+        }
+        assertThat(mostPairs).isBetween(1_000L, 500_000L);
+    }
+
+    @Test
+    @KnownBug("one-update-under-very-many-rules")
+    void oneShipsUpdateUnderThousandsOfRulesKeepsToTheBudget() {
+        order(zones(10_000, Cause.ENTER));
+        fleet(1);
+
+        assertThat(coast.alerts.size()).isLessThan(10_000);
+    }
+
+    @Test
+    @KnownBug("zone-unjudged-after-two-minutes-without-it")
+    void aWorkerThatLacksAConfirmedZoneForMinutesJudgesByItWhenItComes() {
+        Ship ship = sailing(0, SHIP, -3_000);
+        order(zone(0, Cause.ENTER));
+        coast.tell(0, new AlertCommand.Heed(edition));
+        coast.rules[0] = Edition.BLANK;
+        sail(ship, -2_000, 0, -2_000, -3_000);
+        coast.pass(180_000);
+        coast.rules[0] = coast.rules[1];
+        coast.step();
+
+        assertThat(coast.alerts).hasSize(1);
+    }
+
+    private void acknowledgeAllWithLongNotes() {
+        for (int note = 0; note < 10; note++) {
+            String text = note + "x".repeat(10_000);
+            for (List<Alert> some : Lists.partition(coast.active(), 20)) {
+                coast.tellAll(
+                        0,
+                        some.stream()
+                                .map(alert -> new Act(Action.ACKNOWLEDGE, alert.id(), alert.version(), "north", text))
+                                .toList());
+            }
+        }
     }
 
     private List<Ship> fleet(int size) {

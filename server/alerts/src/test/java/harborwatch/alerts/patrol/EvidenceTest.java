@@ -15,6 +15,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Cause;
+import harborwatch.testing.KnownBug;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -213,6 +214,49 @@ final class EvidenceTest {
             }
         });
         assertAlerts(alerts, alerts);
+    }
+
+    @Test
+    @KnownBug("turning-ship-warned-late")
+    void aShipInASteadyTurnIsWarnedOfWhatLiesOnItsCircle() {
+        order(Cause.COLLISION, Map.of());
+        lookout.track().northM = 600;
+        lookout.runUntil(180, 2, second -> {
+            double turned = second * 5 / 300;
+            ship.eastM = 300 * Math.sin(turned);
+            ship.northM = 300 - 300 * Math.cos(turned);
+            ship.eastMps = (float) (5 * Math.cos(turned));
+            ship.northMps = (float) (5 * Math.sin(turned));
+            // They meet at 188 s.
+            if (second == 140) {
+                assertAlerts(1, 1);
+            }
+        });
+    }
+
+    @Test
+    @KnownBug("track-that-ends-unconfirmed-is-not-judged")
+    void aTrackThatEntersWhileUnconfirmedAndIsNotHeardAgainIsCalled() {
+        order(Cause.ENTER, Map.of());
+        ship.eastM = 50_100;
+        lookout.runUntil(10, 2, _ -> {});
+        ship.flags = TrackRows.FLAG_UNCONFIRMED;
+        lookout.runUntil(30, 2, _ -> ship.eastM -= 50);
+        ship.hasEnded = true;
+        lookout.runUntil(32, 2, _ -> {});
+        assertThat(lookout.raised).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("passage-before-a-zone-was-put-raises")
+    void aPassageBeforeItsZoneWasPutRaisesNothing() {
+        list(TENDER);
+        ship.eastM = -200;
+        lookout.runUntil(0, 180, _ -> {});
+        lookout.order(zone(circle(100, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())));
+        ship.eastM = 1_600;
+        lookout.runUntil(180, 180, _ -> {});
+        assertAlerts(0, 0);
     }
 
     private void order(Cause on, Map<Limit, Double> limits, String... except) {

@@ -62,6 +62,8 @@ final class Lookout implements Alerter {
         float altM = Float.NaN;
         float errM = 3;
         float eastMps;
+        float northMps;
+        boolean hasEnded;
         private long heardMs;
 
         /** In the next step. */
@@ -76,8 +78,8 @@ final class Lookout implements Alerter {
 
         private void write(TrackRows rows) {
             int row = rows.add(id);
-            rows.setHead(
-                    row, 1, (flags & TrackRows.FLAG_UNCONFIRMED) == 0 ? Status.LIVE : Status.TENTATIVE, kind, flags);
+            Status status = (flags & TrackRows.FLAG_UNCONFIRMED) == 0 ? Status.LIVE : Status.TENTATIVE;
+            rows.setHead(row, 1, hasEnded ? Status.ENDED : status, kind, flags);
             rows.setPosition(
                     row,
                     msAt(second),
@@ -86,7 +88,7 @@ final class Lookout implements Alerter {
                     errM,
                     altM);
             rows.setIdentity(row, Identity.keyOf(identity), identity);
-            rows.setVelocity(row, eastMps, 0);
+            rows.setVelocity(row, eastMps, northMps);
             Sources.set(rows, row, heardMs, msAt(second), false);
         }
     }

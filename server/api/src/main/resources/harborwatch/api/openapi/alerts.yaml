@@ -76,7 +76,10 @@ paths:
                   - $ref: '#/components/schemas/Alert'
                   - type: object
                     required: [cursor]
-                    properties: {cursor: {type: string}, missing_shards: {type: array, items: {type: integer}}}
+                    properties:
+                      cursor: {type: string}
+                      missing_shards: {type: array, items: {type: integer}}
+                      skipped: {type: array, description: The batch's alerts of which earlier versions may have been left out., items: {type: string}}
         '410': {$ref: '#/components/responses/Error'}
         default: {$ref: '#/components/responses/Error'}
   /v1/alerts/{id}:

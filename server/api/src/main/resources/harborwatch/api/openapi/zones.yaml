@@ -157,7 +157,7 @@ components:
       properties:
         'on': {type: string, enum: [enter, exit, cross, dwell, drag, collision, dark, spoof, meet, loiter]}
         kinds: {type: array, description: 'A track of unknown kind counts as any that its speed, altitude and identity allow.', items: {type: string, enum: [vessel, aircraft, drone]}}
-        except: {type: array, description: Identities., items: {type: string}}
+        except: {type: array, description: 'Identities, but no IMO numbers.', items: {type: string}}
         priority: {type: string, enum: [emergency, alarm, warning, caution]}
         after_s: {type: number, description: How long the condition must last first.}
         under_mps: {type: number, description: For dwell and meet.}
@@ -167,7 +167,8 @@ components:
           type: number
           description: >-
             For collision, which needs a closing speed above 0.5 m/s and the tracks' noise, and altitudes within 30 m near
-            the surface or 150 m from 600 m up. Without it, the limit is 30 m, half the longer hull, and what the slower
+            the surface or 150 m from 600 m up, at their present rates of climb.
+            Without it, the limit is 30 m, half the longer hull, and what the slower
             ship sails in 10 s; the danger must last 10 s; and a tug or pilot may come alongside at 3 m/s.
         tcpa_s: {type: number, description: For collision.}
         within_m: {type: number, description: For meet and loiter.}
