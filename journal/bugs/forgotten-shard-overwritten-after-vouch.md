@@ -9,4 +9,4 @@ The vouch made the controller forget shard 3, and the next `add` made a shard 3 
 
 A new log now begins in the controller's era. The old one's disks then find that they have missed a vouch, and keep their files in `abandoned/`.
 
-**What is left.** This needs one of the new log's first members to be running, and to hear the controller's leader, when the log is made. Otherwise it begins at term 1, as before.
+That did not outlast a power cut, and [has been replaced](remade-shard-overwrites-first.md).

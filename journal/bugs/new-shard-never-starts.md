@@ -10,8 +10,8 @@
 **The cause.** A blank replica cannot tell a new log from a wiped disk, so a blank log began only when all its members were heard. The controller moves only logs that have a leader.
 
 **The fix.** A running node can tell: if a current topology lacked the log earlier in this run, the node has promised it nothing. It then gives the replica an empty progress mark
-(`LogServer.declareNew`), the gate opens at once, and a majority elects a leader. `LocalReplicasTest` shows when that is allowed.
+(`LogServer.declareIfNew`), the gate opens at once, and a majority elects a leader. `LocalReplicasTest` shows when that is allowed.
 
 Founding on one node would have left the shard with a single copy for a while. Placing it again would have needed proof that it never had a leader.
 
-**What is left.** A node that restarts at that moment has no such knowledge. So with one member dead and a second restarting, the shard waits for the dead one, or for a vouch.
+That knowledge [now outlasts a restart](new-shard-waits-for-dead-node.md).

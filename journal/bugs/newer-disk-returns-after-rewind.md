@@ -19,4 +19,4 @@ the files to `abandoned/` and goes on. It still stops once if it had applied the
 
 **What it costs.** After a reboot of all a log's nodes, its `epoch` leaps to 14 digits, and its start takes one more round of reports, 0.1 s. Now and then a power cut leaves an `abandoned/` that holds nothing saved.
 
-**What is left.** It trusts the machine's clock at boot. If that is behind the lost stretch's last era, the newer disk still outranks the others.
+Trusting the clock was [a bug of its own](slow-boot-clock-loses-saved.md).

@@ -5,7 +5,6 @@ import harborwatch.control.topology.Topology;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,8 +53,11 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
             return start -> Thread.ofPlatform().name("replica-start").daemon().start(start);
         }
 
-        /** Comes before the start of a replica that this node is known never to have held, whatever became of its disk. */
-        default void declareNew(int group) throws IOException {}
+        /** Comes before the start of a replica whose log is not moving, and so may be new. */
+        default void declareIfNew(int group) throws IOException {}
+
+        /** A current topology has no log of this number or above. */
+        default void onNoLogFrom(int group) {}
 
         /** False while too little is known of the log for its replica here to be given up. Asked just before each drop. */
         default boolean mayDrop(int group) {
@@ -77,10 +79,6 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     private final Host<R> host;
     private final Set<Integer> leftovers;
 
-    /** The logs that this node may have held. All, until a current topology has shown which there are. */
-    private final Set<Integer> perhapsHeld = new HashSet<>();
-
-    private boolean hasFollowed;
     private final Map<Integer, R> replicas = new ConcurrentSkipListMap<>();
     private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
     private final Map<Integer, Step> steps = new ConcurrentHashMap<>();
@@ -126,8 +124,7 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     /** Deletes the replicas that belong elsewhere, and moves logs on. Only for a topology that no live peer knows to be old. */
     public void follow(Topology topology) {
         leftovers.addAll(replicas.keySet());
-        perhapsHeld.addAll(topology.groups().keySet());
-        hasFollowed = true;
+        host.onNoLogFrom(topology.shardCount());
         topology.groups().forEach((group, placement) -> {
             R replica = replicas.get(group);
             if (!placement.includes(self)) {
@@ -144,15 +141,14 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     }
 
     private CompletableFuture<Void> startSoon(int group, Placement placement) {
-        boolean isNew = perhapsHeld.add(group) && hasFollowed && placement.settled();
-        return CompletableFuture.runAsync(() -> start(group, placement, isNew), host.starter());
+        return CompletableFuture.runAsync(() -> start(group, placement), host.starter());
     }
 
-    private void start(int group, Placement placement, boolean isNew) {
+    private void start(int group, Placement placement) {
         try {
             // A replica that has promised nothing need not hear from all the others, so a majority can begin the log.
-            if (isNew) {
-                host.declareNew(group);
+            if (placement.settled()) {
+                host.declareIfNew(group);
             }
             replicas.put(group, host.start(group, placement.replicas()));
             failures.remove(group);

@@ -22,7 +22,7 @@ final class LocalReplicasTest {
     private boolean mayDrop = true;
 
     @Test
-    void onlyALogThatACurrentTopologyLackedIsKnownToBeNew() {
+    void onlyACurrentTopologyShowsWhichLogsThereAreAndOneThatMovesIsNeverNew() {
         Topology two = ONE_SHARD.with(1, Placement.on(List.of(4, 1, 2)));
         replicas.startMissing(ONE_SHARD);
         replicas.startMissing(two);
@@ -101,6 +101,8 @@ final class LocalReplicasTest {
     }
 
     private final class Disk implements LocalReplicas.Host<Led> {
+        private int firstNew = Integer.MAX_VALUE;
+
         @Override
         public Executor starter() {
             return Runnable::run;
@@ -113,8 +115,15 @@ final class LocalReplicasTest {
         }
 
         @Override
-        public void declareNew(int group) {
-            calls.add("new " + group);
+        public void declareIfNew(int group) {
+            if (group >= firstNew) {
+                calls.add("new " + group);
+            }
+        }
+
+        @Override
+        public void onNoLogFrom(int group) {
+            firstNew = group;
         }
 
         @Override

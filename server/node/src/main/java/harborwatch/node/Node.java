@@ -131,7 +131,7 @@ public final class Node implements Closeable {
                 ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
         var controller = new ControllerClient(peers, copy, this::controllerLeader, contact::mayAskForChanges);
-        logs = startLogs(onFatal);
+        logs = startLogs(level, onFatal);
         Set<Integer> groupsOnDisk = logs.groupsOnDisk();
         boolean hasData = saved.version() > 0 || !groupsOnDisk.isEmpty();
         provenance = new Provenance(config, hasData, Timers.monotonicMs());
@@ -262,7 +262,7 @@ public final class Node implements Closeable {
         }
     }
 
-    private LogServer startLogs(Consumer<Throwable> onFatal) throws IOException {
+    private LogServer startLogs(ClusterLevel level, Consumer<Throwable> onFatal) throws IOException {
         var settings = new LogServer.Settings(
                 config.data().resolve("logs"),
                 LogServer.markFolder(config.clusterId(), config.id()),
@@ -279,6 +279,11 @@ public final class Node implements Closeable {
                 // add to the delay.
                 boolean isTooCold = warmUp.isColdAmidLoad() && !data.shards().hasWorker();
                 return contact.canServe() && !gossip.isSlow() && !isTooCold;
+            }
+
+            @Override
+            public boolean keepsErasToTheClock() {
+                return level.get() < Levels.THIRD;
             }
 
             @Override
@@ -356,6 +361,9 @@ public final class Node implements Closeable {
         }
         stateKeeper.saveIfDue(state);
         boolean mayHost = membership.mayHost(state);
+        if (state.version() == 0 && provenance.isFounding(links.origins())) {
+            hosting.onFounding(provenance.isBeforeAnyShard(links.origins()));
+        }
         if (mayHost) {
             hosting.startMissing(Founding.decided(state));
         }

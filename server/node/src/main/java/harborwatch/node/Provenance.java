@@ -93,6 +93,18 @@ final class Provenance {
         return origin.stage() != Stage.FOUNDED && founder.equals(new Origin(origin.founding(), Stage.UNDER_WAY));
     }
 
+    /** For a node that {@link #isFounding}. Whether each first replica of the controller has said that it has no state yet. */
+    boolean isBeforeAnyShard(Map<Integer, Origin> heard) {
+        return config.id() <= config.founders()
+                && firstReplicas().stream()
+                        .allMatch(node -> node == config.id()
+                                || (heard.containsKey(node) && heard.get(node).stage() != Stage.FOUNDED));
+    }
+
+    private List<Integer> firstReplicas() {
+        return Founding.untilDecided(config).placement(Topology.CONTROLLER).replicas();
+    }
+
     private void seek(Map<Integer, Origin> heard, IntPredicate isUp, long nowMs) throws IOException {
         Optional<Origin> known = heard.values().stream()
                 .filter(theirs -> !theirs.isBlank())
@@ -134,8 +146,7 @@ final class Provenance {
     /** All of the controller's first replicas, and most of the nodes that there are known to have been. */
     private boolean hearsEnough(List<Integer> silent) {
         return 2 * silent.size() < config.nodes().size()
-                && Founding.untilDecided(config).placement(Topology.CONTROLLER).replicas().stream()
-                        .noneMatch(silent::contains);
+                && firstReplicas().stream().noneMatch(silent::contains);
     }
 
     private void become(Origin next) throws IOException {

@@ -53,7 +53,7 @@ final class Canvass {
 
     /** Nodes that host different logs can each think itself the heir, so a draw breaks ties. */
     private static long rank(Raft raft, int lost) {
-        if (raft.term() == 0 && raft.self == raft.founder) {
+        if ((raft.term() == 0 && raft.self == raft.founder) || raft.hasJustDrawn()) {
             return Long.MIN_VALUE;
         }
         long place = raft.node

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>It confirms and commits only what it has matched with this term's leader and has on disk.
- *   <li>It truncates only from an entry that conflicts with the leader's, and never what a vouch may have cut off.
- *       What a restart's era cuts off was mostly never committed, so the disk only keeps a copy of that.
+ *   <li>It truncates only from an entry that conflicts with the leader's. The disk keeps a copy of what another era cuts off.
  *   <li>While it hears its leader it backs no pre-vote, so one bad link causes no election.
  * </ul>
  */
@@ -51,7 +50,8 @@ final class Follower implements Role {
         if (raft.term() == 0) {
             canvassAtMs = raft.startedMs + (raft.self == raft.founder ? 0 : HEAD_START_MS);
         } else {
-            canvassAtMs = raft.nowMs + (log.voters().size() == 1 ? 0 : Canvass.randomWaitMs(raft));
+            canvassAtMs =
+                    raft.nowMs + (log.voters().size() == 1 || raft.hasJustDrawn() ? 0 : Canvass.randomWaitMs(raft));
         }
     }
 
@@ -122,7 +122,7 @@ final class Follower implements Role {
         commitIfStored = Math.max(commitIfStored, append.commitIfStored());
         if (!log.knowsTermAt(previous.index()) || !log.at(previous.index()).equals(previous)) {
             // Where the checkpoint hides its term, the entry is of the last committed one's term at most.
-            if (previous.index() <= Math.min(log.commitIndex(), leaderCommit)
+            if (previous.index() <= Math.min(log.commitIndex(), finalUpTo())
                     && (log.knowsTermAt(previous.index())
                             || previous.term() > log.at(log.commitIndex()).term())) {
                 throw new DivergedException(previous.index());
@@ -150,13 +150,10 @@ final class Follower implements Role {
             if (log.at(entry.index()).term() == entry.term()) {
                 return true;
             }
-            if (entry.index() <= log.commitIndex() && entry.index() > leaderCommit) {
+            if (entry.index() <= log.commitIndex() && entry.index() > finalUpTo()) {
                 return false;
             }
             check(entry.index() > matched, "the leader changed its entry", entry.index());
-            if (hasMissedAVouch(entry.index()) && !Eras.covers(entry.end(), log.end())) {
-                throw new DivergedException(entry.index());
-            }
             log.truncateFrom(entry.index());
             raft.writer.onTruncated(entry.index());
         }
@@ -164,12 +161,12 @@ final class Follower implements Role {
         return true;
     }
 
-    /** Each of two histories may have had a vouch, so it also counts from the last entry that they share. */
-    private boolean hasMissedAVouch(long conflict) {
-        long now = Eras.of(raft.term());
-        long own = Eras.of(log.at(conflict).term());
-        long shared = Eras.of(log.at(conflict - 1).term());
-        return own < now && (Eras.hasVouchBetween(own, now) || Eras.hasVouchBetween(shared, now));
+    /**
+     * How far the leader's log overrules a commit here. One of a later era is not merely deposed, and may be unable to
+     * commit without this replica.
+     */
+    private long finalUpTo() {
+        return Eras.of(raft.term()) > Eras.of(log.at(log.commitIndex()).term()) ? Long.MAX_VALUE : leaderCommit;
     }
 
     private void reject(long previousIndex, long hint) {

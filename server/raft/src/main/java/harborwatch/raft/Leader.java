@@ -64,6 +64,9 @@ final class Leader implements Role {
     }
 
     boolean propose(long tag, ByteBuffer payload) {
+        if (log.commitIndex() < firstIndex && log.settledEra() != Eras.of(raft.term())) {
+            return false;
+        }
         if (log.end().index() - Math.max(log.commitIndex(), firstIndex) >= MOST_UNCOMMITTED) {
             resign("too many entries await their commit");
         }

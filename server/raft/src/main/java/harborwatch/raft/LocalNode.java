@@ -1,5 +1,7 @@
 package harborwatch.raft;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
 /** What all the logs on one node share. Thread-safe. A log sees a change by its next heartbeat. */
@@ -12,11 +14,15 @@ public final class LocalNode {
 
     private final LongSupplier monotonicMs;
     private final LongSupplier epochMs;
+    private final Set<Integer> originals = ConcurrentHashMap.newKeySet();
     private volatile Room room = Room.AMPLE;
     private volatile boolean canServe = true;
     private volatile long diskGoodFromMs = Long.MIN_VALUE;
 
-    /** Ids start at 1. */
+    /**
+     * @param id from 1
+     * @param epochMs the time, while a node of 0.12.0 may hold the logs, and after that 0: see {@link Eras#at}
+     */
     public LocalNode(int id, LongSupplier monotonicMs, LongSupplier epochMs) {
         this.id = id;
         this.monotonicMs = monotonicMs;
@@ -35,6 +41,16 @@ public final class LocalNode {
     /** The disk has stalled or failed, so for a while this node is the last choice to lead. */
     public void onDiskTrouble() {
         diskGoodFromMs = nowMs() + TROUBLE_COUNTS_FOR_MS;
+    }
+
+    /** The log is about to be founded, and none of its number came before. So it needs no drawn era, and its terms are short. */
+    public void onOriginal(int group) {
+        originals.add(group);
+    }
+
+    /** True once at most. */
+    boolean takeOriginal(int group) {
+        return originals.remove(group);
     }
 
     /** This node no longer holds the log. */

@@ -62,12 +62,38 @@ public sealed interface Message {
     record ReportRequest(long term, long run) implements Message {}
 
     /**
-     * What a replica says of itself to one whose vote gate is shut.
+     * What a replica says of itself to one whose vote gate is shut, or that does not know its era.
      *
      * @param settledLeader it leads, and has committed its first entry and its last change of members
      */
-    record Report(long term, long run, LogEnd end, Trust trust, List<Integer> voters, boolean settledLeader)
-            implements Message {}
+    record Report(
+            long term,
+            long run,
+            LogEnd end,
+            Trust trust,
+            List<Integer> voters,
+            boolean settledLeader,
+            Lineage lineage,
+            Founding founding)
+            implements Message {
+        /** What it shows if its log is of a history that gives way: no more than the oldest of copies would. */
+        Report withoutLog() {
+            Trust left = trust == Trust.CURRENT ? Trust.UNPROVEN : trust;
+            return new Report(term, run, LogEnd.EMPTY, left, List.of(), false, Lineage.NONE, founding);
+        }
+    }
+
+    /**
+     * What a replica knows of its log's {@link Founders}.
+     *
+     * @param run its own
+     * @param met the runs that it heard from while it was blank
+     * @param admitted the runs that every first member had so met
+     */
+    record Founding(long run, List<Long> met, List<Long> admitted) {
+        /** By a replica of 0.12.0. */
+        public static final Founding UNTOLD = new Founding(0, List.of(), List.of());
+    }
 
     /** What a replica knows of its own disk. The ordinals are sent. */
     enum Trust {

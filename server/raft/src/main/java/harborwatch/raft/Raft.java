@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A replica votes once a term. It stores no vote, so after a start the vote in its term counts as spent.
  *   <li>It votes for any log that is as up to date as its own and passes its {@link VoteGate}, whoever it takes the
  *       members to be, if it is from a voter or from one of the {@link #onHolders holders}.
+ *   <li>It stands only in an era that its log has reached, or that it has drawn.
  *   <li>The mark covers each promise before that leaves, and each commit before it is shown.
  *   <li>It takes no part, but for reports, until the gate knows what it may have forgotten.
  * </ul>
@@ -49,6 +50,9 @@ public final class Raft {
     long nowMs;
 
     private final List<Outgoing> outbox = new ArrayList<>();
+    private final Vetting vetting = new Vetting(this);
+    private final boolean isOriginal;
+    private long drawnTerm = -1;
     private Role role;
     private @Nullable List<Integer> holders;
     private long term;
@@ -77,6 +81,7 @@ public final class Raft {
         this.effects = effects;
         self = node.id;
         founder = members.getFirst();
+        isOriginal = node.takeOriginal(group);
         random = new SplittableRandom(seed);
         nowMs = node.nowMs();
         startedMs = nowMs;
@@ -102,11 +107,13 @@ public final class Raft {
             gate.onReport(from, report);
         } else if (message instanceof Message.ReportRequest request) {
             enter(request.term());
-            send(from, gate.report(request.run()));
+            gate.onAsked(from, request.run());
         } else if (gate.takesPart()) {
             enter(message.term());
             if (message.term() < term) {
                 tellOfLaterTerm(from, message);
+            } else if (!vetting.lets(from, message)) {
+                return;
             } else if (message instanceof Message.VoteRequest request) {
                 onVoteRequest(from, request.end());
             } else {
@@ -116,7 +123,7 @@ public final class Raft {
     }
 
     /**
-     * If all the members' disks have gone back in time, and their clocks too, a node that joined it in the lost
+     * If all the members' disks have gone back in time, a node that joined it in the lost
      * stretch may outrank it. That node is neither a voter nor meant to become one. Behind the gate, anyone may know better.
      */
     private boolean isStranger(int from) {
@@ -174,7 +181,10 @@ public final class Raft {
         log.onCut(firstIndex);
     }
 
-    /** Appends an entry, if this replica {@link #leads} that term. The payload must never change afterwards. */
+    /**
+     * Appends an entry, if this replica {@link #leads} that term, and something is committed in its era. The payload must
+     * never change afterwards.
+     */
     public boolean propose(long term, long tag, ByteBuffer payload) {
         readClock();
         return term == this.term && role instanceof Leader leader && leader.propose(tag, payload);
@@ -213,9 +223,9 @@ public final class Raft {
         resign(term, "it is stopping");
     }
 
-    /** Takes the operator's word, given at that time, that no silent or damaged disk holds more. False if the gate is open. */
-    public boolean vouch(long epochMs) {
-        return gate.vouch(Eras.at(epochMs));
+    /** Takes the operator's word that no silent or damaged disk holds more. False if the gate is open. */
+    public boolean vouch() {
+        return gate.vouch();
     }
 
     /** Does all that is due, and returns the time on the node's clock at which to call again if no input comes first. */
@@ -362,8 +372,25 @@ public final class Raft {
 
     void stand() {
         check(mayStand(), "it may not stand after term", term);
-        enterWithoutVote(term + 1);
-        become(new Candidate(this));
+        if (mayWriteInThisEra()) {
+            enterWithoutVote(term + 1);
+            become(new Candidate(this));
+        } else {
+            // It must canvass once more, since a majority is in a term before anyone stands for the next.
+            drawnTerm = Eras.draw(term, log.end(), node.epochMs(), random);
+            enterWithoutVote(drawnTerm);
+        }
+    }
+
+    /** A term may have been learnt from another history's disk. */
+    private boolean mayWriteInThisEra() {
+        long era = Eras.of(term);
+        return (drawnTerm > 0 && era == Eras.of(drawnTerm))
+                || (era == Eras.of(log.end().term()) && (isOriginal || log.end().index() >= 0));
+    }
+
+    boolean hasJustDrawn() {
+        return term == drawnTerm;
     }
 
     void become(Role next) {
@@ -383,7 +410,7 @@ public final class Raft {
     }
 
     boolean wouldVoteFor(LogEnd theirs) {
-        return !theirs.isBefore(log.end()) && gate.admits(theirs);
+        return (gate.isAstray() || !theirs.isBefore(log.end())) && gate.admits(theirs);
     }
 
     /** Leaves the next election to the others, which it would otherwise win with the entries that it could not send. */

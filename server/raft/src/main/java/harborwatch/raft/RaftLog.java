@@ -4,8 +4,11 @@ import static harborwatch.raft.Invariant.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ final class RaftLog {
     /** The term from each index on. The first key is the earliest entry whose term is known. */
     private final NavigableMap<Long, Long> terms = new TreeMap<>();
 
+    private final NavigableSet<Long> eras = new TreeSet<>();
     private final List<Entry.Members> memberships;
     private final List<Entry> recent = new ArrayList<>();
     private long recentBytes;
@@ -41,6 +45,10 @@ final class RaftLog {
         commitIndex = end.index();
         check(firstIndex <= commitIndex + 1, "the log has a gap before entry", firstIndex);
         terms.put(end.index(), end.term());
+        saved.forks().forEach(fork -> eras.add(Eras.of(fork.term())));
+        if (end.index() >= 0) {
+            eras.add(Eras.of(end.term()));
+        }
         for (LogEnd next : saved.termEnds()) {
             extendTo(next);
         }
@@ -66,6 +74,24 @@ final class RaftLog {
 
     long commitIndex() {
         return commitIndex;
+    }
+
+    Lineage lineage() {
+        return new Lineage(List.copyOf(eras), settledEra());
+    }
+
+    /** The commit index is not stored. But no term has a second entry before something is committed in its era. */
+    long settledEra() {
+        long last = end.index();
+        for (Map.Entry<Long, Long> first = terms.lastEntry();
+                first != null && last >= 0;
+                first = terms.lowerEntry(first.getKey())) {
+            if (first.getKey() < last || first.getKey() <= commitIndex) {
+                return Eras.of(first.getValue());
+            }
+            last = first.getKey() - 1;
+        }
+        return -1;
     }
 
     void setFirstVoters(List<Integer> nodes) {
@@ -151,6 +177,7 @@ final class RaftLog {
         check(next.term() >= end.term() && next.index() > end.index(), "the log goes back at entry", next.index());
         if (next.term() > end.term()) {
             terms.put(end.index() + 1, next.term());
+            eras.add(Eras.of(next.term()));
         }
         end = next;
     }
@@ -162,6 +189,7 @@ final class RaftLog {
         forget((int) Math.max(0, index - firstInMemory()), recent.size());
         end = at(index - 1);
         terms.tailMap(index).clear();
+        eras.tailSet(Eras.of(end.term()), index == 0).clear();
         memberships.removeIf(members -> members.index() >= index);
         durableIndex = Math.min(durableIndex, index - 1);
     }

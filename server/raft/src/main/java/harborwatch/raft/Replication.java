@@ -113,7 +113,7 @@ final class Replication {
         if (hint < reject.previousIndex()) {
             return log.lastPossibleMatch(reject.hint());
         }
-        return hint <= log.end().index() ? hint : log.commitIndex();
+        return hint <= log.end().index() ? hint : voter ? log.end().index() : log.commitIndex();
     }
 
     void onLinkClosed() {

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param incomplete why the replica may lack something, such as that its disk is new; else empty
  * @param checkpoint the last entry in the checkpoint, or {@link LogEnd#EMPTY}
+ * @param forks the last entry before each new era in the checkpoint
  * @param firstIndex the first entry that can be read, which is at most the one after the checkpoint
  * @param termEnds the last entry of each term after the checkpoint, in order. More of those entries do no harm.
  * @param members the checkpoint's membership entry, and all later ones
@@ -15,6 +16,7 @@ public record Saved(
         long term,
         String incomplete,
         LogEnd checkpoint,
+        List<LogEnd> forks,
         long firstIndex,
         List<LogEnd> termEnds,
         List<Entry.Members> members) {}

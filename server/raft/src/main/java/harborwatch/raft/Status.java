@@ -22,4 +22,13 @@ public record Status(
         List<Integer> voters,
         List<Integer> caughtUp,
         boolean changingMembers,
-        String waitingFor) {}
+        String waitingFor) {
+    /**
+     * Whether a checkpoint that was asked of that node at this status, and has come by {@code now}, is of the leader's
+     * history. Any peer may have a disk from a lost stretch. Only a leader that has yet to commit has none of its era.
+     */
+    public boolean trustsCopy(int source, LogEnd copy, Status now) {
+        boolean stillLeads = source == leader && now.leader == leader && now.term == term;
+        return stillLeads || (leader != 0 && Eras.of(copy.term()) == Eras.of(term));
+    }
+}

@@ -4,6 +4,7 @@ import harborwatch.raft.Message.Report;
 import harborwatch.raft.Message.Trust;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * were made. Nobody stands for a term before a majority is in the one before, so that promise is of the reports' term
  * or the next. Unless a leader's report rules this out, the witnesses are first made to enter that next term, the
  * <i>fence</i>, and report again.
+ *
+ * <p>A log of a history that {@link Histories gives way} counts for nothing, however far it goes. Its term still does,
+ * so the others go on in an era above it, and then replace it as they would any older log.
  */
 final class VoteGate {
     private static final Logger logger = LoggerFactory.getLogger(VoteGate.class);
@@ -49,16 +53,20 @@ final class VoteGate {
     private final Raft raft;
     private final RaftLog log;
     private final long run;
+    private final Founders founders;
     private List<Integer> placed;
     private final Set<Integer> nodesToAsk;
     private final Map<Integer, Long> calledMs = new TreeMap<>();
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private @Nullable Mark mark;
     private @Nullable Progress target;
+
+    /** The best log that the target came from. */
+    private @Nullable Report guide;
+
     private boolean takesPart;
     private boolean open;
     private boolean vouched;
-    private long vouchedEra;
     private long askAtMs;
     private long fenceAtMs = Raft.NEVER;
     private long fence;
@@ -68,6 +76,7 @@ final class VoteGate {
         this.mark = mark;
         log = raft.log;
         run = raft.random.nextLong();
+        founders = new Founders(raft.self, run);
         placed = List.copyOf(members);
         nodesToAsk = new TreeSet<>(members);
         askAtMs = raft.nowMs;
@@ -75,6 +84,24 @@ final class VoteGate {
         if (isBehindItsMark() && raft.writer.incomplete().isEmpty()) {
             raft.writer.saveIncomplete("its disk is older than what it acknowledged");
         }
+        if (mark != null && admits(log.end()) && !isOfThisLog(mark.progress())) {
+            this.mark = null;
+            target = null;
+            if (raft.writer.incomplete().isEmpty()
+                    && !holdsEraOf(mark.progress().end())) {
+                raft.writer.saveIncomplete("its disk holds another history than it acknowledged");
+            }
+        }
+    }
+
+    /** A disk from a lost stretch may go further than the mark, and yet lack what was promised. */
+    private boolean isOfThisLog(Progress promised) {
+        long era = Eras.of(log.end().term());
+        return holdsEraOf(promised.end()) && (era == Eras.of(promised.end().term()) || era == Eras.of(promised.term()));
+    }
+
+    private boolean holdsEraOf(LogEnd end) {
+        return end.equals(LogEnd.EMPTY) || log.lineage().has(Eras.of(end.term()));
     }
 
     private boolean isBehindItsMark() {
@@ -94,8 +121,36 @@ final class VoteGate {
         return open || (target != null && !candidate.isBefore(target.end()));
     }
 
-    boolean vouch(long leastEra) {
-        vouchedEra = leastEra;
+    /** Whether its own log is of another history than the target. */
+    boolean isAstray() {
+        return !open && guide != null && Histories.areRivals(guide, report(run));
+    }
+
+    /** The log whose commits this replica is to defend: its own, or the one that it is catching up with. */
+    Report history() {
+        Report own = report(run);
+        return open || guide == null || hasReachedTarget(log.end())
+                ? own
+                : new Report(
+                        own.term(),
+                        run,
+                        guide.end(),
+                        own.trust(),
+                        guide.voters(),
+                        false,
+                        guide.lineage(),
+                        own.founding());
+    }
+
+    private boolean hasReachedTarget(LogEnd own) {
+        return admits(own) && !isAstray();
+    }
+
+    List<Integer> placed() {
+        return placed;
+    }
+
+    boolean vouch() {
         vouched = !open;
         return vouched;
     }
@@ -103,10 +158,10 @@ final class VoteGate {
     /** As if the replica had started now. It would otherwise wait for nodes that the log has left. */
     void onPlaced(List<Integer> members) {
         if (!open && !members.equals(placed)) {
-            placed = List.copyOf(members);
             nodesToAsk.addAll(members);
             log.setFirstVoters(members);
         }
+        placed = List.copyOf(members);
     }
 
     /** Another node holds a replica of this log, whatever this disk says of the members. */
@@ -116,27 +171,46 @@ final class VoteGate {
         }
     }
 
+    void askForReport(int node) {
+        raft.send(node, new Message.ReportRequest(0, run));
+    }
+
+    void onAsked(int by, long itsRun) {
+        if (raft.term() == 0) {
+            founders.onMet(by, itsRun);
+        }
+        raft.send(by, report(itsRun));
+    }
+
     void onReport(int from, Report report) {
-        if (!open && report.run() == run) {
+        if (report.run() == run) {
             heard.put(from, new Heard(report, raft.nowMs));
         }
     }
 
     /** It counts entries that are not yet durable, since a peer may have confirmed those. */
-    Report report(long askersRun) {
+    private Report report(long askersRun) {
         Trust trust = open ? Trust.CURRENT : raft.writer.incomplete().isEmpty() ? Trust.UNPROVEN : Trust.INCOMPLETE;
         // A disk that has lost entries may name the wrong members. So may the mark, beside a log that goes as far.
         boolean markKnowsBest =
                 isBehindItsMark() && heard.values().stream().noneMatch(peer -> admits(peer.report.end()));
         List<Integer> voters = mark != null && markKnowsBest ? mark.voters() : log.voters();
-        return new Report(raft.term(), askersRun, log.end(), trust, voters, raft.isSettledLeader());
+        return new Report(
+                raft.term(),
+                askersRun,
+                log.end(),
+                trust,
+                voters,
+                raft.isSettledLeader(),
+                log.lineage(),
+                founders.report());
     }
 
     long poll() {
         if (open) {
             return Raft.NEVER;
         }
-        if (!admits(log.end())) {
+        if (!hasReachedTarget(log.end())) {
             seekTarget();
         }
         // Taking part writes the target's term to the disk. If all copies were wiped, none would then pass for blank.
@@ -144,7 +218,7 @@ final class VoteGate {
             takesPart = true;
             raft.enterWithoutVote(target.term());
         }
-        if (takesPart && admits(log.at(log.durableIndex())) && !raft.writer.isAbandoning()) {
+        if (takesPart && hasReachedTarget(log.at(log.durableIndex())) && !raft.writer.isAbandoning()) {
             open = true;
             raft.writer.saveIncomplete("");
             logger.info("gate open group={}", raft.group);
@@ -164,13 +238,27 @@ final class VoteGate {
 
     private void seekTarget() {
         Witnesses fresh = witnesses(REPORT_HOLDS_FOR_MS);
-        if (vouched && (silent(fresh).isEmpty() || raft.nowMs - raft.startedMs >= LISTEN_BEFORE_WORD_MS)) {
+        Histories histories = fresh.histories();
+        Optional<Integer> chosen = histories.chosenByVouchFor(raft.self);
+        if (vouched
+                && (histories.rivals().isEmpty() || chosen.isPresent())
+                && (silent(fresh).isEmpty() || raft.nowMs - raft.startedMs >= LISTEN_BEFORE_WORD_MS)) {
             vouched = false;
-            Progress highest = fresh.highest();
-            lowerTarget(new Progress(Eras.termAfterVouch(highest, vouchedEra), highest.end()), true);
+            Witnesses left = fresh.withoutLogsOf(chosen.map(histories::rivalsOf).orElse(List.of())::contains);
+            Progress highest = left.highest();
+            long term = Eras.termAfterVouch(highest, Eras.at(raft.node.epochMs()));
+            lowerTarget(new Progress(term, highest.end()), left.mostComplete(), true);
             return;
         }
-        if (!fresh.areEnough() || mayHaveGrown(fresh) || !isLower(fresh.highest())) {
+        if (founders.joinThrough(fresh)) {
+            lowerTarget(Progress.NONE, report(run), true);
+            return;
+        }
+        if (!fresh.areEnough()
+                || !histories.rivals().isEmpty()
+                || mayHaveGrown(fresh)
+                || !isBetter(fresh.highest(), fresh.mostComplete())
+                || (fresh.areAllBlank() && !founders.admitAll(fresh))) {
             return;
         }
         if (fresh.leaveNoPromiseOpen()) {
@@ -191,11 +279,13 @@ final class VoteGate {
      */
     private void takeTarget(Progress found, Witnesses witnesses) {
         boolean isEmpty = found.end().equals(LogEnd.EMPTY);
-        if (isEmpty || witnesses.haveACurrentVoter()) {
-            lowerTarget(found, isEmpty);
-        } else if (witnesses.putTheAskerFirst()) {
+        long era = Eras.of(found.end().term());
+        boolean isOutlived = witnesses.haveACurrentVoter();
+        if (isEmpty || (isOutlived && (Eras.of(found.term()) > era || witnesses.haveOneCurrentIn(era)))) {
+            lowerTarget(found, witnesses.mostComplete(), isEmpty);
+        } else if (isOutlived || witnesses.putTheAskerFirst()) {
             long term = Eras.termAfterRestart(found.term(), Eras.at(raft.node.epochMs()));
-            lowerTarget(new Progress(term, found.end()), false);
+            lowerTarget(new Progress(term, found.end()), witnesses.mostComplete(), false);
         }
     }
 
@@ -206,12 +296,14 @@ final class VoteGate {
                         || !silent(fresh).isEmpty());
     }
 
-    private boolean isLower(Progress found) {
-        return target == null || found.end().isBefore(target.end());
+    private boolean isBetter(Progress found, Report best) {
+        return target == null
+                || found.end().isBefore(target.end())
+                || (guide != null && Histories.areRivals(guide, best));
     }
 
-    private void lowerTarget(Progress found, boolean unproven) {
-        if (isLower(found)) {
+    private void lowerTarget(Progress found, Report best, boolean unproven) {
+        if (isBetter(found, best)) {
             if (target != null && found.end().equals(LogEnd.EMPTY)) {
                 logger.error("no replica has this log any more, so it starts again empty group={}", raft.group);
             }
@@ -219,11 +311,21 @@ final class VoteGate {
                 raft.writer.abandonDamagedFiles();
             }
             target = found;
+            guide = best;
             fenceAtMs = Raft.NEVER;
         }
     }
 
     private Witnesses witnesses(long maxAgeMs) {
+        var all = new Witnesses(raft.self, placed, reports(maxAgeMs));
+        return all.withoutLogsOf(all.histories()::isStray);
+    }
+
+    Map<Integer, Report> freshReports() {
+        return reports(REPORT_HOLDS_FOR_MS);
+    }
+
+    private Map<Integer, Report> reports(long maxAgeMs) {
         Map<Integer, Report> reports = new TreeMap<>();
         heard.forEach((node, last) -> {
             if (raft.nowMs - last.atMs < maxAgeMs) {
@@ -231,7 +333,7 @@ final class VoteGate {
             }
         });
         reports.put(raft.self, report(run));
-        return new Witnesses(raft.self, placed, reports);
+        return reports;
     }
 
     private Set<Integer> silent(Witnesses fresh) {
@@ -251,7 +353,8 @@ final class VoteGate {
         }
         LogEnd durable = log.at(log.durableIndex());
         var promised = new Progress(
-                Math.max(raft.writer.savedTerm(), target.term()), open ? durable : durable.max(target.end()));
+                Math.max(raft.writer.savedTerm(), target.term()),
+                open ? durable : isAstray() ? target.end() : durable.max(target.end()));
         var next = new Mark(promised, open ? log.voters() : mark == null ? List.of() : mark.voters());
         if (!next.equals(mark)) {
             mark = next;
@@ -273,6 +376,11 @@ final class VoteGate {
         Set<Integer> silent = silent(fresh);
         if (silent.isEmpty() && !fresh.areEnough()) {
             placed.stream().filter(node -> !fresh.reports().containsKey(node)).forEach(silent::add);
+        }
+        if (target == null && silent.isEmpty() && !fresh.histories().rivals().isEmpty()) {
+            return "nodes " + fresh.histories().rivals()
+                    + " hold different histories of the log, and none is on most of its disks;"
+                    + " put the right disks back, or vouch to go on with one that is running, or else with that of the first node vouched for";
         }
         if (target == null) {
             if (fresh.areEnough() && silent.isEmpty()) {

@@ -23,6 +23,16 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
         return new Witnesses(self, placed, kept);
     }
 
+    Histories histories() {
+        return new Histories(placed, reports);
+    }
+
+    Witnesses withoutLogsOf(Predicate<Integer> isStray) {
+        var kept = new TreeMap<>(reports);
+        kept.replaceAll((node, report) -> isStray.test(node) ? report.withoutLog() : report);
+        return new Witnesses(self, placed, kept);
+    }
+
     /** The highest term of all, and the voters' longest log. Any other replica's entries may never be sent again. */
     Progress highest() {
         List<Integer> voters = voters();
@@ -35,13 +45,17 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
         return highest;
     }
 
-    /** The members according to the most complete log. Of equal logs, the asker's own counts. */
     List<Integer> voters() {
+        return mostComplete().voters();
+    }
+
+    /** Of equal logs, the asker's own counts. */
+    Report mostComplete() {
         Report best = Objects.requireNonNull(reports.get(self));
         for (Report report : reports.values()) {
             best = best.end().isBefore(report.end()) ? report : best;
         }
-        return best.voters();
+        return best;
     }
 
     /**
@@ -90,6 +104,13 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
         return voters().stream()
                 .map(reports::get)
                 .anyMatch(report -> report != null && report.trust() == Trust.CURRENT);
+    }
+
+    /** Whether a current witness's log has reached that era, which is then not one of a lost stretch. */
+    boolean haveOneCurrentIn(long era) {
+        return reports.values().stream()
+                .anyMatch(report ->
+                        report.trust() == Trust.CURRENT && Eras.of(report.end().term()) == era);
     }
 
     /** Whether no voter has a longer log than the asker, or an equal one and a lower id. */

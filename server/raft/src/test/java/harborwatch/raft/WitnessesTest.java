@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class WitnessesTest {
     private static final List<Integer> THREE = List.of(1, 2, 3);
     private static final List<Integer> FIVE = List.of(1, 2, 3, 4, 5);
-    private static final Report BLANK = new Report(0, 0, LogEnd.EMPTY, INCOMPLETE, THREE, false);
+    private static final Report BLANK =
+            new Report(0, 0, LogEnd.EMPTY, INCOMPLETE, THREE, false, Lineage.NONE, Message.Founding.UNTOLD);
 
     @Test
     void aBrandNewLogStartsOnlyWhenAllItsMembersSaySo() {
@@ -69,7 +70,8 @@ class WitnessesTest {
     void anOldDiskIsNoWitnessWhileANodeThatABlankOneNamesIsSilent() {
         Report old = report(UNPROVEN, THREE);
         Report behind = report(CURRENT, THREE);
-        var rejoining = new Report(0, 0, LogEnd.EMPTY, INCOMPLETE, List.of(1, 2, 4), false);
+        var rejoining = new Report(
+                0, 0, LogEnd.EMPTY, INCOMPLETE, List.of(1, 2, 4), false, Lineage.NONE, Message.Founding.UNTOLD);
 
         assertThat(heard(old, behind, rejoining).areEnough()).isFalse();
         assertThat(heard(old, behind, rejoining, behind).areEnough()).isTrue();
@@ -78,7 +80,8 @@ class WitnessesTest {
     @Test
     void onlyALeaderWhoseVotersAreAllHeardSparesTheFence() {
         Report follower = report(CURRENT, FIVE);
-        var leader = new Report(follower.term(), 0, follower.end(), CURRENT, FIVE, true);
+        var leader = new Report(
+                follower.term(), 0, follower.end(), CURRENT, FIVE, true, Lineage.NONE, Message.Founding.UNTOLD);
 
         assertThat(heard(BLANK, leader, follower, follower, follower).leaveNoPromiseOpen())
                 .isTrue();
@@ -89,7 +92,7 @@ class WitnessesTest {
     }
 
     private static Report report(Trust trust, List<Integer> voters) {
-        return new Report(2, 0, new LogEnd(2, 9), trust, voters, false);
+        return new Report(2, 0, new LogEnd(2, 9), trust, voters, false, Lineage.NONE, Message.Founding.UNTOLD);
     }
 
     private static Witnesses heard(Report... fromNodeOneOn) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +65,7 @@ final class Keeper implements RunningLog.Owner {
     private volatile long advancedNs = System.nanoTime();
     private long advancedTo = -1;
     private long caughtUpInTerm;
+    private @Nullable Status stoppedForDamage;
     private long nextCutNs = System.nanoTime();
     private final CheckpointSchedule checkpoints;
     private volatile Room room = Room.AMPLE;
@@ -75,7 +77,7 @@ final class Keeper implements RunningLog.Owner {
         group = parts.group();
         folder = parts.folder();
         delivery = parts.delivery();
-        exports = new Exports(folder, delivery);
+        exports = new Exports(folder, delivery, this::isGateOpen);
         fileBytes = services.retention().fileBytes(services.room().totalBytes());
         checkpoints = new CheckpointSchedule(
                 services.retention().checkpointEvery(), System::nanoTime, ThreadLocalRandom.current());
@@ -132,6 +134,9 @@ final class Keeper implements RunningLog.Owner {
 
     /** What ails a replica whose gate is open, if anything. */
     private String trouble(Status raft) {
+        if (folder.store().damage() != null) {
+            return "its store is damaged, and is replaced once the log has a leader";
+        }
         if (!room.takesLoad()) {
             return "its disk is nearly full";
         }
@@ -148,6 +153,11 @@ final class Keeper implements RunningLog.Owner {
     boolean hasCompared() {
         RunningLog run = current;
         return !running || (run != null && run.status().inStep());
+    }
+
+    private boolean isGateOpen() {
+        RunningLog run = current;
+        return run != null && run.status().waitingFor().isEmpty();
     }
 
     Exports exports() {
@@ -180,16 +190,16 @@ final class Keeper implements RunningLog.Owner {
         ReplicaFolder.Contents disk = inspect();
         hasSetAside = folder.hasSetAside();
         String damage = folder.store().damage();
-        if (damage != null) {
+        List<Entry.Members> members = disk.saved().members();
+        List<Integer> voters =
+                members.isEmpty() ? parts.members() : members.getLast().voters();
+        Status last = stoppedForDamage;
+        stoppedForDamage = null;
+        if (damage != null && (last != null || voters.equals(List.of(services.self())))) {
             log.warn("replacing the store group={} why=\"{}\"", group, damage);
-            List<Entry.Members> members = disk.saved().members();
-            install(fetch(
-                            members.isEmpty()
-                                    ? parts.members()
-                                    : members.getLast().voters(),
-                            0)
-                    .orElseThrow(() -> new IOException(damage + "; no peer has a copy")));
-        } else if (disk.end().index() < delivery.lastIndex()) {
+            Optional<Checkpoint> copy = last == null ? Optional.empty() : fetch(last, () -> last);
+            install(copy.orElseThrow(() -> new IOException(damage + "; no peer has a copy")));
+        } else if (damage == null && disk.end().index() < delivery.lastIndex()) {
             // Damage has taken entries from the log that the machine still has.
             folder.save(delivery.capture());
         } else {
@@ -246,11 +256,17 @@ final class Keeper implements RunningLog.Owner {
             if (failed != null) {
                 throw new IOException(rootMessage(failed), failed);
             }
-            if (folder.store().damage() != null) {
-                run.retire().join();
-                break;
-            }
             Status raft = run.status();
+            if (folder.store().damage() != null) {
+                // The peers may need this replica's report, vote and entries before they have a copy to give.
+                if (raft.inStep() || raft.voters().size() == 1 || (neededIndex >= 0 && raft.leader() != 0)) {
+                    stoppedForDamage = raft;
+                    run.retire().join();
+                    break;
+                }
+                pause(GATED_TICK);
+                continue;
+            }
             boolean gateIsOpen = raft.waitingFor().isEmpty();
             noticeGate(raft);
             if (folder.store().isOutOfRoom()) {
@@ -263,7 +279,7 @@ final class Keeper implements RunningLog.Owner {
                 copyFailure = "";
             }
             if (neededIndex > raft.commitIndex()) {
-                Optional<Checkpoint> copy = fetch(raft.voters(), raft.leader());
+                Optional<Checkpoint> copy = fetch(raft, run::status);
                 if (copy.isPresent()) {
                     return copy;
                 }
@@ -318,9 +334,9 @@ final class Keeper implements RunningLog.Owner {
     }
 
     /** Tries the leader first, since its log is the one that must be pinned. */
-    private Optional<Checkpoint> fetch(List<Integer> voters, int leader) throws IOException {
-        Set<Integer> sources = new LinkedHashSet<>(List.of(leader));
-        sources.addAll(voters);
+    private Optional<Checkpoint> fetch(Status asked, Supplier<Status> now) throws IOException {
+        Set<Integer> sources = new LinkedHashSet<>(List.of(asked.leader()));
+        sources.addAll(asked.voters());
         sources.removeAll(Set.of(0, services.self()));
         String failed = "";
         for (int node : sources) {
@@ -330,8 +346,8 @@ final class Keeper implements RunningLog.Owner {
                 long bytes = services.copies().fetch(node, group, least, folder.incoming(), () -> running);
                 long copyMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
                 Checkpoint copy = folder.verifyIncoming();
-                if (copy.end().term() < delivery.appliedTerm()) {
-                    throw new IOException("it holds entries that this replica was vouched to go on without");
+                if (!asked.trustsCopy(node, copy.end(), now.get())) {
+                    throw new IOException("it may hold entries that the log has gone on without");
                 }
                 long checkMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis() - copyMs;
                 log.info(
@@ -368,6 +384,7 @@ final class Keeper implements RunningLog.Owner {
                 throw new UncheckedIOException(e);
             }
         }));
+        parts.mark().get().ifPresent(mark -> parts.mark().set(mark.raisedTo(copy.end())));
     }
 
     private void noticeGate(Status raft) throws IOException {

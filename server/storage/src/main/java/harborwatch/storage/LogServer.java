@@ -1,7 +1,5 @@
 package harborwatch.storage;
 
-import harborwatch.raft.Eras;
-import harborwatch.raft.LogEnd;
 import harborwatch.raft.Mark;
 import harborwatch.raft.Progress;
 import harborwatch.raft.Room;
@@ -10,6 +8,7 @@ import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DiskSpace;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.MarkFolder;
+import harborwatch.storage.disk.NewLogs;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.driver.Driver;
@@ -61,6 +60,11 @@ public final class LogServer implements Closeable {
             return true;
         }
 
+        /** True while a node of 0.12.0 may hold these logs, which needs their eras to follow the clock. */
+        default boolean keepsErasToTheClock() {
+            return false;
+        }
+
         /** A follower has stored entries of a log that is led from here. */
         default void onAppended(int follower, long tookMs) {}
 
@@ -71,6 +75,7 @@ public final class LogServer implements Closeable {
     private final Settings settings;
     private final FileChannel lock;
     private final Services services;
+    private final NewLogs newLogs;
     private final Map<Integer, Replica<?>> replicas = new ConcurrentSkipListMap<>();
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("log-worker-", 1).daemon().factory());
@@ -78,10 +83,16 @@ public final class LogServer implements Closeable {
     private LogServer(LogLinks links, Settings settings, FileChannel lock, Listener listener) throws IOException {
         this.settings = settings;
         this.lock = lock;
+        newLogs = new NewLogs(settings.markFolder);
         DiskRoom room = new DiskRoom(DiskSpace.at(settings.dataFolder));
         services = new Services(
                 links.self(),
-                new Driver(links, workers, room, listener::canServe),
+                new Driver(
+                        links,
+                        workers,
+                        room,
+                        listener::canServe,
+                        () -> listener.keepsErasToTheClock() ? System.currentTimeMillis() : 0),
                 room,
                 new Copies(links, workers, room, group -> hosted(group).exports()),
                 settings.retention,
@@ -133,7 +144,7 @@ public final class LogServer implements Closeable {
     }
 
     /**
-     * Opens or creates this node's replica of a log. It takes part once its gate allows; a new log starts when all its members host it, or a majority that {@link #declareNew declared it new}. The first of them leads.
+     * Opens or creates this node's replica of a log. It takes part once its gate allows; a new log starts when all its members host it, or a majority that {@link #declareIfNew declared it new}. The first of them leads.
      *
      * @param members whom to ask; what the log itself records has the last word. To join, leave this node out.
      */
@@ -155,17 +166,27 @@ public final class LogServer implements Closeable {
         }
     }
 
+    /** No log of this number or above exists yet. To be said only of a topology that is known to be current. */
+    public void onNoLogFrom(int group) throws IOException {
+        newLogs.onNoneFrom(group);
+    }
+
     /**
-     * For a log that is about to be hosted, and was made after this process started. This node has then promised it
-     * nothing, which an empty disk alone cannot show. So its replica takes part at once.
-     *
-     * @param makersTerm that of the log which decided on this one. A vouch may have made it forget an earlier log of this number, whose disks must find that they have missed one.
+     * For a log that is about to be hosted by one of its members. If it was made after this machine booted, and has no
+     * mark, this node has promised it nothing, which an empty disk alone cannot show. Its replica then takes part at once.
      */
-    public void declareNew(int group, long makersTerm) throws IOException {
+    public boolean declareIfNew(int group) throws IOException {
         ProgressMark mark = new ProgressMark(mark(group));
-        if (mark.get().isEmpty() && !Files.exists(folder(group))) {
-            mark.set(new Mark(new Progress(Eras.startOfEraWith(makersTerm), LogEnd.EMPTY), List.of()));
+        boolean isNew = newLogs.includes(group) && mark.get().isEmpty() && !Files.exists(folder(group));
+        if (isNew) {
+            mark.set(new Mark(Progress.NONE, List.of()));
         }
+        return isNew;
+    }
+
+    /** See {@link harborwatch.raft.LocalNode#onOriginal}. */
+    public void declareOriginal(int group) {
+        services.driver().onOriginal(group);
     }
 
     /**
@@ -180,6 +201,7 @@ public final class LogServer implements Closeable {
         }
 
         new ReplicaFolder(folder(group), group).delete(term);
+        newLogs.exclude(group);
         Files.deleteIfExists(mark(group));
     }
 

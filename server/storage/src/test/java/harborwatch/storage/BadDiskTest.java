@@ -305,14 +305,48 @@ class BadDiskTest extends LogFixture {
         writeUntilCut();
         awaitComplete(1);
         stop(1);
-        flipMiddleByte(files(1, ".sst")
-                .max(Comparator.comparingLong(path -> path.toFile().length()))
-                .orElseThrow());
+        flipMiddleByte(largestStoreFile(1));
         start(1);
         awaitComplete(1);
         assertThat(this.<Integer>ask(1, ledger -> ledger.restores)).isPositive();
         write(1, 100);
         awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void aDamagedStoreWithTheNewestCheckpointHoldsUpNobodyAfterAPowerCut() throws Exception {
+        start(1);
+        nodes.retention = new Retention(Duration.ofHours(1), 1 << 30, Duration.ofDays(1000));
+        start(2, 3);
+        write(5, 100_000);
+        awaitComplete(1, 2, 3);
+        await("a checkpoint", () -> checkpointIndex(1) == replica(1).status().commitIndex());
+        stop(1, 2, 3);
+        for (int node : THREE) {
+            nodes.clearMarks(node);
+        }
+        flipMiddleByte(largestStoreFile(1));
+
+        start(1);
+        await(
+                "the damage to show",
+                () -> replica(1)
+                        .ask(_ -> true)
+                        .handle((_, failure) -> failure != null)
+                        .join());
+        // The keeper looks at its store ten times a second.
+        Thread.sleep(500);
+        start(2, 3);
+
+        await("a leader", () -> replica(2).status().leader() != 0);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+    }
+
+    private Path largestStoreFile(int node) throws IOException {
+        return files(node, ".sst")
+                .max(Comparator.comparingLong(path -> path.toFile().length()))
+                .orElseThrow();
     }
 
     @Test
@@ -625,7 +659,6 @@ class BadDiskTest extends LogFixture {
     void aReplicaThatCannotWriteStepsAsideAndReturnsWhenItCan() throws Exception {
         start(1, 2, 3);
         write(1, 100);
-        awaitComplete(1, 2, 3);
         int node = leader();
         Path folder = lastLogFile(node).resolveSibling(".");
         long next = replica(node).status().commitIndex() + 1;

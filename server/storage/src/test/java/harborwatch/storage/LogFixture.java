@@ -13,10 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -35,6 +37,7 @@ abstract class LogFixture {
 
     final List<Long> written = new ArrayList<>();
     private final Map<Integer, Replica<Ledger>> replicas = new TreeMap<>();
+    private final Set<Integer> everStarted = new HashSet<>();
 
     @TempDir
     Path root;
@@ -59,12 +62,17 @@ abstract class LogFixture {
     }
 
     void start(int node, List<Integer> members) throws IOException {
-        replicas.put(node, nodes.start(node).host(GROUP, members, Ledger::new));
+        LogServer server = nodes.start(node);
+        if (everStarted.add(node)) {
+            server.declareOriginal(GROUP);
+        }
+        replicas.put(node, server.host(GROUP, members, Ledger::new));
     }
 
-    void startAsNew(int node, long makersTerm) throws IOException {
+    void startAsNew(int node) throws IOException {
         LogServer server = nodes.start(node);
-        server.declareNew(GROUP, makersTerm);
+        server.onNoLogFrom(GROUP);
+        server.declareIfNew(GROUP);
         replicas.put(node, server.host(GROUP, THREE, Ledger::new));
     }
 

@@ -116,12 +116,27 @@ class MoveTest extends LogFixture {
     void aMajorityBeginsALogThatItKnowsToBeNew(int absent) throws Exception {
         for (int node : THREE) {
             if (node != absent) {
-                startAsNew(node, 1);
+                startAsNew(node);
             }
         }
         write(2, 100);
         start(absent);
         awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void aNodeKnowsALogToBeNewThoughItHasRestartedButNotOnceItHasRebootedOrHeldIt() throws Exception {
+        for (int node : THREE) {
+            nodes.start(node).onNoLogFrom(GROUP);
+        }
+        nodes.server(3).drop(GROUP, 1);
+        stop(1, 2, 3);
+        nodes.clearMarks(2);
+
+        assertThat(nodes.start(1).declareIfNew(GROUP)).isTrue();
+        assertThat(nodes.server(1).declareIfNew(GROUP)).isFalse();
+        assertThat(nodes.start(2).declareIfNew(GROUP)).isFalse();
+        assertThat(nodes.start(3).declareIfNew(GROUP)).isFalse();
     }
 
     @Test

@@ -16,8 +16,6 @@ class RandomFaultsTest extends LogFixture {
     void allReplicasEndWithExactlyWhatWasCommitted(long seed) throws Exception {
         SplittableRandom random = new SplittableRandom(seed);
         start(1, 2, 3);
-        write(1, 100);
-        awaitComplete(1, 2, 3);
         for (int round = 0; round < 6; round++) {
             write(1 + random.nextInt(8), random.nextInt(3 << 20));
             int node = 1 + random.nextInt(3);

@@ -14,7 +14,6 @@ class ReplicationTest extends LogFixture {
     void everyReplicaGetsEveryEntryOnceThroughRestarts() throws Exception {
         start(1, 2, 3);
         write(20, 1000);
-        awaitComplete(1, 2, 3);
         int first = leader();
         stop(first);
         write(20, 100_000);
@@ -55,7 +54,6 @@ class ReplicationTest extends LogFixture {
     void theLogIsCutBesideADeadPeerWhichThenCopiesACheckpoint() throws Exception {
         start(1, 2, 3);
         write(3, 100);
-        awaitComplete(1, 2, 3);
         stop(3);
         writeUntilCut();
         start(3);
@@ -109,7 +107,6 @@ class ReplicationTest extends LogFixture {
     void aNewcomerReplacesADeadMember() throws Exception {
         start(1, 2, 3);
         write(1, 100);
-        awaitComplete(1, 2, 3);
         stop(3);
         writeUntilCut();
         start(4, THREE);
@@ -140,8 +137,6 @@ class ReplicationTest extends LogFixture {
     @Test
     void anExceptionFromAMachineIsFatalAndTheOthersCarryOn() throws Exception {
         start(1, 2, 3);
-        // One with a new disk may not vote until it has heard from all the others.
-        awaitComplete(1, 2, 3);
         int broken = leader();
         RuntimeException failure = new IllegalStateException("a broken invariant");
         replica(broken).post(_ -> {

@@ -27,7 +27,8 @@ class ReturningDiskTest extends LogFixture {
     void entriesThatNoCheckpointShowsToBeCommittedAreKept() throws Exception {
         nodes.retention = NO_CHECKPOINTS;
         goOnWithoutTheHolder(5, false);
-        restartTheHolderAfterItsStop();
+        start(holder);
+        awaitComplete(1, 2, 3);
         assertKept();
     }
 
@@ -85,13 +86,13 @@ class ReturningDiskTest extends LogFixture {
         stop(wiped, stale);
         DurableFiles.delete(nodes.data(wiped));
         nodes.clearMarks(wiped);
-        Thread.sleep(1000);
         holder = stale;
         vouchFor(first, wiped);
         written.subList(3, written.size()).clear();
         write(1, 100);
 
-        restartTheHolderAfterItsStop();
+        start(holder);
+        awaitComplete(1, 2, 3);
         assertKept();
     }
 
@@ -100,6 +101,7 @@ class ReturningDiskTest extends LogFixture {
         start(1, 2, 3);
         write(5, 100);
         awaitComplete(1, 2, 3);
+        await("a checkpoint", () -> checkpointIndex(3) >= 0);
         stop(1, 2, 3);
         holder = 3;
         lastOnlyOnHolder = written.getLast();
@@ -107,7 +109,7 @@ class ReturningDiskTest extends LogFixture {
         for (int node : List.of(1, 2)) {
             DurableFiles.delete(nodes.data(node));
             nodes.clearMarks(node);
-            startAsNew(node, 100_002);
+            startAsNew(node);
         }
         write(1, 100);
 
@@ -128,7 +130,6 @@ class ReturningDiskTest extends LogFixture {
         }
         start(1, 2, 3);
         for (int takeover = 0; takeover < takeovers; takeover++) {
-            awaitComplete(1, 2, 3);
             int leader = leader();
             stop(leader);
             write(1, 100);
@@ -142,8 +143,6 @@ class ReturningDiskTest extends LogFixture {
             Files.move(root.resolve("old-" + node), nodes.data(node));
         }
         written.subList(3, written.size()).clear();
-        // Eras go by the second.
-        Thread.sleep(1000);
         start(1, 2, 3);
         write(2, 100);
         awaitComplete(1, 2, 3);
@@ -156,6 +155,36 @@ class ReturningDiskTest extends LogFixture {
         start(holder);
         write(1, 100);
         awaitComplete(1, 2, 3);
+        assertKept();
+    }
+
+    @Test
+    void aNewerDiskThatComesBackDamagedIsKeptThoughNobodyVouched() throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        for (int node : List.of(1, 2)) {
+            stop(node);
+            copyFolder(nodes.data(node), root.resolve("old-" + node));
+            start(node);
+        }
+        write(5, 100);
+        holder = 3;
+        lastOnlyOnHolder = written.getLast();
+        await("a checkpoint", () -> checkpointIndex(holder) >= 0);
+        cutAllPower();
+        for (int node : List.of(1, 2)) {
+            DurableFiles.delete(nodes.data(node));
+            Files.move(root.resolve("old-" + node), nodes.data(node));
+        }
+        written.subList(3, written.size()).clear();
+        flipMiddleByte(files(holder, "checkpoint").findAny().orElseThrow());
+        flipByte(files(holder, "log_").findFirst().orElseThrow(), 10);
+
+        start(1, 2, 3);
+        awaitComplete(1, 2, 3);
+        await("the files to be settled", () -> !Files.exists(nodes.data(holder).resolve("group_0/damaged")));
+
         assertKept();
     }
 

@@ -4,6 +4,7 @@ import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.clustersim.CommitRecord.ObservationId;
 import harborwatch.clustersim.raft.Disk;
+import harborwatch.raft.Raft;
 import harborwatch.stream.message.Message;
 import java.util.Comparator;
 import java.util.List;
@@ -92,7 +93,7 @@ final class RewoundShard {
             holders.forEach(host -> host.run(process -> Objects.requireNonNull(process.replicas.shards.get(shard))
                     .replica
                     .driver
-                    .tell(raft -> raft.vouch(0))));
+                    .tell(Raft::vouch)));
         }
         if (hardship == Hardship.SILENT_SHARD || hardship == Hardship.RESTART_BESIDE_SILENT_SHARD) {
             int silent = (shard + cluster.random.nextInt(1, cluster.shards)) % cluster.shards;

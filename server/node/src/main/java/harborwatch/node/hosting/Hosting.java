@@ -9,6 +9,7 @@ import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Replica;
 import harborwatch.storage.ReplicaStatus;
+import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.shard.ShardReport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs this node's {@link LocalReplicas} on its log server, and says how they are. */
 public final class Hosting {
@@ -31,6 +34,7 @@ public final class Hosting {
         Optional<Long> termOf(int group);
     }
 
+    private static final Logger log = LoggerFactory.getLogger(Hosting.class);
     private static final long FAILING_COPY_TOLERATED_MS = 15_000;
 
     private static final class Hosted implements LocalReplicas.Replica {
@@ -80,6 +84,7 @@ public final class Hosting {
     private final LogServer logs;
     private final Setbacks failedCopies = new Setbacks(FAILING_COPY_TOLERATED_MS, Hosting::nowMs);
     private volatile Capacity.Space space = Capacity.Space.AMPLE;
+    private volatile boolean sawFounding;
     private final HostedShards shards;
     private final HeapBudget heap;
     private final LocalReplicas<Hosted> replicas;
@@ -99,8 +104,19 @@ public final class Hosting {
             }
 
             @Override
-            public void declareNew(int group) throws IOException {
-                logs.declareNew(group, machines.termOf(Topology.CONTROLLER).orElse(0L));
+            public void declareIfNew(int group) throws IOException {
+                // Only a controller that may have lost entries can make a log of the same number twice.
+                boolean isOriginal = machines.termOf(Topology.CONTROLLER)
+                        .map(controllers -> !ReplicatedLog.hasNewEraBetween(0, controllers))
+                        .orElse(sawFounding);
+                if ((logs.declareIfNew(group) || sawFounding) && isOriginal) {
+                    logs.declareOriginal(group);
+                }
+            }
+
+            @Override
+            public void onNoLogFrom(int group) {
+                noteNoLogFrom(group);
             }
 
             @Override
@@ -117,6 +133,26 @@ public final class Hosting {
             }
         };
         replicas = new LocalReplicas<>(self, host, logs.groupsOnDisk());
+    }
+
+    /**
+     * The cluster is being founded.
+     *
+     * @param isBeforeAnyShard no replica of the controller has committed a state yet
+     */
+    public void onFounding(boolean isBeforeAnyShard) {
+        sawFounding = true;
+        if (isBeforeAnyShard) {
+            noteNoLogFrom(0);
+        }
+    }
+
+    private void noteNoLogFrom(int group) {
+        try {
+            logs.onNoLogFrom(group);
+        } catch (IOException e) {
+            log.warn("mark-not-saved reason=\"{}\"", e.getMessage());
+        }
     }
 
     /** Starts the replicas that belong here. Blocks on the disk, so it has a thread of its own. */

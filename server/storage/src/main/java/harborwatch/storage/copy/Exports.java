@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The checkpoints that peers are copying from one replica. Each pins the log after it until it has lain unused. */
@@ -26,12 +27,14 @@ public final class Exports {
 
     private final ReplicaFolder folder;
     private final Delivery delivery;
+    private final BooleanSupplier isGateOpen;
     private final Map<Long, Export> exports = new ConcurrentHashMap<>();
     private final Map<Long, Long> lastUsedNs = new ConcurrentHashMap<>();
     private @Nullable Export last;
     private long lastMadeNs;
 
-    public Exports(ReplicaFolder folder, Delivery delivery) {
+    public Exports(ReplicaFolder folder, Delivery delivery, BooleanSupplier isGateOpen) {
+        this.isGateOpen = isGateOpen;
         this.folder = folder;
         this.delivery = delivery;
     }
@@ -43,6 +46,9 @@ public final class Exports {
     synchronized Export begin(long leastIndex) throws IOException {
         if (last != null && last.index >= leastIndex && System.nanoTime() - lastMadeNs < OFFERED_AGAIN_FOR.toNanos()) {
             return last;
+        }
+        if (folder.store().damage() != null || !isGateOpen.getAsBoolean()) {
+            throw new IOException("this replica is damaged, or has yet to catch up");
         }
         if (delivery.lastIndex() < leastIndex) {
             throw new IOException("this replica has not reached entry " + leastIndex);

@@ -2,6 +2,7 @@ package harborwatch.storage.disk;
 
 import harborwatch.raft.Entry;
 import harborwatch.raft.Eras;
+import harborwatch.raft.LogEnd;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -75,10 +76,9 @@ public final class LogFiles implements Closeable {
         }
         long first = entries.getFirst().index();
         if (!segments.isEmpty() && last().nextIndex() > first) {
-            long lastTerm = Objects.requireNonNull(last().slot(last().nextIndex() - 1))
-                    .end()
-                    .term();
-            if (Eras.of(lastTerm) != Eras.of(entries.getFirst().term())) {
+            LogEnd end =
+                    Objects.requireNonNull(last().slot(last().nextIndex() - 1)).end();
+            if (!Eras.covers(entries.getFirst().end(), end)) {
                 fork.keep(List.copyOf(segments.values()), first);
             }
             truncate(first);

@@ -53,6 +53,7 @@ public final class ReplicaFolder implements Closeable {
     private final ByteBuffer checkpointBuffer = DirectFile.newBuffer(CHECKPOINT_CHUNK_BYTES);
     private volatile LogEnd checkpointEnd = LogEnd.EMPTY;
     private Entry.@Nullable Members checkpointMembers;
+    private List<LogEnd> checkpointForks = List.of();
     private OptionalLong savedTerm = OptionalLong.empty();
 
     public ReplicaFolder(Path folder, int group) {
@@ -219,7 +220,14 @@ public final class ReplicaFolder implements Closeable {
         long firstIndex = start < 0 ? checkpointEnd.index() + 1 : start;
         String incomplete = Files.exists(note) ? reason() : "";
         return new Contents(
-                new Saved(savedTerm.orElse(0), incomplete, checkpointEnd, firstIndex, entries.termEnds(), members),
+                new Saved(
+                        savedTerm.orElse(0),
+                        incomplete,
+                        checkpointEnd,
+                        checkpointForks,
+                        firstIndex,
+                        entries.termEnds(),
+                        members),
                 entries.files());
     }
 
@@ -343,6 +351,7 @@ public final class ReplicaFolder implements Closeable {
         }
         checkpointEnd = checkpoint.end();
         checkpointMembers = checkpoint.members();
+        checkpointForks = checkpoint.forks();
     }
 
     /** The last entry in the newest durable checkpoint. Thread-safe. */

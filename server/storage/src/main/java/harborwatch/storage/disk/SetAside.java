@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * shows that its peers have all that the files held, they move to {@code abandoned/}, which only an operator deletes.
  *
  * <p>Damaged files cannot say how far they went. So a note holds the last {@link Eras era} in which the replica was
- * known to share its peers' history, and whatever is aside when a later vouch is met is kept.
+ * known to share its peers' history, and whatever is aside when a later era is met is kept.
  */
 final class SetAside {
     private static final Logger log = LoggerFactory.getLogger(SetAside.class);
@@ -123,8 +123,8 @@ final class SetAside {
     /** The files in use are now part of that term's history. */
     synchronized void enter(long term) throws IOException {
         if (hasMissedAnEra(term)) {
-            // The era that follows a power cut has all that any voter confirmed, so torn tails need not be kept.
-            if (Eras.hasVouchBetween(era, Eras.of(term))) {
+            // Torn tails are usual after a power cut. Anything else may be of a stretch that the other disks have lost.
+            if (Eras.hasVouchBetween(era, Eras.of(term)) || !holdsOnlyTornTails()) {
                 abandon();
             }
             ByteBuffer next = ByteBuffer.allocate(Long.BYTES).putLong(0, Eras.of(term));
@@ -136,6 +136,12 @@ final class SetAside {
                             .array());
             era = Eras.of(term);
         }
+    }
+
+    private boolean holdsOnlyTornTails() throws IOException {
+        return !exists()
+                || DurableFiles.list(damaged).stream()
+                        .allMatch(file -> file.getFileName().toString().startsWith("log_"));
     }
 
     /** The replica has all that was committed up to that term. */

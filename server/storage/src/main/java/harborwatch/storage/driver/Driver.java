@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Gives all of a node's {@link RunningLog}s their messages and their time. It has one thread, for deadlines, so that
@@ -38,12 +39,12 @@ public final class Driver implements AutoCloseable {
     private volatile boolean running = true;
 
     /** The {@code workers} read the disk for logs that are behind. */
-    public Driver(LogLinks links, Executor workers, DiskRoom room, BooleanSupplier canServe) {
+    public Driver(LogLinks links, Executor workers, DiskRoom room, BooleanSupplier canServe, LongSupplier epochMs) {
         this.links = links;
         this.workers = workers;
         this.room = room;
         this.canServe = canServe;
-        node = new LocalNode(links.self(), Driver::nowMs, System::currentTimeMillis);
+        node = new LocalNode(links.self(), Driver::nowMs, epochMs);
         links.listen(APPENDS, this::receive);
         links.listen(SIGNALS, this::receive);
         links.onLost(peer -> logs.values().forEach(log -> log.step(raft -> raft.onLinkClosed(peer))));
@@ -67,6 +68,10 @@ public final class Driver implements AutoCloseable {
     /** May block. */
     public void measureRoom() {
         node.setRoom(room.level());
+    }
+
+    public void onOriginal(int group) {
+        node.onOriginal(group);
     }
 
     public void onDiskTrouble() {

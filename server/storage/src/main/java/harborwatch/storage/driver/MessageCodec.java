@@ -3,12 +3,14 @@ package harborwatch.storage.driver;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.raft.Entry;
+import harborwatch.raft.Lineage;
 import harborwatch.raft.LogEnd;
 import harborwatch.raft.Message;
 import harborwatch.raft.Room;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Raft's messages as bytes. The links' greeting has the version. Entries' payloads are never copied. */
 public final class MessageCodec {
@@ -73,7 +75,12 @@ public final class MessageCodec {
                         .end(m.end())
                         .kind(m.trust())
                         .nodes(m.voters())
-                        .flag(m.settledLeader());
+                        .flag(m.settledLeader())
+                        .numbers(m.lineage().eras())
+                        .number(m.lineage().settled())
+                        .number(m.founding().run())
+                        .numbers(m.founding().met())
+                        .numbers(m.founding().admitted());
         };
         return out.finish();
     }
@@ -96,9 +103,7 @@ public final class MessageCodec {
             case VOTE_REQUEST -> new Message.VoteRequest(term, in.end());
             case VOTE -> new Message.Vote(term);
             case REPORT_REQUEST -> new Message.ReportRequest(term, in.number());
-            case REPORT ->
-                new Message.Report(
-                        term, in.number(), in.end(), Message.Trust.values()[head.getByte()], in.nodes(), in.flag());
+            case REPORT -> in.report(term);
         };
         return new Addressed(group, message);
     }
@@ -129,6 +134,12 @@ public final class MessageCodec {
         Out nodes(List<Integer> nodes) {
             bytes.putVarint(nodes.size());
             nodes.forEach(bytes::putVarint);
+            return this;
+        }
+
+        Out numbers(List<Long> values) {
+            bytes.putVarint(values.size());
+            values.forEach(bytes::putLong);
             return this;
         }
 
@@ -175,6 +186,23 @@ public final class MessageCodec {
                 nodes.add(bytes.getVarintAsInt());
             }
             return nodes;
+        }
+
+        List<Long> numbers() {
+            return Stream.generate(this::number).limit(bytes.getCount()).toList();
+        }
+
+        Message report(long term) {
+            long run = number();
+            LogEnd end = end();
+            Message.Trust trust = Message.Trust.values()[bytes.getByte()];
+            List<Integer> voters = nodes();
+            boolean settledLeader = flag();
+            // 0.12.0 neither sends nor reads the rest.
+            boolean hasMore = bytes.remaining() > 0;
+            Lineage lineage = hasMore ? new Lineage(numbers(), number()) : Lineage.NONE;
+            var founding = hasMore ? new Message.Founding(number(), numbers(), numbers()) : Message.Founding.UNTOLD;
+            return new Message.Report(term, run, end, trust, voters, settledLeader, lineage, founding);
         }
 
         Message append(long leadersTerm) {

@@ -224,7 +224,7 @@ public final class RunningLog implements Closeable {
     /** False if the vote gate was open. */
     public boolean vouch() {
         var waited = new CompletableFuture<Boolean>();
-        step(core -> waited.complete(core.vouch(System.currentTimeMillis())));
+        step(core -> waited.complete(core.vouch()));
         return waited.getNow(false);
     }
 

@@ -63,11 +63,6 @@ public final class Delivery {
         return applied.index();
     }
 
-    /** The term of the last entry that the machine has taken. */
-    public long appliedTerm() {
-        return applied.term();
-    }
-
     /** False while the machine is far behind, and should be given no more. */
     public boolean hasRoom() {
         return waitingBytes.get() < MAX_WAITING_BYTES || !thread.isRunning();

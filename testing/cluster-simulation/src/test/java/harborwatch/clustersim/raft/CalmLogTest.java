@@ -222,7 +222,7 @@ class CalmLogTest {
         assertThat(log.leader()).isNull();
         assertThat(Objects.requireNonNull(log.server(2).status()).waitingFor()).contains("must hear from nodes [1]");
 
-        log.server(2).tell(raft -> raft.vouch(0));
+        log.server(2).tell(Raft::vouch);
         assertThat(log.runUntil(() -> log.leader() != null, 1000)).isTrue();
     }
 
@@ -245,7 +245,7 @@ class CalmLogTest {
             server.setDisk(old.copy());
             log.network.cut(server.node, 1, false);
             server.start();
-            server.tell(raft -> raft.vouch(0));
+            server.tell(Raft::vouch);
         }
         log.scheduler.runFor(3000);
         log.forgetWhatWasApplied();
@@ -294,6 +294,26 @@ class CalmLogTest {
         log.server(4).start();
         log.scheduler.runFor(5000);
         assertThat(Objects.requireNonNull(log.leader()).status()).isEqualTo(before);
+    }
+
+    @Test
+    void aFounderThatWasPausedAsTheOthersBeganJoinsThoughTheirLeaderHasDied() {
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            RaftSimulation log = RaftSimulation.founding(seed, 3);
+            Server slow = log.server(3);
+            slow.pause();
+            log.scheduler.runFor(5L * seed);
+            slow.resume();
+            log.runUntil(() -> log.server(1).isOpen() && log.server(2).isOpen(), 1000);
+            slow.pause();
+            log.scheduler.runFor(5000);
+            write(log, 3);
+            Objects.requireNonNull(log.leader()).kill();
+
+            slow.resume();
+
+            assertThat(log.runUntil(() -> log.leader() != null, 3000)).isTrue();
+        }
     }
 
     @Test

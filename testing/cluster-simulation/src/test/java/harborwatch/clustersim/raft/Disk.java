@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What one replica has made durable, and its mark, which a reboot clears. */
 public final class Disk {
     /** A machine's state as of one entry. */
-    public record Checkpoint(LogEnd end, List<Entry.Members> members, Object state) {}
+    public record Checkpoint(LogEnd end, List<Entry.Members> members, List<LogEnd> forks, Object state) {}
 
     long term;
     String incomplete = "its disk is new";
@@ -70,7 +70,14 @@ public final class Disk {
 
     Saved saved() {
         List<LogEnd> ends = afterCheckpoint().stream().map(Entry::end).toList();
-        return new Saved(term, incomplete, checkpointEnd(), firstIndex, ends, memberships());
+        return new Saved(
+                term,
+                incomplete,
+                checkpointEnd(),
+                checkpoint == null ? List.of() : checkpoint.forks,
+                firstIndex,
+                ends,
+                memberships());
     }
 
     static int steps(Write write) {
@@ -141,6 +148,14 @@ public final class Disk {
     /** Its replica will not take it for current until an operator vouches for it. */
     public void markAsDamaged() {
         incomplete = "its log is damaged";
+    }
+
+    /** As a start does after the log was found to differ from the leader's. */
+    void abandon() {
+        entries.clear();
+        firstIndex = 0;
+        checkpoint = null;
+        incomplete = "it held entries that the others went on without";
     }
 
     /** As a start does on finding a bad entry. */

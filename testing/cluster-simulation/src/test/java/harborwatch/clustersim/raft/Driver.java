@@ -1,7 +1,9 @@
 package harborwatch.clustersim.raft;
 
+import harborwatch.raft.DivergedException;
 import harborwatch.raft.Effects;
 import harborwatch.raft.Entry;
+import harborwatch.raft.Eras;
 import harborwatch.raft.LocalNode;
 import harborwatch.raft.LogEnd;
 import harborwatch.raft.Mark;
@@ -17,6 +19,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one replica's {@link Raft} on a simulated disk and network, for the life of one process. */
@@ -54,6 +57,10 @@ public final class Driver implements Effects {
 
         /** The replica's status may have changed. */
         default void onFlushed() {}
+
+        default void onDiverged(DivergedException failure) {
+            throw failure;
+        }
 
         default void onMoment(Moment moment) {}
 
@@ -103,6 +110,7 @@ public final class Driver implements Effects {
     private long pinnedUntilMs = Long.MIN_VALUE;
     private LogEnd applied = LogEnd.EMPTY;
     private List<Entry.Members> appliedMembers = List.of();
+    private List<LogEnd> forks = List.of();
     private List<Integer> storedVoters = List.of();
     private boolean open;
 
@@ -138,6 +146,7 @@ public final class Driver implements Effects {
         if (checkpoint != null) {
             applied = checkpoint.end();
             appliedMembers = checkpoint.members();
+            forks = checkpoint.forks();
             machine.restore(checkpoint.state());
         }
         flushAt(process.clockMs());
@@ -183,8 +192,12 @@ public final class Driver implements Effects {
     /** Gives Raft an input. Other inputs may come before the flush. */
     public void tell(Consumer<Raft> input) {
         if (!stopped) {
-            input.accept(raft);
-            flushAt(process.clockMs());
+            try {
+                input.accept(raft);
+                flushAt(process.clockMs());
+            } catch (DivergedException e) {
+                process.onDiverged(e);
+            }
         }
     }
 
@@ -223,6 +236,9 @@ public final class Driver implements Effects {
 
     private void apply(Entry entry) {
         invariants.onApplied(node, entry);
+        if (applied.index() >= 0 && Eras.of(entry.term()) > Eras.of(applied.term())) {
+            forks = Stream.concat(forks.stream(), Stream.of(applied)).toList();
+        }
         applied = entry.end();
         switch (entry) {
             case Entry.Data data -> machine.onCommitted(data);
@@ -246,7 +262,7 @@ public final class Driver implements Effects {
     }
 
     private Disk.Checkpoint capture() {
-        return new Disk.Checkpoint(applied, appliedMembers, machine.checkpoint());
+        return new Disk.Checkpoint(applied, appliedMembers, forks, machine.checkpoint());
     }
 
     @Override
@@ -327,22 +343,24 @@ public final class Driver implements Effects {
     public void needsCheckpoint(int leader, long leastIndex) {
         if (process.clockMs() >= copyAtMs) {
             copyAtMs = process.clockMs() + 500;
-            process.send(leader, source -> source.export(node, leastIndex), 1);
+            Status asked = raft.status();
+            process.send(leader, source -> source.export(node, leastIndex, asked), 1);
         }
     }
 
-    private void export(int to, long leastIndex) {
-        if (applied.index() >= leastIndex) {
+    private void export(int to, long leastIndex, Status asked) {
+        if (open && applied.index() >= leastIndex) {
             Disk.Checkpoint copy = capture();
             pinnedUntilMs = process.clockMs() + COPY_PINS_THE_LOG_MS;
-            process.send(to, peer -> peer.install(copy), 1);
+            process.send(to, peer -> peer.install(copy, node, asked), 1);
         }
     }
 
-    private void install(Disk.Checkpoint copy) {
-        if (!stopped && copy.end().index() > applied.index()) {
+    private void install(Disk.Checkpoint copy, int source, Status asked) {
+        if (!stopped && copy.end().index() > applied.index() && asked.trustsCopy(source, copy.end(), raft.status())) {
             tearWrite();
             disk.install(copy);
+            disk.mark = disk.mark == null ? null : disk.mark.raisedTo(copy.end());
             invariants.copies++;
             machine.onFollower();
             raft = newRaft();

@@ -65,6 +65,10 @@ final class Faults {
         longestFaultMs = 500 << random.nextInt(4);
     }
 
+    void spareDisksAndMembers() {
+        kinds.removeAll(List.of(Kind.HARM_DISK, Kind.FORGET_A_PROMISE, Kind.CHANGE_MEMBERS));
+    }
+
     void begin() {
         active = true;
         endsOnNewMembers = random.nextBoolean();

@@ -32,6 +32,7 @@ public final class Invariants {
     private Entry.@Nullable Members committedMembers;
     private int changes;
     private boolean excused;
+    private boolean mayFork;
 
     @FormatMethod
     static void require(boolean holds, Rule rule, String what, Object... values) {
@@ -43,6 +44,12 @@ public final class Invariants {
     /** More disks were harmed than Raft can bear, so nothing is checked any more. */
     public void excuse() {
         excused = true;
+        mayFork = true;
+    }
+
+    /** The log may go on from old disks. Terms and entries must still be unique among all its histories. */
+    void allowHistories() {
+        mayFork = true;
     }
 
     /** This is now the node's disk, or it has none. */
@@ -83,12 +90,16 @@ public final class Invariants {
         }
     }
 
-    private void requireInLog(LogEnd entry, long term, LogEnd log) {
+    void requireInLog(LogEnd entry, long term, LogEnd log) {
+        require(isInLog(entry, log), Rule.LEADER_COMPLETENESS, "the leader of term %d lacks %s", term, entry);
+    }
+
+    boolean isInLog(LogEnd entry, LogEnd log) {
         LogEnd reached = log;
         while (reached.index() > entry.index()) {
             reached = Objects.requireNonNull(logged.get(reached)).previous;
         }
-        require(reached.equals(entry), Rule.LEADER_COMPLETENESS, "the leader of term %d lacks %s", term, entry);
+        return reached.equals(entry);
     }
 
     /** By induction, logs match if each entry is always the same, and always follows the same one. */
@@ -125,7 +136,7 @@ public final class Invariants {
 
     void onCommitted(int node, long term, Disk disk, long first, long last) {
         require(last <= disk.end().index(), Rule.DURABLE_FIRST, "node %d committed %d", node, last);
-        if (excused || last < committed.size()) {
+        if (mayFork || last < committed.size()) {
             return;
         }
         require(first <= committed.size(), Rule.COMMITTED_NEVER_CHANGES, "node %d skipped to entry %d", node, first);
@@ -166,7 +177,7 @@ public final class Invariants {
 
     void onApplied(int node, Entry entry) {
         require(
-                excused || isSame(committed.get((int) entry.index()), entry),
+                mayFork || isSame(committed.get((int) entry.index()), entry),
                 Rule.COMMITTED_NEVER_CHANGES,
                 "node %d applied %s",
                 node,

@@ -56,7 +56,7 @@ final class Operator {
     }
 
     /** Even while the last move is under way. */
-    void chooseMembers() {
+    List<Integer> chooseMembers() {
         SplittableRandom random = simulation.random;
         var next = new ArrayList<>(goal);
         for (int leaving = random.nextInt(3); leaving > 0 && !next.isEmpty(); leaving--) {
@@ -70,6 +70,7 @@ final class Operator {
             }
         }
         moveTo(next.stream().sorted().toList());
+        return goal;
     }
 
     void moveTo(List<Integer> nodes) {

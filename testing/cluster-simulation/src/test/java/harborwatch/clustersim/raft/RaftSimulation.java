@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +49,17 @@ public final class RaftSimulation {
     final Operator operator;
     final List<Server> servers;
     final Faults faults;
+    BiConsumer<Server, Entry.Data> onServed = (_, _) -> {};
+
+    /** Null if the log has one history, so that no replica may find that it differs. */
+    @Nullable
+    Consumer<Server> onDiverged;
 
     private final Map<Long, Long> hashes = new HashMap<>();
     private final int longestProposalGapMs;
     private final int largestPayload;
     private final boolean calm;
-    private long proposals;
+    long proposals;
     private long lastApplied;
 
     private RaftSimulation(long seed, int fewestMembers, int mostMembers, boolean calm) {
@@ -80,9 +87,23 @@ public final class RaftSimulation {
 
     /** A log that node 1 has founded on quick links and disks, with no load and no faults. */
     static RaftSimulation calm(long seed, int members) {
+        RaftSimulation simulation = founding(seed, members);
+        simulation.scheduler.runFor(simulation.random.nextInt(2000, 3000));
+        return simulation;
+    }
+
+    /** The same, whose members have only just started. */
+    static RaftSimulation founding(long seed, int members) {
         var simulation = new RaftSimulation(seed, members, members, true);
         simulation.operator.startMembers();
-        simulation.scheduler.runFor(simulation.random.nextInt(2000, 3000));
+        return simulation;
+    }
+
+    /** A log that has yet to start, and whose disks and members only the caller changes. */
+    static RaftSimulation withSoundDisks(long seed, int members) {
+        var simulation = new RaftSimulation(seed, members, members, false);
+        simulation.faults.spareDisksAndMembers();
+        simulation.invariants.allowHistories();
         return simulation;
     }
 
@@ -174,7 +195,7 @@ public final class RaftSimulation {
     }
 
     /** To every replica that takes itself for the leader. */
-    private void propose() {
+    void propose() {
         for (Server server : servers) {
             Status status = server.status();
             for (int left = status != null && status.leads() ? 1 + random.nextInt(8) / 6 * 2 : 0; left > 0; left--) {
@@ -192,7 +213,11 @@ public final class RaftSimulation {
     void onApplied(Entry.Data entry, long hash) {
         lastApplied = Math.max(lastApplied, entry.tag());
         long first = hashes.computeIfAbsent(entry.index(), _ -> hash);
-        require(first == hash, Rule.COMMITTED_NEVER_CHANGES, "machines differ at entry %d", entry.index());
+        require(
+                first == hash || onDiverged != null,
+                Rule.COMMITTED_NEVER_CHANGES,
+                "machines differ at entry %d",
+                entry.index());
     }
 
     /** That of the highest term, of those that run. */

@@ -1,5 +1,6 @@
 package harborwatch.clustersim.raft;
 
+import harborwatch.raft.DivergedException;
 import harborwatch.raft.Entry;
 import harborwatch.raft.LocalNode;
 import harborwatch.raft.Raft;
@@ -23,7 +24,11 @@ final class Server implements Driver.Surroundings {
     Disk backup = new Disk();
     long stalledUntilMs;
 
+    /** 0 if eras take no notice of its clock. */
+    long epochOffsetMs;
+
     private final RaftSimulation simulation;
+    private final long createdMs;
     private final long clockOffsetMs;
     private final long gainsOneMsEvery;
     private final int slowestWriteMs;
@@ -35,6 +40,7 @@ final class Server implements Driver.Surroundings {
     Server(RaftSimulation simulation, int node) {
         this.simulation = simulation;
         this.node = node;
+        createdMs = simulation.scheduler.nowMs();
         clockOffsetMs = simulation.random.nextLong(-1L << 42, 1L << 42);
         gainsOneMsEvery = simulation.random.nextLong(10, 1000);
         slowestWriteMs = simulation.drawsSlow(3) ? 60 : 4;
@@ -48,7 +54,7 @@ final class Server implements Driver.Surroundings {
 
     void start() {
         if (driver == null && disk != null) {
-            localNode = new LocalNode(node, this::clockMs, () -> 0);
+            localNode = new LocalNode(node, this::clockMs, this::epochMs);
             driver = new Driver(
                     0,
                     node,
@@ -138,6 +144,18 @@ final class Server implements Driver.Surroundings {
         return clockOffsetMs + nowMs + nowMs / gainsOneMsEvery;
     }
 
+    private long epochMs() {
+        return epochOffsetMs == 0 ? 0 : epochOffsetMs + simulation.scheduler.nowMs() - createdMs;
+    }
+
+    @Override
+    public void onDiverged(DivergedException failure) {
+        if (simulation.onDiverged == null) {
+            throw failure;
+        }
+        simulation.onDiverged.accept(this);
+    }
+
     @Override
     public void after(long delayMs, Runnable task) {
         Driver owner = driver;
@@ -199,6 +217,7 @@ final class Server implements Driver.Surroundings {
         public void onCommitted(Entry.Data entry) {
             hash = hash * 1_000_003 + entry.tag();
             simulation.onApplied(entry, hash);
+            simulation.onServed.accept(Server.this, entry);
         }
 
         @Override
