@@ -57,7 +57,9 @@ final class Headroom {
         int roomy = 1;
         int unfilled = 1;
         boolean isAnyFull = false;
+        boolean wasAnyBusy = false;
         for (Replication follower : followers) {
+            wasAnyBusy |= follower.window.wasFull(nowMs) || follower.window.wasBusy(nowMs);
             if (follower.isVoter() && follower.isStreaming()) {
                 boolean isFull = follower.window.wasFull(nowMs);
                 isAnyFull |= isFull;
@@ -65,7 +67,8 @@ final class Headroom {
                 roomy += isFull || follower.window.wasBusy(nowMs) ? 0 : 1;
             }
         }
-        return (isAnyFull ? roomy : unfilled) < majority;
+        // Followers that fall silent behind idle links are paused or cut off, which is no overload.
+        return wasAnyBusy && (isAnyFull ? roomy : unfilled) < majority;
     }
 
     private long onLinks(int needed, long nowMs) {

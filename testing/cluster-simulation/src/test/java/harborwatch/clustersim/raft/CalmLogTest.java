@@ -141,6 +141,19 @@ class CalmLogTest {
     }
 
     @Test
+    void silentFollowersAreNotTakenForFullLinks() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.server(2).pause();
+        log.server(3).pause();
+
+        log.scheduler.runFor(700);
+
+        assertThat(log.leader()).isSameAs(log.server(1));
+        assertThat(Objects.requireNonNull(log.server(1).driver()).areLinksFull())
+                .isFalse();
+    }
+
+    @Test
     void aQuickLinkIsSoonFilled() {
         RaftSimulation log = lagging(8_000_000);
         log.network.bytesPerMs = 100_000;
