@@ -212,8 +212,11 @@ final class ExportCommand implements Callable<Integer> {
 
     /** The first is all before what is kept. */
     private static void tellOf(List<Period> gaps) {
-        System.err.println("Observations are kept from "
-                + Instant.ofEpochMilli(gaps.getFirst().to() + 1) + ".");
+        long keptFrom = gaps.getFirst().to() + 1;
+        System.err.println(
+                keptFrom == ArchiveReader.END_OF_TIME
+                        ? "The archive has no observations."
+                        : "Observations are kept from " + Instant.ofEpochMilli(keptFrom) + ".");
         for (Period gap : gaps.subList(1, gaps.size())) {
             System.err.println("Some or all from %s to %s are missing."
                     .formatted(Instant.ofEpochMilli(gap.from()), Instant.ofEpochMilli(gap.to())));

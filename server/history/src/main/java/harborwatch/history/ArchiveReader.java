@@ -1,6 +1,5 @@
 package harborwatch.history;
 
-import com.google.common.collect.Lists;
 import harborwatch.history.archive.AlertLayout;
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.ArchiveException;
@@ -15,7 +14,6 @@ import harborwatch.model.Bbox;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -23,7 +21,7 @@ import java.util.function.Predicate;
 /** Reads an archive with no cluster. Thread-safe. Its methods block, and throw {@link ArchiveException}. */
 public final class ArchiveReader {
     /** After any observation. */
-    private static final long END_OF_TIME = Long.MAX_VALUE / 4;
+    public static final long END_OF_TIME = Long.MAX_VALUE / 4;
 
     private final Archive archive;
     private final List<Manifest> manifests;
@@ -36,7 +34,11 @@ public final class ArchiveReader {
             throw ArchiveException.unusable("no cluster has archived anything there");
         }
         manifests.forEach(archive::checkThatItIsNewIfEmpty);
-        cluster = Collections.max(Lists.transform(manifests, Manifest::cluster));
+        cluster = manifests.stream()
+                .filter(manifest -> manifest.version() > 0)
+                .findFirst()
+                .orElseThrow()
+                .cluster();
     }
 
     /** From this time on, the cluster may have had more than it had archived. */

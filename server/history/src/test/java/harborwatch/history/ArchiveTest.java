@@ -409,6 +409,9 @@ class ArchiveTest {
         assertThatThrownBy(() -> new ShardArchiver(0, "other", new Archive(coast.store), coast.settings)
                         .advance(inventory, 2, coast::holds))
                 .hasMessageContaining("another cluster's");
+        assertThatThrownBy(() -> new ShardArchiver(2, "other", new Archive(coast.store), coast.settings)
+                        .advance(inventory, 3, coast::holds))
+                .hasMessageContaining("another cluster's");
         assertThat(coast.store.objects).isEqualTo(before);
 
         var careless = new FlakyStore();
@@ -680,6 +683,18 @@ class ArchiveTest {
                         .observations(query(0, END, Bbox.WORLD))
                         .oldest())
                 .isEqualTo(oldest);
+    }
+
+    @Test
+    void aNewArchiveLetsNothingExpireAtOnce() {
+        coast.run(12);
+        var fresh = new ArchiveSettings("other", new FlakyStore(), Duration.ofMinutes(5), Duration.ofMinutes(5));
+        var worker = new ShardArchiver(0, "coast", new Archive(fresh.store()), fresh);
+        worker.advance(
+                Objects.requireNonNull(coast.archived.shards.getFirst().recorder.inventory()), 1, coast::holds);
+
+        assertThat(lines(new ArchiveReader(fresh.store())::observations, query(0, minute(1), Bbox.WORLD)))
+                .isNotEmpty();
     }
 
     private void use(Twins other) {

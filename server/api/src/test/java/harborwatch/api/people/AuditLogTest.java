@@ -51,7 +51,9 @@ final class AuditLogTest {
 
     AuditLogTest(@TempDir Path folder) {
         this.folder = folder;
-        archive = new FolderArchive(folder.resolve("archive")).commit(0, List.of());
+        archive = new FolderArchive(folder.resolve("archive"))
+                .commit(0, List.of())
+                .commit(DAY_MS, List.of());
         startWith(archive);
     }
 
@@ -82,11 +84,11 @@ final class AuditLogTest {
         var mistaken = new FolderArchive(archive.folder(), "coast", 1);
         startWith(mistaken);
         log.tidy().join();
-        startWith(mistaken.commit(1, List.of()));
+        startWith(mistaken.commit(DAY_MS, List.of()));
         log.tidy().join();
         assertThat(days()).hasSize(5);
 
-        startWith(mistaken.commit(1 + DAY_MS, List.of()));
+        startWith(mistaken.commit(2 * DAY_MS, List.of()));
         log.tidy().join();
         assertThat(days()).containsExactly(3L, 4L);
     }

@@ -1,5 +1,6 @@
 package harborwatch.history.archive;
 
+import com.google.common.primitives.Longs;
 import harborwatch.history.gaps.Origin;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -46,13 +47,18 @@ public record Manifest(
         }
     }
 
+    /** A new archive waits too, since the nodes may bring it a past that is older than its retention. */
     Terms termsBy(ArchiveSettings settings, long keptMs) {
+        long graceMs = version == 0
+                ? Longs.min(
+                        Day.LENGTH_MS,
+                        settings.observations().toMillis(),
+                        settings.trails().toMillis())
+                : Day.LENGTH_MS;
         return terms.areThoseOf(settings)
                 ? terms
                 : new Terms(
-                        settings.observations().toMillis(),
-                        settings.trails().toMillis(),
-                        version == 0 ? 0 : keptMs + Day.LENGTH_MS);
+                        settings.observations().toMillis(), settings.trails().toMillis(), keptMs + graceMs);
     }
 
     static Manifest none(int shard) {
@@ -73,7 +79,8 @@ public record Manifest(
 
     public Manifest ownedBy(String ownCluster) {
         if (version > 0 && !cluster.equals(ownCluster)) {
-            throw ArchiveException.unusable("it is another cluster's; give this one a folder or a prefix of its own");
+            throw ArchiveException.unusable("it is another cluster's, by " + FOLDER + shard
+                    + "/; give this one a folder or a prefix of its own");
         }
         return this;
     }

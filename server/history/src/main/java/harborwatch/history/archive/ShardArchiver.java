@@ -148,7 +148,9 @@ public final class ShardArchiver {
     }
 
     private Manifest ownManifest() {
-        return archive.manifest(shard).ownedBy(cluster);
+        Manifest own = archive.manifest(shard).ownedBy(cluster);
+        // Another cluster may have fewer shards.
+        return own.version() > 0 ? own : archive.read(cluster, shard + 1, all -> all.get(shard));
     }
 
     /** Else two workers could each commit one version, and then delete the other's packs. */

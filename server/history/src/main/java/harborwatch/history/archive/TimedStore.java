@@ -1,12 +1,15 @@
 package harborwatch.history.archive;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -15,7 +18,7 @@ import java.util.concurrent.TimeoutException;
  * Gives up on a store that hangs, as a mount does or an upload that nobody reads. The calls run on threads of their own,
  * since a virtual thread that waits for a file would keep its carrier from all other reads of history.
  */
-record TimedStore(ObjectStore store, Duration patience) implements ObjectStore {
+record TimedStore(ObjectStore store, Duration patience, Semaphore slowReads) implements ObjectStore {
     private static final ThreadPoolExecutor THREADS = new ThreadPoolExecutor(
             64,
             64,
@@ -26,9 +29,17 @@ record TimedStore(ObjectStore store, Duration patience) implements ObjectStore {
 
     /** An upload can have tens of megabytes, and a shard tens of thousands of names. */
     private static final int BULK_OVER_READ = 10;
+    /** Any more would take the room of the reads that need no archive. */
+    private static final int MOST_SLOW_READS = 2;
+
+    private static final int PATIENCE_OVER_SLOW = 20;
 
     static {
         THREADS.allowCoreThreadTimeOut(true);
+    }
+
+    TimedStore(ObjectStore store, Duration patience) {
+        this(store, patience, new Semaphore(MOST_SLOW_READS));
     }
 
     TimedStore(ObjectStore store) {
@@ -52,6 +63,9 @@ record TimedStore(ObjectStore store, Duration patience) implements ObjectStore {
 
     @Override
     public List<String> list(String prefix) {
+        if (prefix.equals(Manifest.FOLDER)) {
+            return beginRead();
+        }
         return within(
                 prefix.startsWith(Manifest.FOLDER) ? patience : patience.multipliedBy(BULK_OVER_READ),
                 () -> store.list(prefix));
@@ -62,9 +76,41 @@ record TimedStore(ObjectStore store, Duration patience) implements ObjectStore {
         within(patience, Executors.callable(() -> store.delete(name), name));
     }
 
+    /** Every read begins so. Only a few go on waiting for a store that is slow or hangs. */
+    private List<String> beginRead() {
+        var answered = new CountDownLatch(1);
+        FutureTask<List<String>> task = start(() -> {
+            try {
+                return store.list(Manifest.FOLDER);
+            } finally {
+                answered.countDown();
+            }
+        });
+        if (Uninterruptibles.awaitUninterruptibly(answered, patience.dividedBy(PATIENCE_OVER_SLOW))) {
+            return await(patience, task);
+        }
+        if (!slowReads.tryAcquire()) {
+            THREADS.remove(task);
+            throw ArchiveException.unusable("the store is slow, and other reads are waiting for it");
+        }
+        try {
+            return await(patience, task);
+        } finally {
+            slowReads.release();
+        }
+    }
+
     private static <T> T within(Duration limit, Callable<T> call) {
+        return await(limit, start(call));
+    }
+
+    private static <T> FutureTask<T> start(Callable<T> call) {
         var task = new FutureTask<>(call);
         THREADS.execute(task);
+        return task;
+    }
+
+    private static <T> T await(Duration limit, FutureTask<T> task) {
         try {
             return task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {

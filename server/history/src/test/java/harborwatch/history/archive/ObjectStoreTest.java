@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +77,28 @@ class ObjectStoreTest {
     })
     void theHostIsSignedAsItIsSent(String endpoint, String signed) {
         assertThat(S3Store.withoutUsualPort(endpoint)).isEqualTo(signed);
+    }
+
+    @Test
+    void onlyTwoReadsGoOnWaitingForAStoreThatHangs() {
+        var wakes = new CompletableFuture<List<String>>();
+        var hanging = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> wakes.join());
+        var store = new TimedStore(hanging, Duration.ofSeconds(10));
+        var refused = new AtomicInteger();
+
+        Stream<Boolean> areServed = Archive.each(IntStream.range(0, 8).boxed(), _ -> {
+            try {
+                return store.list(Manifest.FOLDER).isEmpty();
+            } catch (ArchiveException e) {
+                if (String.valueOf(e.getMessage()).contains("other reads") && refused.incrementAndGet() == 6) {
+                    wakes.complete(List.of());
+                }
+                return false;
+            }
+        });
+
+        assertThat(areServed.filter(isServed -> isServed)).hasSize(2);
     }
 
     private static void check(ObjectStore store, int many) {

@@ -3,6 +3,7 @@ package harborwatch.node.config;
 import static harborwatch.node.config.Section.matching;
 import static harborwatch.node.config.Section.whole;
 
+import com.google.common.collect.Comparators;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.topology.Member;
 import harborwatch.history.archive.ArchiveSettings;
@@ -161,13 +162,16 @@ public final class NodeFile {
         int observationDays =
                 top.optional("archive_observation_days", whole(1, 36_500)).orElse(DEFAULT_OBSERVATION_DAYS);
         int trailDays = top.optional("archive_trail_days", whole(1, 36_500)).orElse(DEFAULT_TRAIL_DAYS);
+        // Adding an archive must not shorten what the operator has told the nodes to keep.
+        Duration least =
+                Duration.ofHours(top.optional("history_hours", whole(1, 87_600)).orElse(0));
         return top.optional(
                 "archive",
                 url -> new ArchiveSettings(
                         url,
                         ObjectStore.at(url, System.getenv()),
-                        Duration.ofDays(observationDays),
-                        Duration.ofDays(trailDays)));
+                        Comparators.max(least, Duration.ofDays(observationDays)),
+                        Comparators.max(least, Duration.ofDays(trailDays))));
     }
 
     /** At the usual tick, the fixed cost of commits alone would take most of a crowded node's time. */

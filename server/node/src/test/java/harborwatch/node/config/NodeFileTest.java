@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.api.access.Tokens;
+import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.model.FormatException;
 import harborwatch.node.config.ClusterFolder.Host;
 import java.io.IOException;
@@ -24,6 +25,18 @@ final class NodeFileTest {
     NodeFileTest(@TempDir Path path) throws IOException {
         var hosts = List.of(Host.LOCAL, new Host("south.example", "b"), new Host("fd00::3", "c"));
         folder = ClusterFolder.create(path, hosts, 8400, Map.of("history_hours", "48"));
+    }
+
+    @Test
+    void anArchiveKeepsAtLeastWhatTheNodesWereToldToKeep(@TempDir Path other) throws IOException {
+        var settings = Map.of("history_hours", "2160", "archive", "file:///archive");
+        ClusterFolder.create(other, List.of(ClusterFolder.Host.LOCAL), 8400, settings);
+
+        ArchiveSettings archive =
+                NodeFile.read(other.resolve("node-1.yaml")).archive().orElseThrow();
+
+        assertThat(archive.observations()).isEqualTo(Duration.ofDays(90));
+        assertThat(archive.trails()).isEqualTo(Duration.ofDays(365));
     }
 
     @Test
