@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: distress
 - Found by: a reading of the fix for another bug
-- Test: `CallOrderTest.aNewCallFromASlowClockRaisesAnAlertWithTheDoubt`, `CallOrderTest.oneWhoseAgeComesFromThatClockIsShownOnTheCancelledAlert`, `WatchTest.aSenderWithASlowClockCancelsItsOwnCall`
+- Test: `CallOrderTest.aNewCallFromASlowClockRaisesAnAlertWithTheDoubt`, `WatchTest.aSenderWithASlowClockCancelsItsOwnCall`
 
 A feed now [corrects its own clock](slow-feed-placed-call-hidden.md). That does not reach times in tag blocks or CoT events, programs that post for themselves, or a feed that no node has answered yet.
 A call with a position is then hidden if it follows a cancellation by less than the clock's error.
@@ -16,6 +16,4 @@ A program can correct its times by `now` from `/v1/whoami`.
 The cluster still cannot tell the two apart, but an alert can now say so. A call that is dated before a cancellation, and that reached the cluster after it with no age to account for that, raises
 an alert with `doubt`. A sensor's cancellation is compared with that sensor's own calls, so a slow clock cancels what it has raised.
 
-One form remains weaker. If the slow clock has also gone into the stated age, as when a feed renews a report that it takes for old, the call claims to be the cancelled one. It then raises nothing, and only marks the
-cancelled alert with the doubt, if that is still open. Raising it would make a false alarm of every call that a second feed brings late. The old test had this form and wanted a track in distress, which
-`CallOrderTest.theAlarmFollowsTheNewestWordThatHasComeByAnyFeed` forbids for the same input. The two tests above replace it.
+If the slow clock has also gone into the stated age, the call claims to be the cancelled one. That was [a bug of its own](slow-clock-call-raises-nothing.md).

@@ -13,4 +13,4 @@ A feed that has seen an identity leap 2 km uses the cancellation's own position,
 Cost: such a ship's false alarm stays until it runs out. So can that of a ship whose wild fix is on the screen when it cancels.
 Ending the alarms if one call had raised them all was considered. A namesake's false call and cancellation would then still end a real alarm.
 
-A casualty that is known only from its call cannot be told from a wrong position of its namesake, and is still cancelled with it.
+A casualty that is known only from its call was still cancelled with its namesake, which was [a bug of its own](namesake-cancels-called-casualty.md).

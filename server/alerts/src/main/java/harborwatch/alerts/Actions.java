@@ -8,6 +8,8 @@ import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What officers do to an alert. The first acknowledgement stands, and so does the first close. */
 final class Actions {
@@ -23,15 +25,22 @@ final class Actions {
         if (act.action() == Action.SHELVE && on.alert.priority == Priority.EMERGENCY) {
             return Result.TOO_GRAVE;
         }
+        // A request that waited in a paused node must not undo a later one, nor a repeat prolong itself.
+        boolean isOvertaken = act.action() == Action.SHELVE && act.version() < on.shelvedIn;
+        if (isOvertaken && !isShelvedAs(act, on.alert.shelved, nowMs)) {
+            return Result.ESCALATED;
+        }
         // The gateway takes what is meant for a merged alert on to its survivor.
         if (act.note() != null && on.alert.into == 0) {
             on.notes.sign(act.by(), act.note(), act.version(), nowMs);
         }
-        if (!on.isOpen()) {
+        if (!on.isOpen() || isOvertaken) {
             return Result.DONE;
         }
         if (act.action() == Action.SHELVE) {
-            on.alert.shelved = act.untilMs() > nowMs ? new Mark(act.by(), act.untilMs()) : null;
+            Mark shelved = act.untilMs() > nowMs ? new Mark(act.by(), act.untilMs()) : null;
+            on.shelvedIn = Objects.equals(shelved, on.alert.shelved) ? on.shelvedIn : on.alert.version + 1;
+            on.alert.shelved = shelved;
         } else if (act.action() != Action.NOTE && on.alert.acknowledged == null) {
             on.alert.acknowledged = new Mark(act.by(), nowMs);
         }
@@ -41,6 +50,13 @@ final class Actions {
         }
         closeIfDone(on, nowMs);
         return Result.DONE;
+    }
+
+    private static boolean isShelvedAs(Act act, @Nullable Mark shelved, long nowMs) {
+        return shelved == null
+                ? act.untilMs() <= nowMs
+                : (Math.abs(act.untilMs() - shelved.timeMs()) < Notes.RESENT_WITHIN_MS
+                        && shelved.by().equals(act.by()));
     }
 
     /** Any alert but one of distress closes once it is acknowledged and inactive. */

@@ -47,7 +47,13 @@ final class Calls {
      * @param source the token or the sensor whose room it takes
      * @param isOnTrack it is a report of that track, which so has its position
      */
-    record Call(Signal signal, Sighting caller, long track, String source, boolean isOnTrack) {}
+    record Call(Signal signal, Sighting caller, long track, String source, boolean isOnTrack) {
+        /** A late call's own position says more of that time than its track's does. */
+        boolean mayBeFrom(Sighting craft) {
+            return craft.mayBe(caller)
+                    && (isOnTrack || craft.track() == caller.track() || craft.mayBe(signal.sighting()));
+        }
+    }
 
     Ruling hear(Call call, Fleet fleet, long nowMs) {
         Signal signal = call.signal;
@@ -67,7 +73,7 @@ final class Calls {
                 .filter(end -> end.isSurelyAfter(signal, nowMs))
                 .toList();
         if (!surelyAfter.isEmpty()) {
-            boolean hasAlert = wasShown
+            boolean hasAlert = after.stream().anyMatch(end -> end.hasShown(signal))
                     || (current != null && current.isCall())
                     || cancelledAmong(related).size() >= MOST_CANCELLED;
             return hasAlert
@@ -126,7 +132,7 @@ final class Calls {
     /** Its craft's endings that it is dated before. A case outlasts its row in {@link Endings}, or the other way round. */
     private List<Ending> endingsAfter(Call call, List<Case> related, Fleet fleet, long nowMs) {
         List<Ending> all = endings.of(call.signal.identityKey());
-        all.removeIf(end -> !end.craft().mayBe(call.caller) || mayBeAnothers(end, call.caller, fleet));
+        all.removeIf(end -> !call.mayBeFrom(end.craft()) || mayBeAnothers(end, call.caller, fleet));
         related.forEach(one -> all.addAll(one.endings(fleet)));
         all.removeIf(end -> !end.covers(call.signal, nowMs));
         return all;
@@ -185,12 +191,12 @@ final class Calls {
         cases.touch(former);
     }
 
-    /** An acknowledgement does not cover a signal that follows a long silence, nor new words. */
+    /** No acknowledgement or shelving covers a signal that follows a long silence, nor new words. */
     private static boolean isBeyondAcknowledgement(Case current, Signal signal, long nowMs) {
         boolean hasNewWords = signal.type() == Signal.Type.MENTION
                 && !current.isCall()
                 && !Objects.equals(signal.text(), current.alert.text);
-        return current.alert.acknowledged != null
+        return (current.alert.acknowledged != null || current.alert.shelved != null)
                 && (current.alert.isStale || hasNewWords)
                 && isNews(current, signal, nowMs);
     }
@@ -203,9 +209,8 @@ final class Calls {
 
     private Ruling join(Case current, Call call, Priority priority, long nowMs) {
         Signal signal = call.signal;
-        boolean isUnseen = isBeyondAcknowledgement(current, signal, nowMs);
-        if (current.quote(signal.sensor(), signal.text(), nowMs) && isUnseen) {
-            current.soundAgain(nowMs);
+        if (current.quote(signal.sensor(), signal.text(), nowMs)) {
+            current.soundForWords(signal.priority(), nowMs);
         }
         if (signal.type() == Signal.Type.MENTION) {
             current.keepMention(signal);
@@ -232,6 +237,14 @@ final class Calls {
     private static void renew(Case current, Signal signal, Priority priority, long nowMs) {
         if (signal.type() == Signal.Type.CALL && !current.isCall()) {
             current.becomeCall();
+        }
+        if (!current.gist.includes(signal) && current.isCall() && signal.madeMs() < current.saidMs) {
+            current.gist.add(signal.emergency(), null);
+            current.notes.remark(
+                    "%s heard an earlier call: %s."
+                            .formatted(signal.sensor(), signal.emergency().label()),
+                    nowMs);
+            current.escalate(current.alert.priority, nowMs);
         }
         boolean isRepeat = current.witnesses.haveBrought(signal, nowMs);
         boolean isLatest = !isRepeat && signal.madeMs() >= current.saidMs;

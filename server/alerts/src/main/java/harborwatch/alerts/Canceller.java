@@ -12,6 +12,9 @@ import java.util.List;
 
 /** Makes alerts inactive when their callers cancel, on whichever shard they are, and tells every shard what has ended. */
 final class Canceller {
+    /** An alert may be on its way between shards for this long. */
+    private static final long CROSSING_MS = 60_000;
+
     private final Cases cases;
     private final Callers callers;
     private final Endings endings;
@@ -94,9 +97,10 @@ final class Canceller {
         if (!called.isOpen() || called.cancelledMs != 0) {
             return;
         }
-        Sighting sender = called.isGivenUp()
-                ? cancellation.craft().at(called.trace.last(fleet).timeMs())
-                : cancellation.craft();
+        // After a long time, a namesake's place would be within reach.
+        boolean isLongPast = called.isGivenUp() || nowMs - cancellation.heardMs() > CROSSING_MS;
+        Sighting sender =
+                isLongPast ? cancellation.craft().at(called.trace.last(fleet).timeMs()) : cancellation.craft();
         if (called.trace.fits(sender, fleet)) {
             called.putBefore(cancellation.saidMs(), nowMs);
             if (cancellation.follows(called)) {

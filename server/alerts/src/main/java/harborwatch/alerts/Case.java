@@ -48,6 +48,8 @@ final class Case {
     private static final int TRACE = NOTES + 1;
     private static final int CANCELLATION_SAID = NOTES + 2;
     private static final int MENTION = NOTES + 3;
+    private static final int GIST = NOTES + 4;
+    private static final int SHELVED_IN = NOTES + 5;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
@@ -56,6 +58,7 @@ final class Case {
     final AlertDraft alert;
     final Notes notes;
     final Trace trace;
+    final Gist gist = new Gist();
     final Witnesses witnesses = new Witnesses();
 
     /** The last version that was published. */
@@ -91,6 +94,9 @@ final class Case {
     @Nullable
     Signal lastMention;
 
+    /** The last version in which an officer began or ended a shelving. */
+    long shelvedIn;
+
     /** The key of the rule that raised it, an edition that has that rule, and the track that it was raised on. */
     long rule;
 
@@ -104,6 +110,7 @@ final class Case {
         this.alert = alert;
         notes = new Notes(alert);
         trace = new Trace(this);
+        gist.add(alert.emergency, alert.text);
     }
 
     boolean isOpen() {
@@ -161,7 +168,7 @@ final class Case {
         }
         var all = new ArrayList<Ending>();
         Sighting craft = trace.last(fleet);
-        var shown = new Ending.Shown(alert.emergency, Objects.hashCode(alert.text), witnesses);
+        var shown = new Ending.Shown(isCall(), gist, witnesses);
         for (long identity : identities()) {
             if (cancelledMs != 0) {
                 all.add(new Ending(identity, craft, cancelledBy, cancellationSaidMs, cancelledMs, cancelledMs, shown));
@@ -169,7 +176,7 @@ final class Case {
             }
             all.add(closeOf(identity, craft, saidMs, shown));
             if (lastMention != null) {
-                var words = new Ending.Shown(Emergency.NONE, Objects.hashCode(lastMention.text()), new Witnesses());
+                var words = new Ending.Shown(false, gist, new Witnesses());
                 words.witnesses().add(lastMention, lastMention.latestMs());
                 all.add(closeOf(identity, craft, lastMention.madeMs(), words));
             }
@@ -215,14 +222,22 @@ final class Case {
 
     /** Shows a signal's words. Returns false if they are not new. */
     boolean quote(@Nullable String sensor, @Nullable String words, long nowMs) {
-        if (words == null || words.equals(alert.text)) {
+        if (words == null || gist.includes(words)) {
             return false;
         }
+        gist.add(Emergency.NONE, words);
         if (alert.text == null) {
             alert.text = words;
             return true;
         }
         return notes.remark("%s heard: %s".formatted(sensor, words), nowMs);
+    }
+
+    /** Only a fresh emergency stays quiet for new words: for those of a further call, or routine ones. */
+    void soundForWords(Priority theirs, long nowMs) {
+        if (!isCall() || alert.isStale || alert.shelved != null || theirs == Priority.WARNING) {
+            escalate(alert.priority, nowMs);
+        }
     }
 
     void raiseTo(Priority priority, long nowMs) {
@@ -246,6 +261,7 @@ final class Case {
 
     void show(Emergency emergency, long nowMs) {
         if (emergency != alert.emergency) {
+            gist.add(emergency, null);
             formerEmergency = alert.emergency;
             alert.emergency = emergency;
             escalate(Priority.EMERGENCY, nowMs);
@@ -275,6 +291,9 @@ final class Case {
         if (!alert.notes.isEmpty()) {
             out.putSection(NOTES, notes::write);
         }
+        if (shelvedIn != 0) {
+            out.putSection(SHELVED_IN, body -> body.putVarint(shelvedIn));
+        }
         if (alert.on.isRule()) {
             return out.putSection(
                             RULE, body -> body.putLong(rule).putVarint(edition).putVarint(raisedOn))
@@ -293,6 +312,7 @@ final class Case {
             out.putSection(CANCELLED, body -> body.putLong(cancelledMs).putString(cancelledBy));
             out.putSection(CANCELLATION_SAID, body -> body.putLong(cancellationSaidMs));
         }
+        out.putSection(GIST, gist::write);
         out.putSection(TRACE, trace::write);
         if (lastMention != null) {
             byte[] mention = QueryCodec.encode(lastMention);
@@ -320,6 +340,7 @@ final class Case {
         found.published = published;
         found.heldUntilMs = heldUntilMs;
         found.notes.read(sections.reader(NOTES));
+        found.shelvedIn = sections.has(SHELVED_IN) ? sections.reader(SHELVED_IN).getVarint() : 0;
 
         if (sections.has(RULE)) {
             ByteReader raisedBy = sections.reader(RULE);
@@ -348,6 +369,9 @@ final class Case {
             found.cancellationSaidMs = sections.has(CANCELLATION_SAID)
                     ? sections.reader(CANCELLATION_SAID).getLong()
                     : found.cancelledMs;
+        }
+        if (sections.has(GIST)) {
+            found.gist.read(sections.reader(GIST));
         }
         if (sections.has(TRACE)) {
             found.trace.read(sections.reader(TRACE));

@@ -132,7 +132,12 @@ final class Casualties {
         if (isNews) {
             older.soundAgain(nowMs);
         }
+        boolean hasOtherWords = older.quote(younger.alert.sensor, younger.alert.text, nowMs);
+        if (hasOtherWords && younger.alert.acknowledged == null) {
+            older.soundForWords(younger.alert.priority, nowMs);
+        }
         if (older.alert.acknowledged == null
+                && (older.isCall() || !hasOtherWords)
                 && older.alert.emergency == younger.alert.emergency
                 && older.alert.priority == younger.alert.priority) {
             older.alert.acknowledged = younger.alert.acknowledged;
@@ -141,7 +146,8 @@ final class Casualties {
         older.alert.isLost &= younger.alert.isLost;
         older.alert.isStale &= younger.alert.isStale;
         older.alert.doubt = younger.alert.doubt == null ? null : older.alert.doubt;
-        older.quote(younger.alert.sensor, younger.alert.text, nowMs);
+        older.alert.shelved = younger.alert.shelved == null ? null : older.alert.shelved;
+        older.gist.addAll(younger.gist);
         older.keepMention(younger.lastMention);
         older.trace.absorb(younger.trace, nowMs);
         older.calledAs = older.calledAs == Identity.NONE ? younger.calledAs : older.calledAs;

@@ -2,7 +2,6 @@ package harborwatch.alerts;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Sections;
 import harborwatch.model.alert.AlertCodec;
@@ -42,17 +41,8 @@ record Ending(
     private static final int CRAFT = SAID + 1;
     private static final int SHOWN = SAID + 2;
 
-    /**
-     * What an alert showed before it ended.
-     *
-     * @param words the hash of its text
-     */
-    record Shown(Emergency emergency, int words, Witnesses witnesses) {
-        boolean saysAs(Signal call) {
-            return call.emergency() == emergency
-                    && (call.text() == null || call.text().hashCode() == words);
-        }
-    }
+    /** What an alert showed before it ended. */
+    record Shown(boolean isCall, Gist gist, Witnesses witnesses) {}
 
     static Ending of(Signal cancellation, Sighting sender, long nowMs) {
         return new Ending(
@@ -76,19 +66,26 @@ record Ending(
                 && (madeMs > called.saidMs || called.witnesses.areOnly(sensor));
     }
 
-    /** Whether a signal of its craft is dated before it. */
+    /** Whether a signal of its craft is dated before it. A close covers only what its officer could see. */
     boolean covers(Signal call, long nowMs) {
-        if (shown != null && shown.emergency == Emergency.NONE && call.type() == Signal.Type.CALL) {
+        if (shown != null && !shown.isCall && call.type() == Signal.Type.CALL) {
             return false;
         }
         long untilMs = call.sensor().equals(sensor) ? saidMs : madeMs;
-        if (shown != null && sensor.isEmpty() && shown.saysAs(call)) {
+        if (shown != null && sensor.isEmpty()) {
+            if (!hasShown(call)) {
+                return false;
+            }
             untilMs = Math.clamp(heardMs, madeMs, madeMs + COPIES_MS);
         }
         // One that a wrong clock has dated would hide every call until then. If the call is ahead too, it is the
         // cluster's clock that is slow.
         return (call.saidMs() < untilMs && (!Case.isAhead(untilMs, nowMs) || call.saidMs() > nowMs + PROMPT_MS))
                 || (shown != null && shown.witnesses.haveBrought(call, nowMs));
+    }
+
+    boolean hasShown(Signal call) {
+        return shown != null && shown.gist.includes(call);
     }
 
     /** False if a signal that it covers may be a new one from a slow clock. */
@@ -114,7 +111,7 @@ record Ending(
     }
 
     private boolean showsACall() {
-        return shown != null && shown.emergency != Emergency.NONE;
+        return shown != null && shown.isCall;
     }
 
     void write(ByteWriter out) {
@@ -128,10 +125,10 @@ record Ending(
         sections.putSection(SAID, body -> body.putLong(saidMs));
         sections.putSection(CRAFT, craft::write);
         if (shown != null) {
-            sections.putSection(
-                    SHOWN,
-                    body -> shown.witnesses.write(
-                            body.putByte(shown.emergency.ordinal()).putInt(shown.words)));
+            sections.putSection(SHOWN, body -> {
+                shown.gist.write(body.putByte(shown.isCall ? 1 : 0));
+                shown.witnesses.write(body);
+            });
         }
         out.putBlob(sections.toBytes());
     }
@@ -168,7 +165,8 @@ record Ending(
     }
 
     private static Shown readShown(ByteReader in) {
-        var shown = new Shown(AlertCodec.oneOf(Emergency.values(), in), in.getInt(), new Witnesses());
+        var shown = new Shown(in.getByte() != 0, new Gist(), new Witnesses());
+        shown.gist.read(in);
         shown.witnesses.read(in);
         return shown;
     }

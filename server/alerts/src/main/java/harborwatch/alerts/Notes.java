@@ -14,7 +14,7 @@ final class Notes {
     /** The oldest of the system's own go first, and then the oldest. */
     private static final int MOST = 100;
 
-    private static final long RESENT_WITHIN_MS = 60_000;
+    static final long RESENT_WITHIN_MS = 60_000;
 
     private final AlertDraft alert;
 

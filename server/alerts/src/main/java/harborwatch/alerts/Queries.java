@@ -1,6 +1,5 @@
 package harborwatch.alerts;
 
-import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
@@ -29,6 +28,7 @@ final class Queries {
     private final Cases cases;
     private final RuleAlerts rules;
     private final Callers callers;
+    private final Memory memory;
     private final Calls calls;
     private final Canceller canceller;
     private final SensorAlerts sensors;
@@ -39,6 +39,7 @@ final class Queries {
             Cases cases,
             RuleAlerts rules,
             Callers callers,
+            Memory memory,
             Calls calls,
             Canceller canceller,
             SensorAlerts sensors,
@@ -48,6 +49,7 @@ final class Queries {
         this.cases = cases;
         this.rules = rules;
         this.callers = callers;
+        this.memory = memory;
         this.calls = calls;
         this.canceller = canceller;
     }
@@ -57,7 +59,13 @@ final class Queries {
         return switch (query.command()) {
             case Hear hear -> hear(hear, query.mode(), fleet, nowMs);
             case Act act -> act(act, query.mode(), fleet, nowMs);
-            case Restore(Alert alert) -> restore(alert, query.mode());
+            case Restore restore -> restore(restore, query.mode(), nowMs);
+            case AlertCommand.Recall recall ->
+                () -> Finding.of(new AlertOutcome(Result.DONE, null, memory.recall(recall)));
+            case AlertCommand.Remember(byte[] endings) -> {
+                memory.remember(endings, fleet, nowMs);
+                yield ruled(new Ruling(Result.DONE, null));
+            }
             case AlertCommand.Heed(long edition) ->
                 pledges.test(edition) ? ruled(new Ruling(Result.DONE, null)) : found(List.of());
             case AlertCommand.ArchiveTrouble(var problem) -> {
@@ -116,8 +124,8 @@ final class Queries {
         return ruled(new Ruling(result, on));
     }
 
-    /** A restored cluster has no tracks, so an active alert seeks its craft anew. */
-    private Supplier<Finding> restore(Alert alert, Mode mode) {
+    private Supplier<Finding> restore(Restore restore, Mode mode, long nowMs) {
+        Alert alert = restore.alert();
         Case known = holderOf(alert.id()).withId(alert.id());
         if (known != null) {
             return ruled(new Ruling(Result.DONE, known));
@@ -125,19 +133,12 @@ final class Queries {
         if (mode != Mode.ANYWAY) {
             return found(List.of());
         }
-        var restored = new Case(alert.draft());
+        Case restored = alert.on().isRule() ? new Case(alert.draft()) : Memory.caseOf(restore, nowMs);
         if (alert.on().isRule()) {
             rules.restore(restored);
-            return ruled(new Ruling(Result.DONE, restored));
+        } else {
+            cases.add(restored);
         }
-        if (restored.isActive() && alert.track() != 0) {
-            restored.alert.track = 0;
-            restored.alert.version++;
-        }
-        restored.calledAs = alert.identity() == null ? Identity.NONE : Identity.keyOf(alert.identity());
-        restored.saidMs = alert.raisedMs();
-        restored.heardMs = alert.origin().timeMs();
-        cases.add(restored);
         return ruled(new Ruling(Result.DONE, restored));
     }
 

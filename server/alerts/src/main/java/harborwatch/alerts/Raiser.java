@@ -67,7 +67,7 @@ final class Raiser {
         raised.alert.identity = signal.identity();
         raised.alert.sensor = signal.sensor();
         raised.trace.locate(signal.place(), signal.madeMs(), nowMs);
-        raised.alert.text = signal.text();
+        raised.quote(signal.sensor(), signal.text(), nowMs);
         raised.alert.priority = signal.priority();
         raised.lastMention = signal.type() == Signal.Type.MENTION ? signal : null;
         raised.calledAs = signal.identityKey();

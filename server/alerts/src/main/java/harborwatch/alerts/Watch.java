@@ -93,7 +93,15 @@ public final class Watch {
         calls = new Calls(cases, callers, endings, canceller, raiser);
         casualties = new Casualties(cases, raiser);
         rules = new RuleAlerts(shard, tables, beat, newIds);
-        queries = new Queries(cases, rules, callers, calls, canceller, new SensorAlerts(cases, newIds), this::pledge);
+        queries = new Queries(
+                cases,
+                rules,
+                callers,
+                new Memory(tables, canceller),
+                calls,
+                canceller,
+                new SensorAlerts(cases, newIds),
+                this::pledge);
     }
 
     public Patrol patrol() {

@@ -213,6 +213,31 @@ final class Coast {
         }
     }
 
+    /** A new cluster, with no tracks, that has been given a backup of this one. */
+    Coast restoredAfter(long outageMs, boolean hasCases) {
+        var cases = new TreeMap<Long, byte[]>();
+        var endings = new ArrayList<AlertCommand>();
+        for (int shard = 0; hasCases && shard < SHARDS; shard++) {
+            tell(shard, new AlertCommand.Recall(false, Long.MIN_VALUE))
+                    .recalled()
+                    .forEach(row -> cases.put(row.id(), row.payload()));
+            tell(shard, new AlertCommand.Recall(true, Long.MIN_VALUE))
+                    .recalled()
+                    .forEach(row -> endings.add(new AlertCommand.Remember(row.payload())));
+        }
+        var spare = new Coast();
+        spare.nowMs = nowMs + outageMs;
+        spare.lastId = lastId;
+        spare.tellAll(
+                0,
+                alerts.values().stream()
+                        .map(alert -> new AlertCommand.Restore(alert, cases.getOrDefault(alert.id(), new byte[0])))
+                        .map(restore -> AlertCommand.Restore.decode(restore.encode()))
+                        .toList());
+        IntStream.range(0, SHARDS).forEach(shard -> spare.tellAll(shard, endings));
+        return spare;
+    }
+
     List<Alert> active() {
         return alerts.values().stream().filter(Alert::isActive).toList();
     }

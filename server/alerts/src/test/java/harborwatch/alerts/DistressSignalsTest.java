@@ -8,6 +8,7 @@ import static harborwatch.model.alert.Signal.Type.MENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.alerts.Coast.Ship;
+import harborwatch.model.Emergency;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
@@ -63,6 +64,43 @@ final class DistressSignalsTest {
     }
 
     @Test
+    void aCloseCoversNeitherWordsNorAKindThatItsOfficerNeverSaw() {
+        Hear fire = text("FIRE IN ENGINE ROOM");
+        var overboard = new Signal(CALL, Emergency.MAN_OVERBOARD, "ais", SHIP, coast.nowMs, coast.nowMs, null, null);
+        coast.pass(10_000);
+        say(CALL, "ais", 0);
+
+        for (Hear delayed : List.of(fire, new Hear(overboard, "feed"))) {
+            act(Action.CLOSE, coast.active().getFirst());
+            assertThat(coast.tell(0, delayed).result()).isEqualTo(Result.LISTED);
+        }
+    }
+
+    @Test
+    void aShelvingCoversNoNewWords() {
+        coast.tell(0, text("MAN OVERBOARD DRILL AT 1000"));
+        coast.tell(0, new Act(Action.SHELVE, coast.only().id(), 1, "north", null, coast.nowMs + MINUTE_MS));
+
+        coast.tell(0, text("FIRE"));
+
+        assertThat(coast.active())
+                .singleElement()
+                .matches(alert -> alert.shelved() == null && "FIRE".equals(alert.text()));
+    }
+
+    @Test
+    void anOldShelveDoesNotUndoTheEndOfAShelving() {
+        coast.tell(0, text("FIRE"));
+        var shelve = new Act(Action.SHELVE, coast.only().id(), 1, "north", null, coast.nowMs + MINUTE_MS);
+        coast.tell(0, shelve);
+        assertThat(coast.tell(0, shelve).result()).isEqualTo(Result.DONE);
+        act(Action.SHELVE, coast.only());
+
+        assertThat(coast.tell(0, shelve).result()).isEqualTo(Result.ESCALATED);
+        assertThat(coast.only().shelved()).isNull();
+    }
+
+    @Test
     void aListedCasualtyIsShownAtItsNewestGoodPosition() {
         sayAt(CALL, SHIP, rough(18_000), -10 * MINUTE_MS);
         sayAt(CALL, SHIP, Coast.north(0), -MINUTE_MS);
@@ -99,6 +137,22 @@ final class DistressSignalsTest {
         coast.pass(MINUTE_MS);
 
         assertThat(coast.only().track()).isZero();
+    }
+
+    @Test
+    void norDoesItsCancellationOfACasualtyThatSailsOn() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        ship.reports("ais", DISTRESS);
+        coast.step();
+        coast.ship(1, SHIP, 5_000).cancels("ais");
+        coast.pass(120 * MINUTE_MS);
+
+        ship.sailsTo(100);
+        coast.step();
+        ship.crossesTo(2);
+        coast.step();
+
+        assertThat(coast.only().isActive()).isTrue();
     }
 
     @Test

@@ -2,6 +2,7 @@ package harborwatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterators;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
@@ -21,6 +22,11 @@ import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Priority;
+import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.view.TrackList;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
@@ -64,6 +70,7 @@ final class StandardsTest {
     private final Tokens tokens = new Tokens(Tokens.hash(TestServer.ADMIN), registry, registry);
     private final String origin;
     private volatile Emergency emergency = Emergency.NONE;
+    private volatile List<Alert> emergencies = List.of();
     private volatile List<Integer> live = List.of(5, 3, 9, 1, 7);
     private volatile List<Integer> missingShards = List.of();
 
@@ -72,7 +79,10 @@ final class StandardsTest {
         var endpoints = List.of(
                 new NameEndpoints(names, tokens),
                 new OgcEndpoints(this::tracks),
-                new CotEndpoints(this::tracks, () -> Instant.ofEpochMilli(nowMs.get())));
+                new CotEndpoints(
+                        this::tracks,
+                        () -> CompletableFuture.completedFuture(new AlertList(emergencies, List.of(), List.of(), "")),
+                        () -> Instant.ofEpochMilli(nowMs.get())));
         origin = "http://127.0.0.1:"
                 + ApiServer.start(vertx, config, tokens, new PrometheusRegistry(), endpoints)
                         .port();
@@ -302,6 +312,29 @@ final class StandardsTest {
             assertThat(read(nextBesidesPings(events), "//@type")).isEqualTo("a-u-S");
             assertThat(read(events.next(), "concat(//@uid, ' ', //@type, ' ', //emergency/@cancel)"))
                     .isEqualTo("harbor-watch.3-9-1-1 b-a-o-can true");
+        }
+    }
+
+    @Test
+    void takKeepsTheAlarmOfACasualtyThatIsOutOfSightUntilItsAlertIsOver() throws Exception {
+        var alert = new AlertDraft(1, Cause.DISTRESS, Priority.EMERGENCY, START_MS, new Alert.Origin(0, 1, START_MS));
+        alert.track = 3;
+        emergencies = List.of(alert.toAlert());
+        live = List.of(3);
+        emergency = Emergency.SART;
+        try (Stream<String> lines = server.http
+                .send(request(origin + "/v1/cot?interval_s=1").build(), HttpResponse.BodyHandlers.ofLines())
+                .body()) {
+            Iterator<String> events = lines.iterator();
+            live = List.of();
+            for (String type = ""; !type.equals("t-x-d-d"); type = read(events.next(), "//@type")) {
+                assertThat(type).isNotEqualTo("b-a-o-can");
+            }
+            assertThat(read(nextBesidesPings(events), "//@type")).isEqualTo("b-a-o-tbl");
+
+            emergencies = List.of();
+            assertThat(Iterators.any(events, event -> event.contains("b-a-o-can")))
+                    .isTrue();
         }
     }
 

@@ -57,6 +57,7 @@ import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.history.Archiver;
+import harborwatch.model.alert.Alert;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
@@ -212,7 +213,10 @@ final class HttpFront implements AutoCloseable {
                 new CallEndpoint(desk, ledger::isMuted, clock, pauses),
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),
-                new CotEndpoints(data.picture()::tracksWithUnconfirmed, clock),
+                new CotEndpoints(
+                        data.picture()::tracksWithUnconfirmed,
+                        () -> data.alerts().read(Alert::isStandingEmergency),
+                        clock),
                 new ClusterEndpoints(cluster, clock),
                 new AdminEndpoints(cluster),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),

@@ -14,6 +14,7 @@ import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertCommand.Hear;
+import harborwatch.model.alert.AlertCommand.Recall;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.AlertOutcome;
@@ -137,6 +138,8 @@ final class AlertDeskTest {
         cluster.isLost = _ -> false;
 
         assertThat(alerts.survivorOf(second.id()).id()).isEqualTo(first.id());
+        var close = new Act(Action.CLOSE, second.id(), second.version(), "north", "all are ashore");
+        assertThat(outcomeOf(close).result()).isEqualTo(Result.MERGED);
         assertThat(alertOf(outcomeOf(acknowledge(second)))).matches(alert -> alert.id() == first.id());
         assertThat(alerts.survivorOf(first.id()).acknowledged()).isNotNull();
     }
@@ -168,6 +171,26 @@ final class AlertDeskTest {
         assertThat(alerts.newest).hasSize(13);
     }
 
+    @Test
+    void aBackupRecallsEveryCaseOfEveryShardOnce() {
+        long nowMs = cluster.scheduler.nowMs();
+        var _ = submitAll(IntStream.range(0, 5 * Recall.PAGE)
+                .<AlertCommand>mapToObj(craft -> new Hear(
+                        new Signal(
+                                Signal.Type.CALL, Emergency.DISTRESS, "dsc", "uas:" + craft, nowMs, nowMs, null, null),
+                        "feed"))
+                .toList());
+
+        var ids = new ArrayList<Long>();
+        for (int page = 0; page < 6; page++) {
+            outcomeOf(new Recall(false, ids.isEmpty() ? Long.MIN_VALUE : ids.getLast() + 1))
+                    .recalled()
+                    .forEach(row -> ids.add(row.id()));
+        }
+
+        assertThat(ids).hasSize(5 * Recall.PAGE).containsExactlyInAnyOrderElementsOf(alerts.newest.keySet());
+    }
+
     private AlertOutcome say(Signal.Type type, String identity) {
         long nowMs = cluster.scheduler.nowMs();
         Emergency emergency = type == Signal.Type.CALL ? Emergency.DISTRESS : Emergency.NONE;
@@ -190,10 +213,14 @@ final class AlertDeskTest {
     }
 
     private CompletableFuture<List<AlertOutcome>> submit(AlertCommand command) {
+        return submitAll(List.of(command));
+    }
+
+    private CompletableFuture<List<AlertOutcome>> submitAll(List<AlertCommand> commands) {
         var outcomes = Objects.requireNonNull(cluster.host(1).process())
                 .router
                 .alerts()
-                .submit(List.of(command));
+                .submit(commands);
         cluster.scheduler.runFor(5_000);
         return outcomes;
     }

@@ -152,6 +152,12 @@ final class DistressPropertiesTest {
             fix.condition[0] = word.type == Signal.Type.CALL
                     ? Condition.with(Condition.NONE, emergency)
                     : Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
+            if (word.latE7 > LAT_E7 + DEGREE_E7 / 4 && random.nextBoolean()) {
+                // As a radio gives it.
+                fix.errM[0] = 200 << random.nextInt(4);
+                fix.speedMps[0] = Float.NaN;
+                fix.courseDeg[0] = Float.NaN;
+            }
             fix.setSignalTime(0, word.saidMs);
             cluster.sensors.send(fix);
             cluster.scheduler.runFor(3_000);

@@ -221,7 +221,9 @@ public final class AlertEndpoints implements Endpoints {
         return switch (outcome.result()) {
             case DONE -> Objects.requireNonNull(outcome.alert());
             case ESCALATED ->
-                throw new ApiException(409, "the alert has become graver since that version; look at it again");
+                throw new ApiException(
+                        409,
+                        "the alert has become graver, or has new words or another shelving, since that version; look at it again");
             case STILL_ACTIVE -> throw new ApiException(409, "the alert is still active, so it cannot be closed");
             case MERGED ->
                 throw new ApiException(

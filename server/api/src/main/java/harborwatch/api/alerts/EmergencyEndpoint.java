@@ -6,10 +6,8 @@ import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
-import harborwatch.model.Emergency;
 import harborwatch.model.Names;
 import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.PublishedAlert;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;
@@ -57,15 +55,8 @@ public final class EmergencyEndpoint implements Endpoints {
                 Access.READ,
                 request -> Replies.whileWanted(
                         request,
-                        alerts.read(EmergencyEndpoint::holds),
+                        alerts.read(Alert::isStandingEmergency),
                         found -> Replies.json(request, replyOf(found))));
-    }
-
-    private static boolean holds(Alert alert) {
-        return alert.emergency() != Emergency.NONE
-                && alert.priority() == Priority.EMERGENCY
-                && (alert.isActive() || alert.isLost())
-                && !alert.isClosed();
     }
 
     private static boolean isPlaced(Alert alert) {

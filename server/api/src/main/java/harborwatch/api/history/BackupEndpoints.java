@@ -280,6 +280,9 @@ public final class BackupEndpoints implements Endpoints {
         if (id.equals(BackupTable.ALERTS.itemId())) {
             return alerts.restore(Change.readTable(new ByteReader(content)));
         }
+        if (id.equals(BackupTable.ENDINGS.itemId())) {
+            return alerts.restoreEndings(Change.readTable(new ByteReader(content)));
+        }
         return id.startsWith(TABLE_PREFIX)
                 ? registry.update(tableOf(id).table, Change.readTable(new ByteReader(content)), Set.of())
                 : backups.restore(id, content, completeFrom, asOf);
@@ -292,6 +295,7 @@ public final class BackupEndpoints implements Endpoints {
     private CompletableFuture<Map<String, String>> rowsOf(BackupTable table) {
         return switch (table) {
             case ALERTS -> alerts.table(Replies.SPARE_TIME);
+            case ENDINGS -> alerts.endings();
             case TOKENS -> CompletableFuture.completedFuture(tokens.encodeAll());
             default -> CompletableFuture.completedFuture(registry.table(table.table));
         };

@@ -20,6 +20,7 @@ public enum BackupTable {
     ORDERS(Tables.ORDERS, Levels.SECOND),
     AUDIT(Tables.AUDIT, Levels.THIRD),
     AUDIT_DROPPED("audit-dropped", Levels.THIRD),
+    ENDINGS("endings", Levels.THIRD),
     HOLDS("holds", Levels.THIRD),
     LAST_KNOWN("last-known", Levels.THIRD);
 

@@ -1,6 +1,8 @@
 package harborwatch.api.standards;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import harborwatch.model.Condition;
 import harborwatch.model.CotEnvelope;
 import harborwatch.model.Emergency;
@@ -9,9 +11,12 @@ import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,26 +25,40 @@ final class CotChanges {
     /** A moored ship may not change for minutes, and must not go stale meanwhile. */
     private static final long REPEAT_AFTER_MS = CotEnvelope.STALE_AFTER_MS / 3;
 
-    private record Told(long version, long atMs, boolean inDistress) {}
+    private record Told(long version, long atMs) {}
+
+    private record Casualty(TrackProperties track, Kind kind) {}
+
+    /** As each was last seen. */
+    private final Map<Long, Casualty> casualties = new LinkedHashMap<>();
 
     private Long2ObjectMap<Told> told = new Long2ObjectOpenHashMap<>();
 
-    /** The events are written as they are taken. The last is always a ping. */
-    Iterator<String> eventsFor(TrackList tracks, long nowMs) {
+    boolean hasCasualties() {
+        return !casualties.isEmpty();
+    }
+
+    /**
+     * The events are written as they are taken. The last is always a ping.
+     *
+     * @param mayBeInDistress says of a track that has ended, or left the client's box, whether its alarm goes on
+     */
+    Iterator<String> eventsFor(TrackList tracks, LongPredicate mayBeInDistress, long nowMs) {
         TrackRows rows = tracks.rows();
         Long2ObjectMap<Told> gone = told;
         told = new Long2ObjectOpenHashMap<>(rows.size());
         IntStream.Builder due = IntStream.builder();
-        var cancelled = new LongArrayList();
+        var alarms = new ArrayList<String>();
         for (int row = 0; row < rows.size(); row++) {
             Told last = gone.remove(rows.id(row));
             if (last == null || last.version != rows.version(row) || nowMs - last.atMs >= REPEAT_AFTER_MS) {
                 due.add(row);
-                boolean inDistress = Condition.emergency(rows.condition(row)) != Emergency.NONE;
-                if (last != null && last.inDistress && !inDistress) {
-                    cancelled.add(rows.id(row));
+                if (Condition.emergency(rows.condition(row)) != Emergency.NONE) {
+                    casualties.put(rows.id(row), new Casualty(TrackProperties.of(tracks, row), rows.kind(row)));
+                } else if (hasCasualties() && casualties.remove(rows.id(row)) != null) {
+                    alarms.add(CotEnvelope.cancellation(TrackRows.idText(rows.id(row)), nowMs));
                 }
-                last = new Told(rows.version(row), nowMs, inDistress);
+                last = new Told(rows.version(row), nowMs);
             }
             told.put(rows.id(row), last);
         }
@@ -50,17 +69,21 @@ final class CotChanges {
             told.putAll(gone);
             gone.clear();
         }
-        gone.long2ObjectEntrySet().stream()
-                .filter(last -> last.getValue().inDistress)
-                .forEach(last -> cancelled.add(last.getLongKey()));
+        ImmutableMap.copyOf(Maps.filterKeys(casualties, id -> !told.containsKey((long) id)))
+                .forEach((id, unseen) -> {
+                    if (mayBeInDistress.test(id)) {
+                        alarms.add(CotEvents.emergency(unseen.track, unseen.kind, nowMs));
+                    } else {
+                        casualties.remove(id);
+                        alarms.add(CotEnvelope.cancellation(TrackRows.idText(id), nowMs));
+                    }
+                });
         Stream<String> changes = due.build().mapToObj(row -> eventsOf(tracks, row, nowMs));
-        Stream<String> cancellations =
-                cancelled.longStream().mapToObj(id -> CotEnvelope.cancellation(TrackRows.idText(id), nowMs));
         Stream<String> removals =
                 gone.keySet().longStream().mapToObj(id -> CotEnvelope.removal(TrackRows.idText(id), nowMs));
         return Iterators.concat(
                 changes.iterator(),
-                cancellations.iterator(),
+                alarms.iterator(),
                 removals.iterator(),
                 List.of(CotEnvelope.ping(nowMs, partial)).iterator());
     }

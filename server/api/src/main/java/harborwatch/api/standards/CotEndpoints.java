@@ -8,6 +8,8 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.Bbox;
+import harborwatch.model.alert.Alert;
+import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.view.TrackList;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -17,6 +19,9 @@ import java.time.InstantSource;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The picture as a Cursor-on-Target stream. A round begins only when the last is sent, so a slow client gets fewer. */
 public final class CotEndpoints implements Endpoints {
@@ -27,9 +32,11 @@ public final class CotEndpoints implements Endpoints {
     private static final long BYTES_PER_TRACK = 88;
 
     private final TrackSource picture;
+    private final Supplier<CompletableFuture<AlertList>> emergencies;
     private final InstantSource clock;
 
-    public CotEndpoints(TrackSource picture, InstantSource clock) {
+    public CotEndpoints(TrackSource picture, Supplier<CompletableFuture<AlertList>> emergencies, InstantSource clock) {
+        this.emergencies = emergencies;
         this.picture = picture;
         this.clock = clock;
     }
@@ -68,12 +75,28 @@ public final class CotEndpoints implements Endpoints {
                     client.reserve(changes, kept);
                     client.reserve(tracks, tracks.bytes());
                 }
-                Replies.after(
+                Replies.whileWanted(
                         request,
-                        Replies.IN_TURN,
-                        () -> changes.eventsFor(tracks, clock.millis()),
-                        events -> outlet.pass(() -> sendSlice(tracks, events)));
+                        alarms(),
+                        mayBeInDistress -> Replies.after(
+                                request,
+                                Replies.IN_TURN,
+                                () -> changes.eventsFor(tracks, mayBeInDistress, clock.millis()),
+                                events -> outlet.pass(() -> sendSlice(tracks, events))));
             });
+        }
+
+        /** If the alerts cannot all be read, no alarm is taken to be over. */
+        private CompletableFuture<LongPredicate> alarms() {
+            if (!changes.hasCasualties()) {
+                return CompletableFuture.completedFuture(_ -> false);
+            }
+            return emergencies
+                    .get()
+                    .handle((found, failure) ->
+                            (failure != null || !found.missingShards().isEmpty())
+                                    ? _ -> true
+                                    : found.alerts().stream().map(Alert::track).collect(Collectors.toSet())::contains);
         }
 
         private void sendSlice(TrackList tracks, Iterator<String> events) {

@@ -87,8 +87,8 @@ paths:
       operationId: handleAlert
       summary: Acknowledges, shelves or closes an alert, or adds a note. It is safe to repeat.
       description: >-
-        The first acknowledgement stands. The status is 409 if the priority has risen or the emergency has changed since
-        `version`, or if an alert to be closed has been merged into another. A note that its author has written before is taken for
+        The first acknowledgement stands. The status is 409 if the priority has risen, the emergency has changed or new words have
+        sounded since `version`, if a shelve would undo a later one, or if an alert to be closed has been merged into another. A note that its author has written before is taken for
         a resend unless `version` already had it; with no `version`, if it is the author's last, and under a minute old.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}

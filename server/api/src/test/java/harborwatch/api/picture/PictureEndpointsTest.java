@@ -294,7 +294,8 @@ class PictureEndpointsTest {
                                 endpoints,
                                 search,
                                 new OgcEndpoints(shard.picture::tracks),
-                                new CotEndpoints(shard.picture::tracks, InstantSource.system())))
+                                new CotEndpoints(
+                                        shard.picture::tracks, CompletableFuture::new, InstantSource.system())))
                 .port();
         return shard;
     }

@@ -45,7 +45,8 @@ final class StaleTokensTest {
     StaleTokensTest() throws IOException {
         var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forNode(1L << 30, 4));
         var endpoints = List.of(
-                new PictureEndpoints(shard.picture), new CotEndpoints(shard.picture::tracks, InstantSource.system()));
+                new PictureEndpoints(shard.picture),
+                new CotEndpoints(shard.picture::tracks, CompletableFuture::new, InstantSource.system()));
         port = ApiServer.start(vertx, config, tokens, new PrometheusRegistry(), endpoints)
                 .port();
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param shelved who has set it aside, and until when. It sounds for nobody meanwhile.
  * @param notes the oldest first
  * @param into the alert that it was merged into when it closed, or 0
- * @param escalatedIn the last version in which its priority rose or its emergency changed. An action on an older one is refused.
+ * @param escalatedIn the last version in which its priority rose, its emergency changed or it sounded for new words. An action on an older one is refused.
  */
 public record Alert(
         long id,
@@ -71,6 +71,11 @@ public record Alert(
 
     public boolean isClosed() {
         return closed != null;
+    }
+
+    /** A call that nobody has cancelled or closed, whether or not its craft is still tracked. */
+    public boolean isStandingEmergency() {
+        return emergency != Emergency.NONE && priority == Priority.EMERGENCY && (isActive || isLost) && !isClosed();
     }
 
     public boolean wasOpenIn(long fromMs, long toMs) {

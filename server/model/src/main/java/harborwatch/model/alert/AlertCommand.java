@@ -1,6 +1,11 @@
 package harborwatch.model.alert;
 
+import com.google.common.primitives.Bytes;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.Levels;
+import harborwatch.model.Sections;
+import java.nio.ByteBuffer;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +76,49 @@ public sealed interface AlertCommand {
         }
     }
 
-    /** Puts back an alert of a backup, unless the cluster has it. */
-    record Restore(Alert alert) implements AlertCommand {
+    /** Reads a page of the alerts' cases, or of the cancellations and closes, for a backup. */
+    record Recall(boolean ofEndings, long fromId) implements AlertCommand {
+        /** In ids, each of which may have a row on every shard. */
+        public static final int PAGE = 250;
+
+        @Override
+        public int level() {
+            return Levels.THIRD;
+        }
+    }
+
+    /** Gives every shard the cancellations and closes that were recalled, any number of payloads end to end. */
+    record Remember(byte[] endings) implements AlertCommand {
+        @Override
+        public int level() {
+            return Levels.THIRD;
+        }
+    }
+
+    /**
+     * Puts back an alert of a backup, unless the cluster has it.
+     *
+     * @param itsCase as it was recalled, or empty
+     */
+    record Restore(Alert alert, byte[] itsCase) implements AlertCommand {
+        private static final int CASE = 100;
+
+        public Restore(Alert alert) {
+            this(alert, new byte[0]);
+        }
+
+        /** An earlier release reads this as the alert alone. */
+        public byte[] encode() {
+            return Bytes.concat(
+                    AlertCodec.encode(alert),
+                    ByteWriter.bytesOf(out -> out.putSection(CASE, body -> body.putBytes(ByteBuffer.wrap(itsCase)))));
+        }
+
+        public static Restore decode(byte[] bytes) {
+            Sections sections = Sections.read("an alert", new ByteReader(bytes), Sections.FIRST_OPTIONAL - 1);
+            return new Restore(AlertCodec.decode(bytes), sections.copy(CASE));
+        }
+
         @Override
         public int level() {
             return alert.on() == Cause.DISTRESS && alert.shelved() == null ? Levels.FIRST : Levels.SECOND;

@@ -9,13 +9,18 @@ import org.jspecify.annotations.Nullable;
  * What became of an {@link AlertCommand}, once that is committed.
  *
  * @param alert the one concerned, if any, as it was after the command
+ * @param recalled what a backup has asked for, by id
  */
-public record AlertOutcome(Result result, @Nullable Alert alert) {
+public record AlertOutcome(Result result, @Nullable Alert alert, List<Recalled> recalled) {
+    public AlertOutcome(Result result, @Nullable Alert alert) {
+        this(result, alert, List.of());
+    }
+
     /** The ordinals are sent. */
     public enum Result {
         /** The action is saved, now or before. */
         DONE,
-        /** The priority has risen, or the emergency has changed, since the version that the action names. */
+        /** The priority has risen, or the emergency, the words or the shelving have changed, since the version that the action names. */
         ESCALATED,
         /** It cannot be closed while it is active. */
         STILL_ACTIVE,

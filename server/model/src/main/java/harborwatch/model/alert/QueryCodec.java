@@ -29,6 +29,8 @@ public final class QueryCodec {
     private static final int DEAD_SENSORS = 9;
     private static final int HEED = 10;
     private static final int ARCHIVE_TROUBLE = 11;
+    private static final int RECALL = 12;
+    private static final int REMEMBER = 13;
     private static final int SAID = Sections.FIRST_OPTIONAL;
 
     // Of a finding.
@@ -36,6 +38,7 @@ public final class QueryCodec {
     private static final int RESULT = 2;
     private static final int ALERT = 3;
     private static final int CRAFT = 4;
+    private static final int RECALLED = 5;
     private static final int CASUALTIES = Sections.FIRST_OPTIONAL;
     private static final int HAS_ALARM = CASUALTIES + 1;
 
@@ -75,13 +78,16 @@ public final class QueryCodec {
             case AlertCommand.ArchiveTrouble(var problem) ->
                 AlertCodec.putText(out.putSection(ARCHIVE_TROUBLE, body -> body.putByte(0)), TEXT, problem);
             case AlertCommand.Heed(long edition) -> out.putSection(HEED, body -> body.putVarint(edition));
-            case Restore(Alert alert) -> out.putSection(RESTORE, body -> body.putBlob(AlertCodec.encode(alert)));
+            case Restore restore -> out.putSection(RESTORE, body -> body.putBlob(restore.encode()));
+            case AlertCommand.Recall(boolean ofEndings, long fromId) ->
+                out.putSection(RECALL, body -> body.putByte(ofEndings ? 1 : 0).putLong(fromId));
+            case AlertCommand.Remember(byte[] endings) -> out.putSection(REMEMBER, body -> body.putBlob(endings));
         }
         return out.toBytes();
     }
 
     public static Query decodeQuery(byte[] bytes) {
-        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), ARCHIVE_TROUBLE);
+        Sections sections = Sections.read("a command for the alerts", new ByteReader(bytes), REMEMBER);
         return new Query(commandIn(sections), oneOf(Query.Mode.values(), sections.reader(MODE)));
     }
 
@@ -100,6 +106,12 @@ public final class QueryCodec {
         if (outcome != null) {
             Alert alert = outcome.alert();
             out.putSection(RESULT, body -> body.putByte(outcome.result().ordinal()));
+            if (!outcome.recalled().isEmpty()) {
+                out.putSection(
+                        RECALLED,
+                        body -> outcome.recalled()
+                                .forEach(row -> body.putLong(row.id()).putBlob(row.payload())));
+            }
             if (alert != null) {
                 out.putSection(ALERT, body -> body.putBlob(AlertCodec.encode(alert)));
             }
@@ -113,11 +125,15 @@ public final class QueryCodec {
     }
 
     public static Finding decodeFinding(byte[] bytes) {
-        Sections sections = Sections.read("an answer of the alerts", new ByteReader(bytes), CRAFT);
+        Sections sections = Sections.read("an answer of the alerts", new ByteReader(bytes), RECALLED);
         Alert alert =
                 sections.has(ALERT) ? AlertCodec.decode(sections.reader(ALERT).getBlob()) : null;
+        var recalled = new ArrayList<Recalled>();
+        for (ByteReader in = sections.reader(RECALLED); in.remaining() > 0; ) {
+            recalled.add(new Recalled(in.getLong(), in.getBlob()));
+        }
         AlertOutcome outcome = sections.has(RESULT)
-                ? new AlertOutcome(oneOf(AlertOutcome.Result.values(), sections.reader(RESULT)), alert)
+                ? new AlertOutcome(oneOf(AlertOutcome.Result.values(), sections.reader(RESULT)), alert, recalled)
                 : null;
         return new Finding(
                 outcome,
@@ -129,7 +145,14 @@ public final class QueryCodec {
 
     private static AlertCommand commandIn(Sections sections) {
         if (sections.has(RESTORE)) {
-            return new Restore(AlertCodec.decode(sections.reader(RESTORE).getBlob()));
+            return Restore.decode(sections.reader(RESTORE).getBlob());
+        }
+        if (sections.has(RECALL)) {
+            ByteReader in = sections.reader(RECALL);
+            return new AlertCommand.Recall(in.getByte() != 0, in.getLong());
+        }
+        if (sections.has(REMEMBER)) {
+            return new AlertCommand.Remember(sections.reader(REMEMBER).getBlob());
         }
         if (sections.has(ARCHIVE_TROUBLE)) {
             return new AlertCommand.ArchiveTrouble(AlertCodec.text(sections, TEXT));

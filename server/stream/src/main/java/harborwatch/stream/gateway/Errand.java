@@ -7,6 +7,7 @@ import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.model.alert.AlertCommand.Hear;
+import harborwatch.model.alert.AlertCommand.Recall;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.AlertOutcome.Result;
@@ -15,6 +16,7 @@ import harborwatch.model.alert.Finding;
 import harborwatch.model.alert.Finding.Holding;
 import harborwatch.model.alert.Query;
 import harborwatch.model.alert.Query.Mode;
+import harborwatch.model.alert.Recalled;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Sighting.Match;
 import harborwatch.model.alert.Signal;
@@ -31,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +78,8 @@ final class Errand {
             case Hear hear -> errand.publish(hear);
             case Act act -> errand.act(act);
             case Restore restore -> errand.restore(restore);
-            case AlertCommand.Heed heed -> errand.everywhere(heed);
+            case AlertCommand.Heed _, AlertCommand.Remember _ -> errand.everywhere(command);
+            case Recall recall -> errand.recall(recall);
             case DeadSensors _, AlertCommand.ArchiveTrouble _ -> errand.at(HOME_OF_SENSORS, command);
         };
         var _ = outcome.whenComplete((done, failure) -> {
@@ -135,6 +139,22 @@ final class Errand {
                 .thenCompose(known -> known.result() == Result.UNKNOWN
                         ? at(giverOf(restore.alert().id()), restore)
                         : done(known));
+    }
+
+    /** Beyond the first page of all the shards' ids, one of them may have left some out. */
+    private CompletableFuture<AlertOutcome> recall(Recall recall) {
+        return askAll(new Query(recall, Mode.ANYWAY), _ -> false, 0, null).thenApply(findings -> {
+            SortedMap<Long, List<Recalled>> byId = outcomesOf(List.copyOf(findings.values())).stream()
+                    .flatMap(outcome -> outcome.recalled().stream())
+                    .collect(Collectors.groupingBy(Recalled::id, TreeMap::new, Collectors.toList()));
+            return new AlertOutcome(
+                    Result.DONE,
+                    null,
+                    byId.values().stream()
+                            .limit(Recall.PAGE)
+                            .flatMap(List::stream)
+                            .toList());
+        });
     }
 
     private CompletableFuture<AlertOutcome> everywhere(AlertCommand command) {

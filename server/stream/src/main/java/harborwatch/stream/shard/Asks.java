@@ -76,7 +76,11 @@ final class Asks {
         return switch (command) {
             case Act act -> has(transfer, act.alert());
             case Restore restore -> has(transfer, restore.alert().id());
-            case DeadSensors _, AlertCommand.ArchiveTrouble _, AlertCommand.Heed _ -> false;
+            case DeadSensors _,
+                    AlertCommand.ArchiveTrouble _,
+                    AlertCommand.Heed _,
+                    AlertCommand.Recall _,
+                    AlertCommand.Remember _ -> false;
             case Hear hear -> hear.signal().identity() != null && hasCaller(transfer, hear);
         };
     }
