@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,7 @@ public final class Archiver {
     }
 
     /** What is not yet archived may outgrow the node's retention, up to this. */
-    final long mostBytes;
+    final LongSupplier mostBytes;
 
     private final Archive archive;
     final ArchiveSettings settings;
@@ -94,7 +95,7 @@ public final class Archiver {
     private long surveyedAtMs;
 
     /** {@code shardsBegun} gives the highest {@link #shardsBegun} that the cluster has noted for this archive. */
-    public Archiver(ArchiveSettings settings, String cluster, long mostBytes, IntSupplier shardsBegun) {
+    public Archiver(ArchiveSettings settings, String cluster, LongSupplier mostBytes, IntSupplier shardsBegun) {
         this.settings = settings;
         this.cluster = cluster;
         this.mostBytes = mostBytes;

@@ -29,6 +29,14 @@ final class Budget {
             return oldestEra * ERA_MS;
         }
 
+        /** What both take. */
+        Cut within(Cut other) {
+            return new Cut(
+                    Math.min(oldestEra, other.oldestEra),
+                    erasAhead.stream().filter(other::takes).toList(),
+                    Math.max(observationsAgeMs, other.observationsAgeMs));
+        }
+
         boolean takes(int era) {
             return era < oldestEra || erasAhead.contains(era);
         }

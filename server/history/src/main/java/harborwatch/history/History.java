@@ -54,7 +54,7 @@ public final class History implements AutoCloseable {
     private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
     private final Budget budget;
     private final Optional<Archiver> archiver;
-    private final Optional<Budget> diskBudget;
+
     private final Semaphore scans = new Semaphore(SCANS_AT_ONCE);
     private final Semaphore archiveSearches = new Semaphore(SCANS_AT_ONCE);
     private final PageLengths playbacks = new PageLengths();
@@ -100,7 +100,7 @@ public final class History implements AutoCloseable {
         this.retention = retention;
         this.archiver = archiver;
         budget = new Budget(retention, hosted.values());
-        diskBudget = archiver.map(it -> new Budget(new Retention(FOR_EVER, it.mostBytes), hosted.values()));
+
         peers.respond(Shards.CHANNEL, (node, request) -> answer(Shards.Request.decode(request)));
     }
 
@@ -282,8 +282,9 @@ public final class History implements AutoCloseable {
 
     private Budget.Cuts cutsFor(Timeline timeline) {
         Budget.Cut usual = budget.cutFor(timeline);
-        return diskBudget
-                .map(disk -> new Budget.Cuts(disk.cutFor(timeline), Optional.of(usual)))
+        // Other files that fill the disk must not cost what would be kept with no archive.
+        return archiver.map(it -> new Budget(new Retention(FOR_EVER, it.mostBytes.getAsLong()), hosted.values()))
+                .map(disk -> new Budget.Cuts(disk.cutFor(timeline).within(usual), Optional.of(usual)))
                 .orElseGet(() -> new Budget.Cuts(usual, Optional.empty()));
     }
 

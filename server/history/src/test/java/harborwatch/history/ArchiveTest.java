@@ -688,13 +688,23 @@ class ArchiveTest {
     @Test
     void aNewArchiveLetsNothingExpireAtOnce() {
         coast.run(12);
-        var fresh = new ArchiveSettings("other", new FlakyStore(), Duration.ofMinutes(5), Duration.ofMinutes(5));
+        var fresh = new ArchiveSettings("other", new FlakyStore(), Duration.ofSeconds(1), Duration.ofSeconds(1));
         var worker = new ShardArchiver(0, "coast", new Archive(fresh.store()), fresh);
         worker.advance(
                 Objects.requireNonNull(coast.archived.shards.getFirst().recorder.inventory()), 1, coast::holds);
 
         assertThat(lines(new ArchiveReader(fresh.store())::observations, query(0, minute(1), Bbox.WORLD)))
                 .isNotEmpty();
+    }
+
+    @Test
+    void aDiskThatOtherFilesFillLosesOnlyWhatTheNodeKeptForTheArchive() {
+        coast.store.isDown = true;
+        coast.run(60);
+        coast.roomOnDisk = 0;
+        coast.run(2);
+
+        assertThat(coast.archived.history.reach(coast.now).observationsFrom()).isBetween(minute(30), minute(52));
     }
 
     private void use(Twins other) {

@@ -19,6 +19,7 @@ import harborwatch.node.hosting.StreamNetwork;
 import harborwatch.picture.Picture;
 import harborwatch.picture.alerts.AlertPicture;
 import harborwatch.picture.port.PictureContext;
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DiskSpace;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
@@ -73,7 +75,10 @@ record DataPath(
         Executor later = CompletableFuture.delayedExecutor(Picture.NEW_NAME_MS, TimeUnit.MILLISECONDS);
         names.watch(identities -> later.execute(() -> shards.onRenamed(identities)));
         // History takes up to 1.4 times its budget, and a disk that it had filled would refuse observations for days.
-        long mostForHistory = DiskSpace.at(config.data()).totalBytes() / 5 * 3;
+        var disk = new DiskRoom(DiskSpace.at(config.data()));
+        long mostForHistory = disk.totalBytes() / 5 * 3;
+        // Other files may have much of the disk. What is dropped is freed only later, so this goes by a ratio.
+        LongSupplier mostUnarchived = () -> Math.min(mostForHistory, 4 * disk.easyBytes());
         // What has expired in the archive must not stay here.
         Duration age = Stream.concat(
                         Stream.of(config.tuning().historyAge()),
@@ -91,7 +96,7 @@ record DataPath(
                         .map(archive -> new Archiver(
                                 archive,
                                 config.clusterId(),
-                                mostForHistory,
+                                mostUnarchived,
                                 () -> ArchiveKeeper.shardsBegun(registry, archive.url()))));
         var backups = new Backups(history, peers, directory, shards);
         return new DataPath(

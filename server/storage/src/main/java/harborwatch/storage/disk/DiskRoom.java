@@ -50,6 +50,11 @@ public final class DiskRoom {
         return free < 3 * reserve ? Room.SHORT : Room.AMPLE;
     }
 
+    /** What can be written before it is nearly full. */
+    public long easyBytes() {
+        return Math.max(0, spareBytes() - reserve);
+    }
+
     /** What is free beyond the reserve. */
     public long spareBytes() {
         if (System.nanoTime() - staleFromNs >= 0) {
