@@ -15,6 +15,7 @@ import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.FormatException;
 import harborwatch.model.Hull;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
@@ -121,6 +122,9 @@ public final class AisCsvDecoder extends LineDecoder {
         }
         lat = north < 0 ? -Math.abs(lat) : lat;
         lon = east < 0 ? -Math.abs(lon) : lon;
+        if (!Decoding.isPlace(lat, lon) && reportUnplaced(header, bytes)) {
+            return;
+        }
         if (Double.isNaN(lat + lon)) {
             onRowWithoutPosition(header, bytes, from, to);
         } else if (!fields.isEmpty(header.headings().size())) {
@@ -162,6 +166,51 @@ public final class AisCsvDecoder extends LineDecoder {
             throw new FormatException(
                     "found no header row with a latitude and a longitude column, such as LAT and LON");
         }
+    }
+
+    /** A craft may signal before it has a fix, and after it has lost one. False unless the row is whole, and does. */
+    private boolean reportUnplaced(CsvColumns header, byte[] bytes) {
+        if (!fields.isEmpty(header.headings().size())
+                || (!isLineEnded() && header.isCutInsideAValue(fields.count()))
+                || CsvTimes.isRounded(header, fields)) {
+            return false;
+        }
+        CsvAircraft flights = Objects.requireNonNull(aircraft);
+        boolean flies = flights.has(fields);
+        double mmsi = fields.number(header.field(Column.MMSI));
+        String identity = null;
+        Emergency emergency = Emergency.NONE;
+        if (flies) {
+            emergency = flights.emergency(fields);
+            identity = emergency == Emergency.NONE ? null : flights.identity(fields);
+        } else if (mmsi == Math.rint(mmsi) && mmsi > 0 && mmsi <= AisValues.MAX_MMSI && !isRounded(header, mmsi)) {
+            identity = AisValues.identity((int) mmsi);
+            emergency = Condition.emergency(condition(header, Identity.keyOf(identity)));
+        }
+        if (identity == null || emergency == Emergency.NONE) {
+            return false;
+        }
+        timestamps.setZone(Objects.requireNonNull(zones).of(fields));
+        long timeMs = times.ofMessage(header, fields, bytes);
+        if (timeMs == NO_TIME) {
+            skip(BAD_TIME);
+        } else {
+            out.signals().report(flies ? out.sensor("adsb", "") : sensor, identity, emergency, timeMs, place);
+        }
+        return true;
+    }
+
+    private boolean isRounded(CsvColumns header, double mmsi) {
+        return mmsi % 1_000_000 == 0 && fields.text(header.field(Column.MMSI)).contains("E");
+    }
+
+    private char condition(CsvColumns header, long identity) {
+        Emergency beacon = CsvCodes.beacon(fields.text(header.field(Column.STATION_TYPE)));
+        int status = code(header.field(Column.STATUS), CsvCodes::status);
+        char condition = AisValues.condition(identity, status, optionalNumber(header, Column.HEADING));
+        return beacon != Emergency.NONE && status != AisValues.UNDEFINED_STATUS
+                ? Condition.with(condition, beacon)
+                : condition;
     }
 
     private void onRowWithoutPosition(CsvColumns header, byte[] bytes, int from, int to) {
@@ -228,8 +277,7 @@ public final class AisCsvDecoder extends LineDecoder {
             aircraft.report(fields, timeMs, lat, lon, place);
         } else if (mmsi != Math.rint(mmsi) || mmsi < 0 || mmsi >= 1 << 30) {
             skip(BAD_MMSI);
-        } else if (mmsi % 1_000_000 == 0
-                && fields.text(header.field(Column.MMSI)).contains("E")) {
+        } else if (isRounded(header, mmsi)) {
             skip(ROUNDED_MMSI);
         } else {
             Kind kind = stationType.equalsIgnoreCase("SAR Airborne") || messageType == 9
@@ -239,12 +287,12 @@ public final class AisCsvDecoder extends LineDecoder {
                             : AisValues.kindOf((int) mmsi);
             int row = out.begin(sensor, timeMs, lat, lon, kind, place);
             if (row >= 0) {
-                complete(header, row, (int) mmsi, kind, CsvCodes.beacon(stationType));
+                complete(header, row, (int) mmsi, kind);
             }
         }
     }
 
-    private void complete(CsvColumns header, int row, int mmsi, Kind kind, Emergency beacon) {
+    private void complete(CsvColumns header, int row, int mmsi, Kind kind) {
         Observations batch = out.batch();
         Hull hull = hull(header);
         batch.errM[row] = AisValues.USUAL_ERROR_M;
@@ -257,10 +305,7 @@ public final class AisCsvDecoder extends LineDecoder {
             batch.altM[row] = (float) optionalNumber(header, Column.ALTITUDE);
         }
         AisValues.setIdentity(batch, row, mmsi);
-        int status = code(header.field(Column.STATUS), CsvCodes::status);
-        char condition = AisValues.condition(batch.identity[row], status, optionalNumber(header, Column.HEADING));
-        boolean signals = beacon != Emergency.NONE && status != AisValues.UNDEFINED_STATUS;
-        batch.condition[row] = signals ? Condition.with(condition, beacon) : condition;
+        batch.condition[row] = condition(header, batch.identity[row]);
         out.commit(place);
         if (mmsi != 0) {
             String callsign = fields.text(header.field(Column.CALLSIGN));

@@ -6,11 +6,13 @@ import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Fields;
 import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a table that are aircraft, as in OpenSky's state vectors and readsb's exports. */
 final class CsvAircraft {
@@ -57,13 +59,31 @@ final class CsvAircraft {
         // Such tables call the course over ground a heading.
         Column course = header.has(Column.COURSE) ? Column.COURSE : Column.HEADING;
         batch.courseDeg[row] = AisValues.courseDeg(fields.number(header.field(course)) * header.factor(course));
-        int squawk = (int) fields.number(header.field(Column.SQUAWK));
-        batch.condition[row] = Condition.with(Condition.NONE, Transponders.emergencyOfDigits(squawk));
+
+        batch.condition[row] = Condition.with(Condition.NONE, emergency(fields));
         int address = address(fields.text(header.field(Column.ICAO)));
         Transponders.setIdentity(batch, row, address);
         if (out.commit(place) && address != 0) {
             out.name(Transponders.identity(address), "", fields.text(header.field(Column.CALLSIGN)));
         }
+    }
+
+    @Nullable
+    String identity(Fields fields) {
+        int address = address(fields.text(header.field(Column.ICAO)));
+        return address == 0 ? null : Transponders.identity(address);
+    }
+
+    /** By the squawk, or by readsb's words for the emergency status. */
+    Emergency emergency(Fields fields) {
+        Emergency status = switch (fields.text(header.field(Column.EMERGENCY)).toLowerCase(Locale.ROOT)) {
+            case "general", "downed" -> Emergency.DISTRESS;
+            case "nordo" -> Emergency.SQUAWK_7600;
+            case "unlawful" -> Emergency.SQUAWK_7500;
+            default -> Emergency.NONE;
+        };
+        return Transponders.either(
+                Transponders.emergencyOfDigits((int) fields.number(header.field(Column.SQUAWK))), status);
     }
 
     /** Zero for none. */

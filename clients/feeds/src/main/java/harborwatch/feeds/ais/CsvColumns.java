@@ -28,6 +28,7 @@ final class CsvColumns {
         MMSI(NONE, "mmsi mmsinumber userid ssvid"),
         ICAO(NONE, "icao24 icaoaddress icaohex hexident hexid modes icao hex"),
         SQUAWK(NONE, "squawk"),
+        EMERGENCY(NONE, "emergency"),
         TIME(
                 NONE,
                 "lastposupdate timeposition basedatetime timestamp datetime msgtime tstamp positiontime dtpos time utc epoch unixtime ts t"),

@@ -34,6 +34,14 @@ final class CsvTimes {
         return isShort(row, field) && ROUNDED.matcher(row.text(field)).matches();
     }
 
+    /** For a row without a position. OpenSky's then has no time of a position either, or that of an earlier one. */
+    long ofMessage(CsvColumns header, Fields row, byte[] bytes) {
+        int field = header.freeField("lastcontact|time|timestamp");
+        long timeMs = row.isEmpty(field) ? NO_TIME : parse(row.text(field));
+        timeMs = timeMs == NO_TIME ? of(header, row, bytes) : timeMs;
+        return timeMs == NO_TIME ? out.arrivalMs() : timeMs;
+    }
+
     long of(CsvColumns header, Fields row, byte[] bytes) {
         int field = header.field(Column.TIME);
         int dateField = header.field(Column.DATE);

@@ -3,6 +3,7 @@ package harborwatch.feeds.ais;
 import harborwatch.feeds.decode.Calls;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
+import harborwatch.feeds.decode.Sighting;
 import harborwatch.feeds.decode.Signals;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Transponders;
@@ -36,7 +37,7 @@ final class ShipSignals {
         if (emergency == null) {
             out.skip(OTHER_TEXT, place);
         } else {
-            note(mmsi, emergency, timeMs);
+            note(mmsi, emergency, timeMs, null);
             reportUnplaced(sensor, mmsi, emergency, timeMs, place);
         }
         // A call that names no ship has no place either, so its words are all that there is.
@@ -49,13 +50,14 @@ final class ShipSignals {
     void onCall(SelectiveCall call, long timeMs, Supplier<String> place) {
         Sensor sensor = out.sensor("ais", "dsc");
         String identity = AisValues.identity(call.mmsi());
-        if (call.isAnswer() && call.emergency() != Emergency.NONE && signals.isCancelled(identity, timeMs)) {
+        Sighting stated = Sighting.stated(identity, timeMs, call.lat(), call.lon(), call.errorM(timeMs));
+        if (call.isAnswer() && call.emergency() != Emergency.NONE && signals.isCancelled(identity, timeMs, stated)) {
             out.skip(ANSWER, place);
             return;
         }
-        note(call.mmsi(), call.emergency(), timeMs);
+        note(call.mmsi(), call.emergency(), timeMs, stated);
         boolean cancels = call.emergency() == Emergency.NONE;
-        if (Double.isNaN(call.lat()) || (cancels && signals.knowsPlaceOf(identity, timeMs))) {
+        if (Double.isNaN(call.lat()) || (cancels && stated != null && signals.isFromLastSeen(identity, stated))) {
             reportUnplaced(sensor, call.mmsi(), call.emergency(), timeMs, place);
             return;
         }
@@ -83,11 +85,11 @@ final class ShipSignals {
     }
 
     /** Many ships share the MMSI 0, so it stands for none of them. */
-    private void note(int mmsi, Emergency emergency, long timeMs) {
+    private void note(int mmsi, Emergency emergency, long timeMs, @Nullable Sighting stated) {
         if (mmsi != 0 && emergency == Emergency.NONE) {
-            signals.close(AisValues.identity(mmsi), timeMs);
+            signals.close(AisValues.identity(mmsi), timeMs, stated);
         } else if (mmsi != 0) {
-            signals.open(AisValues.identity(mmsi), emergency, timeMs, timeMs + Calls.LIFE_MS);
+            signals.open(AisValues.identity(mmsi), emergency, timeMs, timeMs + Calls.LIFE_MS, stated);
         }
     }
 

@@ -224,7 +224,7 @@ public final class Decoding {
             return false;
         }
         if (isSighting && !Aside.is(batch, row)) {
-            calls.onPosition(batch, row);
+            calls.onPosition(batch, row, arrivalMs);
         }
         if (batch.size() >= BATCH_ROWS) {
             flush();
@@ -257,6 +257,10 @@ public final class Decoding {
                     Degrees.toE7(lon),
                     new Name(identity, printable(name, Name.MAX_LENGTH), null)));
         }
+    }
+
+    boolean isLate() {
+        return sink.isLate();
     }
 
     void call(Signal call) {

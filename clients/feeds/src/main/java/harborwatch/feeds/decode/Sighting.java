@@ -1,8 +1,11 @@
 package harborwatch.feeds.decode;
 
 import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Sighting.Match;
 import org.jspecify.annotations.Nullable;
 
 /** Where a craft was last reported. {@code errM}, {@code speedMps} and {@code courseDeg} may be NaN. */
@@ -19,7 +22,6 @@ public record Sighting(
     private static final float USUAL_ERROR_M = 30;
     private static final float DRIFT_MPS = 0.5f;
     private static final float MOST_ERROR_M = 100_000;
-    private static final float ONE_CRAFT_M = 2_000;
 
     public static Sighting of(Observations rows, int row) {
         return new Sighting(
@@ -34,15 +36,47 @@ public record Sighting(
                 rows.identityText[row]);
     }
 
-    /** True if both this and a report are a transponder's fixes, and no craft could have made the two. */
-    boolean isOutOfReachOf(Observations rows, int row) {
-        if (Float.isNaN(speedMps + rows.speedMps[row])) {
-            return false;
-        }
-        double apartM = Degrees.metresBetween(latE7, lonE7, rows.latE7[row], rows.lonE7[row]);
-        return apartM > ONE_CRAFT_M
-                && apartM
-                        > ONE_CRAFT_M + errorAt(rows.time[row]) + of(rows, row).errorAt(timeMs);
+    /** Where a call or a cancellation says that its sender is, if it does. */
+    public static @Nullable Sighting stated(String identity, long timeMs, double lat, double lon, float errM) {
+        return Decoding.isPlace(lat, lon)
+                ? new Sighting(
+                        timeMs,
+                        Degrees.toE7(lat),
+                        Degrees.toE7(lon),
+                        errM,
+                        Float.NaN,
+                        Float.NaN,
+                        Kind.UNKNOWN,
+                        Identity.keyOf(identity),
+                        identity)
+                : null;
+    }
+
+    /** A transponder's fix has a speed. Any other position may have been typed in. */
+    boolean isFix() {
+        return !Float.isNaN(speedMps);
+    }
+
+    Sighting asStated() {
+        return new Sighting(timeMs, latE7, lonE7, errM, Float.NaN, Float.NaN, kind, identity, identityText);
+    }
+
+    /** Whether the two are one craft's, as the cluster judges that. */
+    Match match(Sighting other) {
+        return forAlerts().match(other.forAlerts());
+    }
+
+    boolean mayBe(Sighting other) {
+        return match(other) != Match.OTHER;
+    }
+
+    private harborwatch.model.alert.Sighting forAlerts() {
+        return new harborwatch.model.alert.Sighting(
+                identity, 0, new Place(latE7, lonE7, errM), timeMs, speedMps, !isFix());
+    }
+
+    Place placeAt(long nowMs) {
+        return new Place(latE7, lonE7, errorAt(nowMs));
     }
 
     /** As an estimate of where the craft is at another time. */

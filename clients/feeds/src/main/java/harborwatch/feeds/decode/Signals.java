@@ -31,21 +31,21 @@ public final class Signals {
     }
 
     /** For a call that is made once, and that the craft's own positions say nothing of. It holds until that time. */
-    public void open(String identity, Emergency emergency, long timeMs, long untilMs) {
+    public void open(String identity, Emergency emergency, long timeMs, long untilMs, @Nullable Sighting stated) {
         long key = Identity.keyOf(identity);
         Emergency ofBeacon = Emergency.ofBeacon(key);
-        calls.open(key, ofBeacon == Emergency.NONE ? emergency : ofBeacon, timeMs, untilMs);
+        calls.open(key, ofBeacon == Emergency.NONE ? emergency : ofBeacon, timeMs, untilMs, stated);
     }
 
     /** The craft's later positions are no longer marked. */
-    public void close(String identity, long timeMs) {
-        calls.cancel(Identity.keyOf(identity), timeMs);
+    public void close(String identity, long timeMs, @Nullable Sighting stated) {
+        calls.cancel(Identity.keyOf(identity), timeMs, stated);
     }
 
     /** For words that a person must judge. */
     public void mention(Sensor sensor, String identity, String text, long timeMs) {
         Sighting last = knowsPlaceOf(identity, timeMs) ? lastSighting(identity) : null;
-        Place place = last == null ? null : new Place(last.latE7(), last.lonE7(), last.errorAt(timeMs));
+        Place place = last == null ? null : last.placeAt(timeMs);
         out.call(new Signal(Signal.Type.MENTION, Emergency.NONE, sensor.name(), identity, timeMs, timeMs, place, text));
     }
 
@@ -54,8 +54,8 @@ public final class Signals {
         return calls.saidMs(Identity.keyOf(identity), heardMs);
     }
 
-    public boolean isCancelled(String identity, long timeMs) {
-        return calls.isCancelled(identity, timeMs);
+    public boolean isCancelled(String identity, long timeMs, @Nullable Sighting stated) {
+        return calls.isCancelled(identity, timeMs, stated);
     }
 
     /** Whether this feed has heard a call that still holds. */
@@ -76,14 +76,19 @@ public final class Signals {
         return calls.lastSighting(Identity.keyOf(identity));
     }
 
-    /** Whether a cancellation can be put where its identity was last seen. That may else be at a namesake in distress. */
-    public boolean knowsPlaceOf(String identity, long timeMs) {
+    /** Whether a word that states its place is surely from the one craft that this feed sees with its identity. */
+    public boolean isFromLastSeen(String identity, Sighting stated) {
+        return knowsPlaceOf(identity, stated.timeMs()) && calls.isOfLastSeen(stated);
+    }
+
+    /** Whether a word can be put where its identity was last seen. That may else be at a namesake. */
+    private boolean knowsPlaceOf(String identity, long timeMs) {
         return lastSighting(identity) != null && !calls.mayBeShared(Identity.keyOf(identity), timeMs);
     }
 
     /** {@link Emergency#NONE} cancels. */
     public void report(Sensor sensor, String identity, Emergency emergency, long timeMs, Supplier<String> place) {
-        Sighting last = emergency != Emergency.NONE || knowsPlaceOf(identity, timeMs) ? lastSighting(identity) : null;
+        Sighting last = knowsPlaceOf(identity, timeMs) ? lastSighting(identity) : null;
         if (last != null && emergency == Emergency.NONE) {
             cancel(sensor, last, timeMs, place);
             return;
@@ -92,9 +97,14 @@ public final class Signals {
             report(sensor, last, emergency, timeMs, place);
             return;
         }
+        call(sensor, identity, emergency, saidMs(identity, timeMs), null);
+        out.skip(UNPLACED, place);
+    }
+
+    private void call(
+            Sensor sensor, @Nullable String identity, Emergency emergency, long saidMs, @Nullable Place place) {
         boolean cancels = emergency == Emergency.NONE;
-        Emergency ofBeacon = Emergency.ofBeacon(Identity.keyOf(identity));
-        long saidMs = saidMs(identity, timeMs);
+        Emergency ofBeacon = identity == null ? Emergency.NONE : Emergency.ofBeacon(Identity.keyOf(identity));
         out.call(new Signal(
                 cancels ? Signal.Type.CANCELLATION : Signal.Type.CALL,
                 cancels ? emergency : Transponders.either(ofBeacon, emergency),
@@ -102,16 +112,17 @@ public final class Signals {
                 identity,
                 saidMs,
                 saidMs,
-                null,
+                place,
                 null));
-        out.skip(UNPLACED, place);
     }
 
     /** A cancellation must reach each track that has the alarm. */
     private void cancel(Sensor sensor, Sighting last, long timeMs, Supplier<String> place) {
         report(sensor, last, Emergency.NONE, timeMs, place);
         Sighting called = calls.takePlaceOfCall(last.identity());
-        if (called != null && (called.latE7() != last.latE7() || called.lonE7() != last.lonE7())) {
+        if (called != null
+                && called.mayBe(last)
+                && (called.latE7() != last.latE7() || called.lonE7() != last.lonE7())) {
             report(sensor, called, Emergency.NONE, timeMs, place);
         }
     }
@@ -119,6 +130,11 @@ public final class Signals {
     /** {@link Emergency#NONE} cancels. */
     public void report(Sensor sensor, Sighting last, Emergency emergency, long heardMs, Supplier<String> place) {
         long saidMs = calls.saidMs(last.identity(), heardMs);
+        if (out.isLate()) {
+            // As a late position, it would make an old fix the last known one, under a new time.
+            call(sensor, Identity.text(last.identity(), last.identityText()), emergency, saidMs, last.placeAt(saidMs));
+            return;
+        }
         // A cancellation comes after the last marked position, even by a fast clock.
         long timeMs = emergency == Emergency.NONE
                 ? Math.max(saidMs, Math.min(last.timeMs() + 1, heardMs + Calls.MOST_LEAD_MS))

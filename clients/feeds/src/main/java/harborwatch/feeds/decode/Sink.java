@@ -19,6 +19,11 @@ public interface Sink {
         return false;
     }
 
+    /** Whether its observations become late positions, which move no track. */
+    default boolean isLate() {
+        return false;
+    }
+
     /** {@code place} describes the message, as in "line 17: ...". It is valid only during the call. */
     void onSkip(Skip skip, Supplier<String> place);
 

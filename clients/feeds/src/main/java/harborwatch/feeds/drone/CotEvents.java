@@ -134,18 +134,24 @@ final class CotEvents {
         Event own = previous.get(sender);
         String type = own == null ? typeOfStranger(sender, event.linkedType) : own.type;
         String identity = CotIds.identityOf(sender, CotIds.kindOf(type));
+
         if (event.cancels) {
             cancel(sender, identity, event.timeMs);
             return;
         }
         // The last one may have been cancelled on another connection.
-        Alert before = out.signals().isCancelled(identity, event.timeMs) ? null : alerts.get(sender);
+        Alert before = out.signals().isCancelled(identity, event.timeMs, null) ? null : alerts.get(sender);
         boolean moved = before == null || before.lat != event.lat || before.lon != event.lon;
         var alert = new Alert(event.lat, event.lon, (before == null || moved) ? event.timeMs : before.movedMs);
         alerts.put(sender, alert);
         out.signals().noteSender(event.uid, sender);
         long untilMs = Math.max(event.timeMs, event.staleMs) + ALERT_LIFE_MS;
-        out.signals().open(identity, Emergency.DISTRESS, event.timeMs, untilMs);
+        // A uid is one device's, but an MMSI or an ICAO address may be shared.
+        long key = Identity.keyOf(identity);
+        Sighting stated = Identity.mmsiOf(key) != 0 || Identity.isIcao(key)
+                ? Sighting.stated(identity, alert.movedMs, event.lat, event.lon, Float.NaN)
+                : null;
+        out.signals().open(identity, Emergency.DISTRESS, event.timeMs, untilMs, stated);
         // A server repeats an alert with its first position, which the sender may have left since.
         if (Decoding.isPlace(event.lat, event.lon) && (own == null || moved || own.timeMs <= alert.movedMs)) {
             event.uid = sender;
@@ -194,7 +200,7 @@ final class CotEvents {
 
     private void cancel(String sender, String identity, long timeMs) {
         alerts.remove(sender);
-        out.signals().close(identity, timeMs);
+        out.signals().close(identity, timeMs, null);
         out.signals().report(sensor, identity, Emergency.NONE, timeMs, place);
     }
 

@@ -3,7 +3,9 @@ package harborwatch.feeds.live;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
 import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ record Call(
         @Nullable String text) {
     static final String CANCELLED = "cancelled";
     static final String MENTIONED = "mentioned";
+
+    /** A larger error must not make two casualties one, nor let a rough place replace a good one. */
+    private static final float ROUGH_M = 500;
 
     static Call of(Signal signal) {
         Place place = signal.place();
@@ -39,9 +44,20 @@ record Call(
                 signal.text());
     }
 
-    /** The same for a craft's repeats of one word. An identity may be shared or absent, so the square counts too. */
-    String key() {
-        String square = lat == null || lon == null ? "" : Math.floor(lat * 10) + "," + Math.floor(lon * 10);
-        return String.join(" ", identity, emergency, square, text);
+    /** What a craft's repeats of one word share. So do those of others with its identity, or with none. */
+    String word() {
+        return String.join(" ", identity, emergency, text);
+    }
+
+    Call at(long otherMs) {
+        return new Call(sensor, identity, emergency, otherMs, lat, lon, errM, text);
+    }
+
+    Sighting sighting(float speedMps) {
+        Place place = lat == null || lon == null
+                ? null
+                : new Place(Degrees.toE7(lat), Degrees.toE7(lon), errM == null ? Float.NaN : Math.min(errM, ROUGH_M));
+        return new Sighting(
+                identity == null ? Identity.NONE : Identity.keyOf(identity), 0, place, time, speedMps, true);
     }
 }

@@ -1,23 +1,26 @@
 package harborwatch.feeds.live;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
+import harborwatch.feeds.decode.Signals;
+import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
 import harborwatch.model.DistressLane;
-import harborwatch.model.Emergency;
-import harborwatch.model.Identity;
 import harborwatch.model.Observations;
-import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -34,59 +37,146 @@ final class CallForwarder {
     private static final int MOST_WAITING = 20_000;
     private static final long RETRY_MS = 1_000;
 
-    /** {@code heardMs} is by the machine's clock, so that its age is true whatever that or the source's clock shows. */
-    record Waiting(Call call, long heardMs) {}
+    /** A report is dated as it arrives, and may then wait this long for the end of its burst. */
+    private static final long HELD_MS = 1_500;
+
+    /**
+     * A call as it is spooled.
+     *
+     * @param heardMs by the machine's clock, so that its age is true whatever that or the source's clock shows
+     * @param leadMs from then to its time, if the machine's clock dated it before the cluster's was known
+     */
+    record Waiting(
+            Call call,
+            long heardMs,
+            @Nullable Float speedMps,
+            @Nullable Long leadMs) {
+        boolean isOfCraftOf(Waiting other) {
+            return (call.lat() == null || other.call.lat() == null)
+                    ? Objects.equals(call.lat(), other.call.lat())
+                    : sighting().match(other.sighting()) == Sighting.Match.SAME;
+        }
+
+        private Sighting sighting() {
+            return call.sighting(speedMps == null ? Float.NaN : speedMps);
+        }
+    }
+
+    /** The newest of one craft's repeats of one word. */
+    private static final class Slot {
+        Waiting newest;
+        boolean isInFlight;
+        boolean isSpooledOrLogged;
+        long triedMs;
+
+        Slot(Waiting first) {
+            newest = first;
+        }
+    }
+
+    private record Attempt(Slot slot, Waiting sent) {}
 
     private final HarborClient client;
     private final Spool spool;
     private final RefusalLog refusals;
     private final InstantSource machine;
+    private final ClusterTime time;
+
+    /** The machine's time when none had elapsed. Counting from this, a step of its clock changes no age. */
+    private final long originMs;
+
     private final Object saving = new Object();
-    private final Map<String, Waiting> waiting = new HashMap<>();
-    private final Set<String> inFlight = new HashSet<>();
-    private final Map<String, Long> triedMs = new HashMap<>();
+    private final ListMultimap<String, Slot> waiting = ArrayListMultimap.create();
     private boolean isSaved = true;
 
-    CallForwarder(HarborClient client, Spool spool, RefusalLog refusals, InstantSource machine) throws IOException {
+    CallForwarder(HarborClient client, Spool spool, RefusalLog refusals, InstantSource machine, ClusterTime time)
+            throws IOException {
         this.client = client;
         this.spool = spool;
         this.refusals = refusals;
         this.machine = machine;
-        spool.readCalls().forEach(left -> waiting.put(left.call.key(), left));
+        this.time = time;
+        originMs = machine.millis() - time.elapsedMs();
+        spool.readCalls().forEach(left -> waiting.put(left.call.word(), new Slot(left)));
     }
 
     void submit(Signal signal) {
-        add(new Waiting(Call.of(signal), machine.millis()));
+        add(heard(Call.of(signal), nowMs(), null));
     }
 
-    /** For a report that was not saved, and reached the feed so long ago. Nothing happens unless it tells of distress. */
-    void submit(Observations rows, int row, long heardAgoMs) {
-        boolean cancels = Condition.cancels(rows.condition[row]);
-        if (cancels || DistressLane.isDistress(rows, row)) {
-            var signal = new Signal(
-                    cancels ? Signal.Type.CANCELLATION : Signal.Type.CALL,
-                    cancels
-                            ? Emergency.NONE
-                            : Condition.emergency(Condition.withBeacon(rows.condition[row], rows.identity[row])),
-                    rows.sensor[row],
-                    Identity.text(rows.identity[row], rows.identityText[row]),
-                    rows.signalTime(row),
-                    rows.signalTime(row),
-                    new Place(rows.latE7[row], rows.lonE7[row], rows.errM[row]),
-                    null);
+    /** For a signal that a slow relay brought with its true time. It is as old as that says. */
+    void submitLate(Signal signal, float speedMps) {
+        long heardMs = Math.min(nowMs(), signal.saidMs() - time.correctionMs(originMs));
+        add(new Waiting(Call.of(signal), heardMs, orNull(speedMps), null));
+    }
+
+    /** For a report that was not saved, and came at that elapsed time. Nothing happens unless it tells of distress. */
+    void submit(Observations rows, int row, long elapsedMs) {
+        Signal signal = signalIn(rows, row);
+        if (signal != null) {
             long saidBeforeMs = rows.time[row] - rows.signalTime(row);
-            add(new Waiting(Call.of(signal), machine.millis() - heardAgoMs - saidBeforeMs));
+            add(heard(Call.of(signal), originMs + elapsedMs - saidBeforeMs, orNull(rows.speedMps[row])));
         }
+    }
+
+    static @Nullable Signal signalIn(Observations rows, int row) {
+        return Condition.cancels(rows.condition[row]) || DistressLane.isDistress(rows, row)
+                ? Signal.of(rows, row, conditionOf(rows, row), rows.time[row])
+                : null;
+    }
+
+    private static char conditionOf(Observations rows, int row) {
+        char stated = rows.condition[row];
+        return Condition.cancels(stated) ? Signals.CANCELLED : Condition.withBeacon(stated, rows.identity[row]);
+    }
+
+    long elapsedMs() {
+        return time.elapsedMs();
+    }
+
+    private long nowMs() {
+        return originMs + time.elapsedMs();
+    }
+
+    private static @Nullable Float orNull(float value) {
+        return Float.isFinite(value) ? value : null;
+    }
+
+    /** A time that is near the machine's was taken from that. A cancellation must be nearer, as it may end an alarm. */
+    private Waiting heard(Call call, long heardMs, @Nullable Float speedMps) {
+        long leadMs = call.time() - heardMs;
+        long mostLagMs = call.emergency().equals(Call.CANCELLED) ? HELD_MS : Units.MAX_DELAY_MS;
+        boolean mayBeSlow =
+                !time.wasKnownAt(heardMs - originMs - HELD_MS) && leadMs >= -mostLagMs && leadMs <= Units.MAX_LEAD_MS;
+        return new Waiting(call, heardMs, speedMps, mayBeSlow ? leadMs : null);
+    }
+
+    /** A slow clock would leave a new call before an old cancellation. */
+    private Waiting corrected(Waiting early) {
+        if (early.leadMs == null || !time.isKnown()) {
+            return early;
+        }
+        long saidMs = early.heardMs + early.leadMs + time.correctionMs(originMs);
+        boolean wasSlow = saidMs - early.call.time() > Units.MAX_LEAD_MS + HELD_MS;
+        return new Waiting(wasSlow ? early.call.at(saidMs) : early.call, early.heardMs, early.speedMps, null);
     }
 
     /** Mere mentions leave room for calls. */
     private synchronized void add(Waiting next) {
-        Waiting last = waiting.get(next.call.key());
+        List<Slot> alike = waiting.get(next.call.word());
+        Slot own = alike.stream()
+                .filter(slot -> slot.newest.isOfCraftOf(next))
+                .findFirst()
+                .orElse(null);
         int room = next.call.emergency().equals(Call.MENTIONED) ? MOST_WAITING / 2 : MOST_WAITING;
-        if (last == null && waiting.size() >= room) {
+        if (own == null && waiting.size() >= room) {
             refuse(next, "too many calls wait for the cluster");
-        } else if (last == null || last.call.time() < next.call.time()) {
-            waiting.put(next.call.key(), next);
+        } else if (own == null) {
+            alike.add(new Slot(next));
+            isSaved = false;
+        } else if (corrected(own.newest).call.time() < corrected(next).call.time()
+                || (next.leadMs != null && own.newest.leadMs == null && own.newest.heardMs < next.heardMs)) {
+            own.newest = next;
             isSaved = false;
         }
     }
@@ -95,28 +185,42 @@ final class CallForwarder {
         return !waiting.isEmpty();
     }
 
-    /** Returns once all that has been submitted would survive a power cut, unless the disk is full. */
-    void save() throws IOException {
+    /** True once all that has been submitted would survive a power cut. What the disk does not take is logged. */
+    boolean save() {
         synchronized (saving) {
-            List<Waiting> all;
+            List<Waiting> all = new ArrayList<>();
+            List<Call> fresh = new ArrayList<>();
             synchronized (this) {
                 if (isSaved) {
-                    return;
+                    return true;
                 }
                 isSaved = true;
-                all = List.copyOf(waiting.values());
-            }
-            if (!spool.writeCalls(all)) {
-                synchronized (this) {
-                    isSaved = false;
+                long stepMs = machine.millis() - nowMs();
+                for (Slot slot : waiting.values()) {
+                    Waiting each = slot.newest;
+                    all.add(new Waiting(each.call, each.heardMs + stepMs, each.speedMps, each.leadMs));
+                    if (!slot.isSpooledOrLogged) {
+                        fresh.add(each.call);
+                    }
+                    slot.isSpooledOrLogged = true;
                 }
             }
+            if (spool.writeCalls(all)) {
+                return true;
+            }
+            fresh.forEach(call -> log.warn(
+                    "spool-full detail=\"a call is only in memory\" call={}",
+                    JsonMapper.shared().writeValueAsString(call)));
+            synchronized (this) {
+                isSaved = false;
+            }
+            return false;
         }
     }
 
     /** Sends one request. Several threads should take turns at this, since a request may wait for a shard that is down. */
     void sendSome() throws RefusedException {
-        List<Waiting> due = takeDue();
+        List<Attempt> due = takeDue();
         try {
             if (!due.isEmpty()) {
                 post(due);
@@ -130,11 +234,11 @@ final class CallForwarder {
         }
     }
 
-    private void post(List<Waiting> calls) throws IOException {
+    private void post(List<Attempt> calls) throws IOException {
         JsonMapper json = JsonMapper.shared();
         List<ObjectNode> entries = calls.stream()
-                .map(each -> json.<ObjectNode>valueToTree(each.call)
-                        .put("age_ms", Math.max(0, machine.millis() - each.heardMs)))
+                .map(each -> json.<ObjectNode>valueToTree(each.sent.call)
+                        .put("age_ms", Math.max(0, nowMs() - each.sent.heardMs)))
                 .toList();
         try {
             byte[] reply = client.postUrgently("/v1/calls", json.writeValueAsBytes(Map.of("calls", entries)));
@@ -151,51 +255,50 @@ final class CallForwarder {
                 return;
             }
             // One bad call must not take the others with it.
-            for (Waiting alone : calls) {
+            for (Attempt alone : calls) {
                 post(List.of(alone));
             }
         }
     }
 
     /** Those that have waited longest for a try. A cancellation that overtook its call would leave no trace of that. */
-    private synchronized List<Waiting> takeDue() {
-        long nowMs = machine.millis();
+    private synchronized List<Attempt> takeDue() {
+        long nowMs = nowMs();
+        waiting.values().forEach(slot -> slot.newest = corrected(slot.newest));
         Map<String, Long> firstMs = waiting.values().stream()
-                .map(Waiting::call)
+                .map(slot -> slot.newest.call)
                 .collect(Collectors.toMap(call -> String.valueOf(call.identity()), Call::time, Math::min));
-        List<Waiting> due = waiting.values().stream()
-                .filter(each -> !each.call.emergency().equals(Call.CANCELLED)
-                        || Long.valueOf(each.call.time()).equals(firstMs.get(String.valueOf(each.call.identity()))))
-                .filter(each -> !inFlight.contains(each.call.key()) && Math.abs(nowMs - triedMs(each)) >= RETRY_MS)
-                .sorted(Comparator.comparingLong(this::triedMs))
+        Predicate<Call> isInTurn = call -> !call.emergency().equals(Call.CANCELLED)
+                || Long.valueOf(call.time()).equals(firstMs.get(String.valueOf(call.identity())));
+        List<Attempt> due = waiting.values().stream()
+                .filter(slot -> isInTurn.test(slot.newest.call) && !slot.isInFlight && nowMs - slot.triedMs >= RETRY_MS)
+                .sorted(Comparator.comparingLong(slot -> slot.triedMs))
                 .limit(CALLS_PER_REQUEST)
+                .map(slot -> new Attempt(slot, slot.newest))
                 .toList();
-        due.forEach(each -> inFlight.add(each.call.key()));
+        due.forEach(each -> each.slot.isInFlight = true);
         return due;
     }
 
-    private long triedMs(Waiting each) {
-        return triedMs.getOrDefault(each.call.key(), 0L);
+    private synchronized void release(List<Attempt> sent) {
+        for (Attempt each : sent) {
+            each.slot.isInFlight = false;
+            each.slot.triedMs = each.sent.equals(each.slot.newest) ? nowMs() : 0;
+        }
     }
 
-    private synchronized void release(List<Waiting> sent) {
-        sent.forEach(each -> {
-            inFlight.remove(each.call.key());
-            if (each.equals(waiting.get(each.call.key()))) {
-                triedMs.put(each.call.key(), machine.millis());
-            }
-        });
-    }
-
-    private synchronized void settle(Waiting sent, String outcome) {
-        if (outcome.isEmpty() || outcome.equals("full")) {
+    private synchronized void settle(Attempt attempt, String outcome) {
+        Waiting sent = attempt.sent;
+        if (outcome.isEmpty() || outcome.equals("full") || (outcome.equals("over") && sent.leadMs != null)) {
             return;
         }
         if (!List.of("placed", "listed", "over").contains(outcome)) {
             refuse(sent, outcome);
         }
-        triedMs.remove(sent.call.key());
-        isSaved &= !waiting.remove(sent.call.key(), sent);
+        if (corrected(sent).equals(corrected(attempt.slot.newest))) {
+            waiting.remove(sent.call.word(), attempt.slot);
+            isSaved = false;
+        }
     }
 
     private void refuse(Waiting refused, String reason) {

@@ -27,6 +27,7 @@ final class ClusterTime {
     /** The cluster's time when no time had elapsed. Counting from this, a step of the machine's clock does no harm. */
     private volatile long originMs = UNKNOWN;
 
+    private long knownSinceMs = Long.MAX_VALUE;
     private boolean hasWarned;
 
     ClusterTime(LongSupplier elapsedMs) {
@@ -39,15 +40,29 @@ final class ClusterTime {
 
     /** A node has just told its time. A slow reply says little, so the estimate moves only as far as it must. */
     synchronized void hear(long clusterMs, long askedAtElapsedMs) {
+        knownSinceMs = Math.min(knownSinceMs, elapsedMs());
         originMs = Math.clamp(originMs, clusterMs - elapsedMs(), clusterMs - askedAtElapsedMs);
     }
 
     InstantSource correct(InstantSource machine) {
         return () -> {
             long machineMs = machine.millis();
-            long behindMs = behindMs(machineMs);
-            return Instant.ofEpochMilli(machineMs + (behindMs > MOST_ERROR_MS ? 0 : Math.max(0, behindMs - SLACK_MS)));
+            return Instant.ofEpochMilli(machineMs + correctionMs(machineMs - elapsedMs()));
         };
+    }
+
+    boolean isKnown() {
+        return originMs != UNKNOWN;
+    }
+
+    synchronized boolean wasKnownAt(long elapsedMs) {
+        return elapsedMs >= knownSinceMs;
+    }
+
+    /** What to add to a clock that showed this when no time had elapsed. */
+    long correctionMs(long ownOriginMs) {
+        long behindMs = isKnown() ? originMs - ownOriginMs : 0;
+        return behindMs > MOST_ERROR_MS ? 0 : Math.max(0, behindMs - SLACK_MS);
     }
 
     synchronized void warnIfSlow(InstantSource machine) {

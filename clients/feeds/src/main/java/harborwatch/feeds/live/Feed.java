@@ -106,13 +106,14 @@ public final class Feed implements AutoCloseable {
         sender = client.sender(Format.BINARY, clusterTime.correct(InstantSource.system()));
         refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), disk, clock);
         names = new NameForwarder(client, clock);
-        late = new LateForwarder(client, clock);
-        callForwarder = new CallForwarder(client, spool, refusals, machine);
+
+        callForwarder = new CallForwarder(client, spool, refusals, machine, clusterTime);
+        late = new LateForwarder(client, clock, callForwarder);
         var start = new Progress(source, resumption.reports, nextSeq);
         forwarder = new Forwarder(
                 spool,
                 start,
-                rows -> isLate ? late.send(rows) : sender.send(rows),
+                rows -> isLate ? late.send(rows) : sender.send(rows).thenApply(Forwarder.Answer::byRow),
                 refusals,
                 callForwarder,
                 clock,
@@ -230,7 +231,15 @@ public final class Feed implements AutoCloseable {
     }
 
     void submit(Signal call) {
-        callForwarder.submit(call);
+        if (isLate) {
+            callForwarder.submitLate(call, Float.NaN);
+        } else {
+            callForwarder.submit(call);
+        }
+    }
+
+    boolean isLate() {
+        return isLate;
     }
 
     void skip(String origin, Skip skip, Supplier<String> place) {
@@ -285,13 +294,12 @@ public final class Feed implements AutoCloseable {
         clusterTime.warnIfSlow(machineClock);
     }
 
-    private void writeOut() throws IOException {
-        callForwarder.save();
+    private void writeOut() {
         forwarder.flush();
         refusals.flush();
     }
 
-    private void finish() throws IOException, InterruptedException {
+    private void finish() throws InterruptedException {
         for (Thread reader : readers) {
             reader.join();
         }
@@ -302,7 +310,7 @@ public final class Feed implements AutoCloseable {
             names.flush();
             late.flushAids();
             refusals.flush();
-            callForwarder.save();
+            forwarder.saveCalls();
             forwarder.forgetPosition();
             ended.complete(true);
         }

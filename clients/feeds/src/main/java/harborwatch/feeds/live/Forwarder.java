@@ -8,16 +8,18 @@ import harborwatch.feeds.live.Spool.Batch;
 import harborwatch.feeds.live.Spool.Progress;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,11 +35,18 @@ final class Forwarder {
     /** The cluster forgets a saved id a minute after its time. The rest allows for a difference in clocks. */
     private static final long SURELY_REMEMBERED_MS = Verdict.REPEAT_WINDOW_MS - 5_000;
 
-    private record Pending(@Nullable Batch spooled, int rows, long sinceMs) {}
+    /** What became of a row, as in a {@link Receipt}. */
+    record Answer(@Nullable Verdict verdict, String detail) {
+        static IntFunction<Answer> byRow(Receipt receipt) {
+            return row -> new Answer(receipt.verdict(row), receipt.detail(row));
+        }
+    }
+
+    private record Pending(@Nullable Batch spooled, int rows, long elapsedMs) {}
 
     private final Spool spool;
     private final RandomGenerator random;
-    private final Function<Observations, CompletableFuture<Receipt>> sender;
+    private final Function<Observations, CompletableFuture<IntFunction<Answer>>> sender;
     private final RefusalLog refusals;
     private final CallForwarder calls;
     private final InstantSource clock;
@@ -45,6 +54,10 @@ final class Forwarder {
     private final Object spooling = new Object();
     private final Map<String, long[]> nextSeqBySensor = new Recent<>(MAX_SENSORS);
     private final LongAdder saved = new LongAdder();
+
+    /** Those that have their answers, and may be the only copy of a call that the disk has not taken yet. */
+    private final List<Batch> answered = new ArrayList<>();
+
     private Observations unspooled = new Observations();
     private BitSet unnumbered = new BitSet();
     private Progress progress;
@@ -54,7 +67,7 @@ final class Forwarder {
     Forwarder(
             Spool spool,
             Progress start,
-            Function<Observations, CompletableFuture<Receipt>> sender,
+            Function<Observations, CompletableFuture<IntFunction<Answer>>> sender,
             RefusalLog refusals,
             CallForwarder calls,
             InstantSource clock,
@@ -75,7 +88,7 @@ final class Forwarder {
             synchronized (this) {
                 unanswered += batch.rows().size();
             }
-            send(new Pending(batch, batch.rows().size(), clock.millis()), batch.rows(), true);
+            send(new Pending(batch, batch.rows().size(), calls.elapsedMs()), batch.rows(), true);
         }
     }
 
@@ -92,7 +105,8 @@ final class Forwarder {
     }
 
     /** Spools and sends what has been submitted. While the disk is full, it only sends. */
-    void flush() throws IOException {
+    void flush() {
+        saveCalls();
         Batch batch;
         Observations rows;
         synchronized (spooling) {
@@ -119,11 +133,11 @@ final class Forwarder {
             }
             isDiskFull = batch == null;
         }
-        send(new Pending(batch, rows.size(), clock.millis()), rows, false);
+        send(new Pending(batch, rows.size(), calls.elapsedMs()), rows, false);
     }
 
     /** Records that the source was read to its end, so that the next run begins it anew. */
-    void forgetPosition() throws IOException {
+    void forgetPosition() {
         synchronized (spooling) {
             Batch empty = spool.append(new Progress("", 0, progress.nextSeq()), new Observations(0));
             if (empty != null) {
@@ -161,18 +175,19 @@ final class Forwarder {
                 });
     }
 
-    private void onReceipt(Pending batch, Observations rows, Receipt receipt, boolean inDoubt) {
+    private void onReceipt(Pending batch, Observations rows, IntFunction<Answer> answers, boolean inDoubt) {
         var again = new Observations();
         long now = clock.millis();
         for (int row = 0; row < rows.size(); row++) {
-            Verdict verdict = receipt.verdict(row);
+            Answer answer = answers.apply(row);
+            Verdict verdict = answer.verdict;
             long ageMs = now - rows.time[row];
             if (verdict == Verdict.SAVED) {
                 saved.increment();
             } else if (verdict == Verdict.OVERLOAD && Math.abs(ageMs) < Verdict.LATE_AFTER_MS) {
                 again.add(rows, row);
             } else if (verdict == null) {
-                refusals.addObservation("unknown", receipt.detail(row), rows, row);
+                refusals.addObservation("unknown", answer.detail, rows, row);
             } else if (inDoubt && (verdict.ignoresRepeats() || ageMs > SURELY_REMEMBERED_MS)) {
                 refusals.addObservation(
                         "unknown",
@@ -180,11 +195,11 @@ final class Forwarder {
                         rows,
                         row);
             } else {
-                refusals.addObservation(verdict.label(), receipt.detail(row), rows, row);
+                refusals.addObservation(verdict.label(), answer.detail, rows, row);
             }
             // A report may be too late or too early to be an observation, but its distress is still news.
             if (verdict != Verdict.SAVED && verdict != Verdict.FORBIDDEN && verdict != Verdict.MUTED) {
-                calls.submit(rows, row, now - batch.sinceMs);
+                calls.submit(rows, row, batch.elapsedMs);
             }
         }
         if (again.size() > 0) {
@@ -196,17 +211,29 @@ final class Forwarder {
     }
 
     private void settle(Pending batch) {
-        try {
-            refusals.flush();
-            calls.save();
-            if (batch.spooled != null) {
+        refusals.flush();
+        if (batch.spooled != null) {
+            Observations rows = batch.spooled.rows();
+            if (IntStream.range(0, rows.size()).allMatch(row -> CallForwarder.signalIn(rows, row) == null)) {
                 spool.settle(batch.spooled);
+            } else {
+                synchronized (answered) {
+                    answered.add(batch.spooled);
+                }
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
+        saveCalls();
         synchronized (this) {
             unanswered -= batch.rows;
+        }
+    }
+
+    void saveCalls() {
+        synchronized (answered) {
+            if (calls.save()) {
+                answered.forEach(spool::settle);
+                answered.clear();
+            }
         }
     }
 }

@@ -1,17 +1,23 @@
 package harborwatch.feeds.live;
 
+import com.google.common.collect.Iterables;
 import harborwatch.client.HarborClient;
-import harborwatch.client.Receipt;
 import harborwatch.client.RefusedException;
 import harborwatch.feeds.decode.Aid;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.live.Forwarder.Answer;
 import harborwatch.model.Observations;
+import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,39 +26,91 @@ final class LateForwarder {
     private static final Logger log = LoggerFactory.getLogger(LateForwarder.class);
     private static final int MOST_AIDS = 20_000;
 
-    private record Waiting(Observations rows, CompletableFuture<Receipt> receipt) {}
+    private static final int ROWS_A_REQUEST = 500;
+    private static final long RETRY_MS = 1_000;
+
+    private static final class Batch {
+        final Observations rows;
+        final Map<Integer, Answer> answers = new HashMap<>();
+        final CompletableFuture<IntFunction<Answer>> result = new CompletableFuture<>();
+
+        Batch(Observations rows) {
+            this.rows = rows;
+        }
+
+        void answer(int row, Answer answer) {
+            answers.put(row, answer);
+            if (answers.size() == rows.size()) {
+                result.complete(each -> Objects.requireNonNull(answers.get(each)));
+            }
+        }
+    }
+
+    private record Row(Batch batch, int index) {}
+
+    private static final class Lane {
+        final Queue<Row> waiting = new ConcurrentLinkedQueue<>();
+        long failedMs;
+    }
 
     private final HarborClient client;
     private final InstantSource clock;
-    private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
+    private final CallForwarder calls;
+
+    // The cluster takes a request whole or not at all, and may have no room for a call.
+    private final Lane signals = new Lane();
+    private final Lane positions = new Lane();
     private final Map<String, Aid> aids = new Recent<>(MOST_AIDS);
 
-    LateForwarder(HarborClient client, InstantSource clock) {
+    LateForwarder(HarborClient client, InstantSource clock, CallForwarder calls) {
         this.client = client;
         this.clock = clock;
+        this.calls = calls;
     }
 
-    CompletableFuture<Receipt> send(Observations rows) {
-        var receipt = new CompletableFuture<Receipt>();
-        waiting.add(new Waiting(rows, receipt));
-        return receipt;
+    /** Distress goes ahead as a call, which waits for no other position and no other shard. */
+    CompletableFuture<IntFunction<Answer>> send(Observations rows) {
+        var batch = new Batch(rows);
+        if (rows.size() == 0) {
+            batch.result.complete(List.<Answer>of()::get);
+        }
+        for (int row = 0; row < rows.size(); row++) {
+            Signal signal = CallForwarder.signalIn(rows, row);
+            if (signal != null) {
+                calls.submitLate(signal, rows.speedMps[row]);
+            }
+            (signal == null ? positions : signals).waiting.add(new Row(batch, row));
+        }
+        return batch.result;
     }
 
     synchronized void submit(Aid aid) {
         aids.put(aid.name().identity(), aid);
     }
 
-    /** For one thread. What cannot be delivered now waits for the next call. */
+    /** Sends a request of each lane, with all that has gathered and fits. For one thread. */
     void flush() throws RefusedException {
+        flush(signals);
+        flush(positions);
+    }
+
+    private void flush(Lane lane) throws RefusedException {
+        if (lane.waiting.isEmpty() || Math.abs(clock.millis() - lane.failedMs) < RETRY_MS) {
+            return;
+        }
+        var request = new Observations();
+        Iterables.limit(lane.waiting, ROWS_A_REQUEST).forEach(row -> request.add(row.batch.rows, row.index));
         try {
-            for (Waiting next = waiting.peek(); next != null; next = waiting.peek()) {
-                next.receipt.complete(client.sendLate(next.rows));
-                waiting.remove();
+            IntFunction<Answer> answers = Answer.byRow(client.sendLate(request));
+            for (int line = 0; line < request.size(); line++) {
+                Row row = lane.waiting.remove();
+                row.batch.answer(row.index, answers.apply(line));
             }
         } catch (RefusedException e) {
             throw e;
         } catch (IOException e) {
-            log.debug("late-positions wait detail=\"{}\"", e.getMessage());
+            lane.failedMs = clock.millis();
+            log.warn("late-positions wait detail=\"{}\"", e.getMessage());
         }
     }
 

@@ -162,6 +162,11 @@ final class Receiver implements Sink {
     }
 
     @Override
+    public boolean isLate() {
+        return feed.isLate();
+    }
+
+    @Override
     public void onSkip(Skip skip, Supplier<String> place) {
         feed.skip(origin, skip, place);
     }

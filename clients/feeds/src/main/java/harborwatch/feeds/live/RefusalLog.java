@@ -67,22 +67,15 @@ final class RefusalLog {
     }
 
     /** Returns once the entries would survive a power cut. On a disk that is nearly full, they are only counted. */
-    synchronized void flush() throws IOException {
+    synchronized void flush() {
         if (unwritten.size() == 0) {
             return;
         }
-        if (hasRoom() || (Files.deleteIfExists(older) && hasRoom())) {
-            boolean isNew = !Files.exists(file);
-            Files.write(file, unwritten.toByteArray(), CREATE, APPEND, DSYNC);
-            if (isNew) {
-                Spool.sync(file.resolveSibling("."));
-            }
-            if (Files.size(file) > ROTATE_AT_BYTES) {
-                Files.move(file, older, REPLACE_EXISTING);
-            }
-        } else {
+        if (!append()) {
             if (unlogged == 0) {
-                log.warn("refusals-unlogged detail=\"the disk of {} is nearly full, so they are only counted\"", file);
+                log.warn(
+                        "refusals-unlogged detail=\"the disk of {} is nearly full or takes no writes, so they are only counted\"",
+                        file);
             }
             unlogged += unwritten.toString(UTF_8).lines().count();
         }
@@ -97,6 +90,29 @@ final class RefusalLog {
     synchronized String describeCounts() {
         return counts.entrySet().stream().map(count -> " " + count).collect(Collectors.joining())
                 + (unlogged == 0 ? "" : " unlogged=" + unlogged);
+    }
+
+    private boolean append() {
+        try {
+            if (!hasRoom() && !(Files.deleteIfExists(older) && hasRoom())) {
+                return false;
+            }
+            if (unlogged > 0) {
+                cutTornLine();
+            }
+            boolean isNew = !Files.exists(file);
+            Files.write(file, unwritten.toByteArray(), CREATE, APPEND, DSYNC);
+            if (isNew) {
+                Spool.sync(file.resolveSibling("."));
+            }
+            if (Files.size(file) > ROTATE_AT_BYTES) {
+                Files.move(file, older, REPLACE_EXISTING);
+            }
+            return true;
+        } catch (IOException e) {
+            log.debug("refusals-unwritten detail=\"{}\"", e.toString());
+            return false;
+        }
     }
 
     private boolean hasRoom() throws IOException {

@@ -23,6 +23,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,13 +34,16 @@ import tools.jackson.databind.json.JsonMapper;
  * and the newest answered one is kept for that. Thread-safe.
  */
 final class Spool implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(Spool.class);
     private static final int VERSION = 1;
     private static final String WAITING = ".waiting";
     /** The calls that wait, as one JSON list. */
     private static final String CALLS = "calls.json";
 
-    /** For whole blocks, and the folder's own growth. */
-    private static final int SLACK_BYTES = 64 << 10;
+    /** A file that holds room for some thousand calls, and is given up for them when the disk is full. */
+    private static final String RESERVE = "reserve";
+
+    private static final int RESERVE_BYTES = 1 << 20;
 
     /**
      * How far a feed has got.
@@ -63,6 +68,9 @@ final class Spool implements AutoCloseable {
     private final List<Batch> recovered = new ArrayList<>();
     private @Nullable Batch newest;
     private long newestAnswered;
+    private final Object reserving = new Object();
+    private boolean hasReserve;
+    private volatile boolean isFailing;
 
     Spool(Path folder, Disk disk) throws IOException {
         this.disk = disk;
@@ -74,6 +82,8 @@ final class Spool implements AutoCloseable {
                 throw new IOException("another feed is using " + folder + "; give this one its own --spool");
             }
             recover();
+            hasReserve = Files.exists(folder.resolve(RESERVE));
+            holdReserve();
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -95,10 +105,11 @@ final class Spool implements AutoCloseable {
      * Returns once the batch would survive a power cut, or null if the disk is full. One thread at a time may call this.
      */
     @Nullable
-    Batch append(Progress progress, Observations rows) throws IOException {
+    Batch append(Progress progress, Observations rows) {
         Batch previous = newest();
         var batch = new Batch(previous == null ? 1 : previous.number + 1, progress, rows);
-        if (!write(encode(batch), folder.resolve("draft"), fileOf(batch))) {
+        byte[] bytes = encode(batch);
+        if (!holdReserve() || !hasRoomFor(bytes.length) || !write(bytes, folder.resolve("draft"), fileOf(batch))) {
             return null;
         }
         synchronized (this) {
@@ -119,39 +130,77 @@ final class Spool implements AutoCloseable {
     }
 
     /** In place of the earlier ones. False if the disk is full. One thread at a time may call this. */
-    boolean writeCalls(List<Waiting> calls) throws IOException {
+    boolean writeCalls(List<Waiting> calls) {
+        Path file = folder.resolve(CALLS);
         if (calls.isEmpty()) {
-            Files.deleteIfExists(folder.resolve(CALLS));
+            return succeeds(() -> Files.deleteIfExists(file));
+        }
+        byte[] bytes = JsonMapper.shared().writeValueAsBytes(calls);
+        Path draft = folder.resolve("calls.draft");
+        if (write(bytes, draft, file)) {
             return true;
         }
-        return write(
-                JsonMapper.shared().writeValueAsBytes(calls), folder.resolve("calls.draft"), folder.resolve(CALLS));
+        synchronized (reserving) {
+            hasReserve = false;
+            return succeeds(() -> Files.deleteIfExists(folder.resolve(RESERVE))) && write(bytes, draft, file);
+        }
     }
 
-    private boolean write(byte[] bytes, Path draft, Path file) throws IOException {
-        if (disk.freeBytes() < bytes.length) {
+    private boolean holdReserve() {
+        synchronized (reserving) {
+            hasReserve = hasReserve
+                    || (hasRoomFor(2 * RESERVE_BYTES)
+                            && write(new byte[RESERVE_BYTES], folder.resolve("draft"), folder.resolve(RESERVE)));
+            return hasReserve;
+        }
+    }
+
+    private boolean hasRoomFor(int bytes) {
+        try {
+            return disk.freeBytes() >= bytes;
+        } catch (IOException e) {
             return false;
         }
-        try {
-            Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
-            Files.move(draft, file, ATOMIC_MOVE);
-        } catch (IOException e) {
-            if (disk.freeBytes() < bytes.length + SLACK_BYTES) {
-                return false;
-            }
-            throw e;
-        }
-        sync(folder);
-        return true;
     }
 
-    /** Every row of the batch is saved, or is in the refusal log. */
-    synchronized void settle(Batch batch) throws IOException {
-        if (batch.number > newestAnswered) {
-            Files.move(fileOf(batch), answered, ATOMIC_MOVE);
+    private boolean write(byte[] bytes, Path draft, Path file) {
+        return succeeds(() -> {
+            try {
+                Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
+            } catch (IOException e) {
+                Files.deleteIfExists(draft);
+                throw e;
+            }
+            Files.move(draft, file, ATOMIC_MOVE);
+            sync(folder);
+            isFailing = false;
+        });
+    }
+
+    private interface Change {
+        void make() throws IOException;
+    }
+
+    /** A disk may lack blocks, inodes or quota, or have gone read-only. None of that is a reason to stop sending. */
+    private boolean succeeds(Change change) {
+        try {
+            change.make();
+            return true;
+        } catch (IOException e) {
+            if (!isFailing) {
+                log.warn("spool-unwritable detail=\"{}\"", e.toString());
+            }
+            isFailing = true;
+            return false;
+        }
+    }
+
+    /** Every row of the batch is saved, or is in the refusal log. If its file stays, the next run only sends it again. */
+    synchronized void settle(Batch batch) {
+        if (batch.number <= newestAnswered) {
+            succeeds(() -> Files.delete(fileOf(batch)));
+        } else if (succeeds(() -> Files.move(fileOf(batch), answered, ATOMIC_MOVE))) {
             newestAnswered = batch.number;
-        } else {
-            Files.delete(fileOf(batch));
         }
     }
 

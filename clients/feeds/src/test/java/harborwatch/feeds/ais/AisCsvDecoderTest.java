@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.DecodeOptions.DateOrder;
+import harborwatch.model.Emergency;
 import harborwatch.model.Name;
 import java.time.ZoneId;
 import java.util.List;
@@ -105,5 +106,21 @@ final class AisCsvDecoderTest {
 
         assertThat(heard.rows.size()).isEqualTo(2);
         assertThat(heard.damage()).hasSize(7).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void distressNeedsNoPosition() {
+        Heard flight = Heard.in("""
+                time,icao24,lat,lon,squawk,lastposupdate,emergency
+                1710504000,4b1805,39.1,23.2,1000,1710504000,none
+                1710504010,4b1805,,,7700,,none
+                1710504020,4b1805,,,1000,1710504000,general
+                """);
+        Heard beacon =
+                Heard.in("time,mmsi,lat,lon,status\n1710504000,970000001,91,181,14\n1710504000,970000002,91,181,15\n");
+
+        assertThat(flight.emergencies()).containsExactly(Emergency.NONE, Emergency.SQUAWK_7700, Emergency.DISTRESS);
+        assertThat(flight.times()).containsExactly(Heard.NOON, Heard.NOON + 10_000, Heard.NOON + 20_000);
+        assertThat(beacon.calls).singleElement().matches(call -> call.emergency() == Emergency.SART);
     }
 }

@@ -183,7 +183,7 @@ final class AisSignalsTest {
     @Test
     void aCancellationGoesToTheShipAndToWhereItsCallPutIt() {
         Heard heard = Heard.in(fix(0)
-                + dsc(1, "CDDSC,12,2400001230,12,05,00,0103002315,8888,,,S,")
+                + dsc(1, "CDDSC,12,2400001230,12,05,00,0391002315,8888,,,S,")
                 + fix(2)
                 + text(3, 14, "CANCEL MAYDAY"));
 
@@ -372,7 +372,8 @@ final class AisSignalsTest {
             })
     void aDistressAlertByRadioPlacesAndMarksTheShip(String call, Emergency emergency) {
         String routine = "$" + AisSentences.withChecksum("CDDSC,20,2400009990,00,21,26,3393002315,1200,,,B,") + "\n";
-        Heard heard = Heard.in(NOON + " $" + AisSentences.withChecksum("CDDSC," + call) + "\n" + routine + fix(10));
+        Heard heard = Heard.in(NOON + " $" + AisSentences.withChecksum("CDDSC," + call) + "\n" + routine
+                + at(10, AisSentences.position(MMSI, NOON + 10_000, -39.52, -23.2, 0, 0)));
 
         assertThat(heard.identities()).containsExactly("mmsi:240000123", "mmsi:240000123");
         assertThat(heard.emergencies()).containsOnly(emergency);
@@ -459,6 +460,47 @@ final class AisSignalsTest {
 
         assertThat(IntStream.range(1, heard.rows.size()).mapToObj(row -> heard.rows.signalTime(row) - NOON))
                 .containsExactly(10_000L, 10_000L, 80_000L, 80_001L, 80_002L);
+    }
+
+    @Test
+    void aCallIsPutAtTheNewestFixInWhateverOrderTheyCame() {
+        Heard heard = Heard.in(
+                fix(9_000) + at(0, AisSentences.position(MMSI, NOON, 39.1, 22.7, 5, 90)) + text(9_010, 14, "MAYDAY"));
+
+        assertThat(heard.lon(2)).isEqualTo(23.2);
+    }
+
+    @Test
+    void aFarNamesakesAlertMarksNoCalmShipAndIsNotCancelledByIt() {
+        Heard heard = Heard.in(fix(0)
+                + dsc(1, "CDDSC,12,2400001230,12,06,00,0390602612,1200,,,S,")
+                + fix(2)
+                + text(3, 14, "CANCEL MAYDAY"));
+
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE, Emergency.DISTRESS, Emergency.NONE);
+        assertThat(heard.calls).singleElement().matches(call -> call.place() == null);
+    }
+
+    @Test
+    void aFarNamesakesCancellationStaysWhereItSaysAndEndsNoMark() {
+        Heard heard = Heard.in(fix(0)
+                + text(1, 14, "MAYDAY")
+                + dsc(5, "CDDSC,12,2400001230,12,06,00,0390602612,1200,2400001230,,S,")
+                + fix(10));
+
+        assertThat(Condition.cancels(heard.rows.condition[2])).isTrue();
+        assertThat(heard.lon(2)).isEqualTo(26.2);
+        assertThat(heard.emergencies()).last().isEqualTo(Emergency.DISTRESS);
+    }
+
+    @Test
+    void aCallIsNotPutAtWhicheverOfTwoNamesakesWasHeardLast() {
+        Heard heard =
+                Heard.in(at(0, AisSentences.position(MMSI, NOON, 40.5, 23.2, 0, 0)) + fix(2) + text(5, 14, "MAYDAY"));
+
+        assertThat(heard.calls)
+                .singleElement()
+                .matches(call -> call.type() == Signal.Type.CALL && call.place() == null);
     }
 
     private static String text(int second, int type, String text) {

@@ -48,6 +48,9 @@ final class FakeNode implements AutoCloseable {
 
     volatile IntFunction<Verdict> verdictByLatitude = _ -> Verdict.SAVED;
 
+    final List<String> lateBodies = new CopyOnWriteArrayList<>();
+    volatile int lateStatus = 200;
+
     private final HttpServer server;
 
     FakeNode() throws IOException {
@@ -56,6 +59,14 @@ final class FakeNode implements AutoCloseable {
         server.createContext("/v1/names", exchange -> {
             nameBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             reply(exchange, 200, "{}");
+        });
+        server.createContext("/v1/late-positions", exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            int answer = lateStatus;
+            if (answer == 200) {
+                lateBodies.add(body);
+            }
+            reply(exchange, answer, "{\"refused\":[]}");
         });
         server.createContext("/v1/calls", exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
@@ -53,6 +54,7 @@ final class FeedTest {
     private final Path spool;
     private final AtomicLong freeBytes = new AtomicLong(1L << 30);
     private final AtomicLong aheadMs = new AtomicLong();
+    private boolean isLate;
     private final Disk disk = new Disk() {
         @Override
         public long freeBytes() {
@@ -393,6 +395,102 @@ final class FeedTest {
         assertThat(node.timeByLatitude).containsOnlyKeys(DEGREE, 2 * DEGREE);
     }
 
+    @Test
+    void twoNamelessCasualtiesAreTwoCalls() throws Exception {
+        node.verdictByLatitude = _ -> Verdict.LATE;
+
+        runToEnd(feed -> feed.submit(casualties(391_100_000, 391_800_000), false));
+
+        assertThat(node.calls())
+                .extracting(call -> call.required("lat").asDouble())
+                .containsOnly(39.11, 39.18);
+    }
+
+    @Test
+    @Timeout(20)
+    void lateDistressPassesPositionsThatWaitAndThoseAreJoined() throws Exception {
+        isLate = true;
+        node.lateStatus = 503;
+
+        runToEnd(feed -> {
+            for (int ship = 1; ship <= 10; ship++) {
+                input(ships(ship, ship)).run(feed);
+                while (Spool.waitingIn(spool).size() < ship) {
+                    Thread.sleep(5);
+                }
+            }
+            input(AisSentences.sentences(
+                            AisSentences.position(970_000_001, System.currentTimeMillis(), 39, 20, 0, 0), 'A', 0))
+                    .run(feed);
+            while (node.callBodies.isEmpty()) {
+                Thread.sleep(5);
+            }
+            node.lateStatus = 200;
+        });
+
+        assertThat(node.lateBodies).hasSizeLessThanOrEqualTo(3);
+        assertThat(String.join("", node.lateBodies)).hasLineCount(11);
+    }
+
+    @Test
+    void aLateTextDoesNotDateAnOldFixAnew() throws Exception {
+        isLate = true;
+
+        runToEnd(input((System.currentTimeMillis() - 3_600_000) + " " + ships(1, 1) + text(1, "MAYDAY")));
+
+        assertThat(String.join("", node.lateBodies)).hasLineCount(1);
+        assertThat(node.calls()).singleElement().matches(call -> call.has("lat"));
+    }
+
+    @Test
+    void aCallThatASlowClockDatedBeforeTheClusterAnsweredIsDatedAnew() throws Exception {
+        aheadMs.set(-300_000);
+        node.status = 503;
+        node.whoamiStatus = 503;
+        long startMs = System.currentTimeMillis() - 5_000;
+        runUntil(() -> !node.callBodies.isEmpty(), input(text(1, "MAYDAY")));
+        node.status = 200;
+        node.whoamiStatus = 200;
+        node.outcomes.addAll(Collections.nCopies(50, "over"));
+
+        runToEnd(input(""));
+
+        assertThat(node.calls().getLast().required("time").asLong()).isBetween(startMs, System.currentTimeMillis());
+    }
+
+    @Test
+    void aDiskThatTakesNoNewFileStopsNoReport() throws Exception {
+        Files.createDirectories(spool.resolve("draft/in-the-way"));
+
+        runToEnd(input(ships(1, 3)));
+
+        assertEachSavedOnce(3);
+    }
+
+    @Test
+    void aReportStaysSpooledUntilItsCallIs() throws Exception {
+        Path obstacle = Files.createDirectories(spool.resolve("calls.draft/in-the-way"));
+        node.verdictByLatitude = _ -> Verdict.LATE;
+        node.outcomes.addAll(Collections.nCopies(50, "full"));
+        runUntil(() -> node.callBodies.size() > 1, feed -> feed.submit(casualties(39 * DEGREE), false));
+        Files.delete(obstacle);
+        node.outcomes.clear();
+        node.callBodies.clear();
+
+        runToEnd(input(""));
+
+        assertThat(node.calls()).isNotEmpty();
+    }
+
+    private static Observations casualties(int... latitudes) {
+        var rows = new Observations();
+        for (int latitude : latitudes) {
+            int row = rows.add("drone", 0, System.currentTimeMillis() - 60_000, latitude, 23 * DEGREE);
+            rows.condition[row] = Condition.with(Condition.NONE, Emergency.DISTRESS);
+        }
+        return rows;
+    }
+
     private void assertEachSavedOnce(int ships) {
         assertThat(node.latitudeById.values())
                 .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, ships)
@@ -413,6 +511,9 @@ final class FeedTest {
                         "source",
                         () -> Instant.now().plusMillis(aheadMs.get()),
                         new SplittableRandom())) {
+            if (isLate) {
+                feed.sendAsLate();
+            }
             Thread watcher = Thread.startVirtualThread(new FutureTask<>(() -> {
                 while (!condition.getAsBoolean()) {
                     Thread.sleep(5);
