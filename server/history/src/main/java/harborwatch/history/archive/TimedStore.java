@@ -78,6 +78,9 @@ record TimedStore(ObjectStore store, Duration patience, Semaphore slowReads) imp
 
     /** Every read begins so. Only a few go on waiting for a store that is slow or hangs. */
     private List<String> beginRead() {
+        if (slowReads.availablePermits() == 0) {
+            throw crowded();
+        }
         var answered = new CountDownLatch(1);
         FutureTask<List<String>> task = start(() -> {
             try {
@@ -91,13 +94,17 @@ record TimedStore(ObjectStore store, Duration patience, Semaphore slowReads) imp
         }
         if (!slowReads.tryAcquire()) {
             THREADS.remove(task);
-            throw ArchiveException.unusable("the store is slow, and other reads are waiting for it");
+            throw crowded();
         }
         try {
             return await(patience, task);
         } finally {
             slowReads.release();
         }
+    }
+
+    private static ArchiveException crowded() {
+        return ArchiveException.unusable("the store is slow, and other reads are waiting for it");
     }
 
     private static <T> T within(Duration limit, Callable<T> call) {
