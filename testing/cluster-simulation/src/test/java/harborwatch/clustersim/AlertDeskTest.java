@@ -108,6 +108,17 @@ final class AlertDeskTest {
     }
 
     @Test
+    void norIsOneWhoseNamesakeHasSentASingleFix() {
+        launch(SHIP, LAT_E7);
+        signalFrom(LAT_E7);
+        cluster.sensors.send(fixOf(new Boat(SHIP, LAT_E7 + 20_000_000)));
+        cluster.scheduler.runFor(15_000);
+
+        assertThat(say(Signal.Type.CANCELLATION, SHIP).result()).isEqualTo(Result.AMBIGUOUS);
+        assertThat(alerts.newest.values()).singleElement().matches(Alert::isActive);
+    }
+
+    @Test
     void aCallIsAnsweredOnlyOnceItsAlertIsPublished() {
         say(Signal.Type.CALL, SHIP);
         launch(SHIP, awayFromHome());
