@@ -19,6 +19,7 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -550,6 +551,30 @@ final class WatchTest {
 
         assertThat(coast.crowdedOut).containsExactly(oldest);
         assertThat(coast.storedAlerts()).isEqualTo(Watch.MOST_CLOSED);
+    }
+
+    @Test
+    @KnownBug("smaller-cluster-drops-restored-alerts")
+    void allTheClosedAlertsOfALargerClustersBackupAreKept() {
+        coast.mayDrop = true;
+        coast.tellAll(
+                0,
+                IntStream.rangeClosed(0, Watch.MOST_CLOSED)
+                        .mapToObj(i -> {
+                            var closed = new AlertDraft(
+                                    1_000 + i,
+                                    Cause.DISTRESS,
+                                    Priority.EMERGENCY,
+                                    coast.nowMs,
+                                    new Alert.Origin(1, 1, coast.nowMs));
+                            closed.closed = new Alert.Mark("north", coast.nowMs);
+                            return new Restore(closed.toAlert());
+                        })
+                        .toList());
+        coast.nowMs += MINUTE_MS / 2;
+        coast.step();
+
+        assertThat(coast.storedAlerts()).isEqualTo(Watch.MOST_CLOSED + 1);
     }
 
     private Result act(int shard, Action action, Alert seen) {
