@@ -42,7 +42,7 @@ final class FullClusterTest {
                 List.of(ClusterFolder.Host.LOCAL),
                 FreePorts.base(),
                 Map.of("shards_per_node", "1", "archive", "file://" + archive));
-        try (var cluster = new LocalCluster(folder, System.err::println)) {
+        try (var cluster = new LocalCluster(folder, _ -> {})) {
             cluster.startAll();
             cluster.awaitReady();
             try (HarborClient admin = cluster.connect()) {
@@ -78,33 +78,34 @@ final class FullClusterTest {
                 batch -> post(
                         admin,
                         "/v1/zones",
-                        "{'type':'FeatureCollection','features':[%s]}",
+                        "{'type':'FeatureCollection','features':[",
                         joined(
                                 1000 * batch,
                                 1000,
                                 ",",
                                 zone ->
                                         "{'type':'Feature','id':'z%d','geometry':{'type':'Polygon','coordinates':[[%s,%s]]},'properties':{'name':'%s','rules':[{'on':'enter'}]}}"
-                                                .formatted(zone, corners(zone, vertices), corners(zone, 1), word))));
+                                                .formatted(zone, corners(zone, vertices), corners(zone, 1), word)),
+                        "]}"));
         each(
                 200,
                 batch -> post(
                         admin,
                         "/v1/names",
-                        "{'names':[%s]}",
+                        "{'names':[",
                         joined(
                                 500 * batch,
                                 500,
                                 ",",
                                 ship -> "{'identity':'mmsi:3%08d','name':'%s %1$d','callsign':'V%1$d'}"
-                                        .formatted(ship, word))));
+                                        .formatted(ship, word)),
+                        "]}"));
         long longAgo = System.currentTimeMillis() - 600_000;
         each(
                 40,
                 batch -> post(
                         admin,
                         "/v1/late-positions",
-                        "%s",
                         joined(
                                 500 * batch,
                                 500,
@@ -112,7 +113,9 @@ final class FullClusterTest {
                                 ship ->
                                         "{'sensor':'%s','seq':%d,'time':%d,'identity':'mmsi:3%2$08d','lat':-30,'lon':%s}"
                                                 .formatted(word, ship, longAgo, ship / 200.0))));
-        each(500, sector -> post(admin, "/v1/sectors/s" + sector, "{'corners':[%s]}", corners(sector + vertices, 100)));
+        each(
+                500,
+                sector -> post(admin, "/v1/sectors/s" + sector, "{'corners':[", corners(sector + vertices, 100), "]}"));
     }
 
     private static void call(ClusterFolder folder, JsonNode token, int firstShip, int count) throws Exception {
@@ -123,19 +126,20 @@ final class FullClusterTest {
                     batch -> post(
                             sender,
                             "/v1/calls",
-                            "{'calls':[%s]}",
+                            "{'calls':[",
                             joined(
                                     firstShip + 50 * batch,
                                     Math.min(50, count),
                                     ",",
                                     ship ->
                                             "{'sensor':'dsc-%d','identity':'mmsi:24%07d','emergency':'distress','lat':%s,'lon':%s}"
-                                                    .formatted(ship / 1000, ship, -ship / 1000.0, ship % 100))));
+                                                    .formatted(ship / 1000, ship, -ship / 1000.0, ship % 100)),
+                            "]}"));
         }
     }
 
     private static JsonNode issue(HarborClient admin, String name) throws IOException {
-        return JSON.readTree(post(admin, "/v1/tokens", "{'name':'%s','role':'sensor','sensors':['dsc-*']}", name));
+        return JSON.readTree(post(admin, "/v1/tokens", "{'name':'", name, "','role':'sensor','sensors':['dsc-*']}"));
     }
 
     private static String corners(int place, int count) {
@@ -156,8 +160,8 @@ final class FullClusterTest {
         return IntStream.range(first, first + count).mapToObj(item).collect(Collectors.joining(between));
     }
 
-    private static byte[] post(HarborClient client, String path, String json, Object... values) throws IOException {
-        return client.post(path, json.formatted(values).replace('\'', '"').getBytes(UTF_8));
+    private static byte[] post(HarborClient client, String path, String... json) throws IOException {
+        return client.post(path, String.join("", json).replace('\'', '"').getBytes(UTF_8));
     }
 
     private static void each(int count, Step step) throws Exception {
