@@ -50,6 +50,7 @@ final class Case {
     private static final int MENTION = NOTES + 3;
     private static final int GIST = NOTES + 4;
     private static final int SHELVED_IN = NOTES + 5;
+    private static final int RESTORED = NOTES + 6;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
@@ -102,6 +103,9 @@ final class Case {
 
     long edition;
     long raisedOn;
+
+    /** It came closed from a backup, which may be of many more shards. */
+    boolean wasRestoredClosed;
 
     private Emergency formerEmergency = Emergency.NONE;
     private long emergencyMs;
@@ -294,6 +298,9 @@ final class Case {
         if (shelvedIn != 0) {
             out.putSection(SHELVED_IN, body -> body.putVarint(shelvedIn));
         }
+        if (wasRestoredClosed) {
+            out.putSection(RESTORED, body -> body.putByte(1));
+        }
         if (alert.on.isRule()) {
             return out.putSection(
                             RULE, body -> body.putLong(rule).putVarint(edition).putVarint(raisedOn))
@@ -342,6 +349,7 @@ final class Case {
         found.notes.read(sections.reader(NOTES));
         found.shelvedIn = sections.has(SHELVED_IN) ? sections.reader(SHELVED_IN).getVarint() : 0;
 
+        found.wasRestoredClosed = sections.has(RESTORED);
         if (sections.has(RULE)) {
             ByteReader raisedBy = sections.reader(RULE);
             found.rule = raisedBy.getLong();

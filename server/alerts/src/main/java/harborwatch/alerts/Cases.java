@@ -133,12 +133,13 @@ final class Cases {
         }
     }
 
-    /** One that may not be dropped yet is asked about again the next time. */
+    /** One that may not be dropped yet is asked about again the next time. What a backup brought stays. */
     void trimClosed(int most, Predicate<Alert> mayDrop) {
         List<Case> crowdedOut = all().stream()
                 .filter(one -> !one.isOpen() && !unsaved.contains(one))
                 .sorted(Comparator.comparingLong(Cases::closedMs).reversed())
                 .skip(most)
+                .filter(one -> !one.wasRestoredClosed)
                 .toList();
         for (Case closed : crowdedOut) {
             if (mayDrop.test(closed.alert.toAlert())) {

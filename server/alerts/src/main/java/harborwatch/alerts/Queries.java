@@ -134,6 +134,7 @@ final class Queries {
             return found(List.of());
         }
         Case restored = alert.on().isRule() ? new Case(alert.draft()) : Memory.caseOf(restore, nowMs);
+        restored.wasRestoredClosed = !restored.isOpen();
         if (alert.on().isRule()) {
             rules.restore(restored);
         } else {

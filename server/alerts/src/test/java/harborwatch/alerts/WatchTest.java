@@ -19,7 +19,6 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -554,7 +553,6 @@ final class WatchTest {
     }
 
     @Test
-    @KnownBug("smaller-cluster-drops-restored-alerts")
     void allTheClosedAlertsOfALargerClustersBackupAreKept() {
         coast.mayDrop = true;
         coast.tellAll(

@@ -1,7 +1,7 @@
 package harborwatch.api.alerts;
 
 import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.AlertCodec;
+import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertDraft;
 import java.util.Base64;
 import java.util.Comparator;
@@ -24,10 +24,12 @@ public final class LostAlerts {
             if (is == null) {
                 lost.put(id, was);
             } else if (!is.equals(was)) {
-                Alert later = decode(is);
-                Alert both = merged(decode(was), later);
-                if (!both.equals(later)) {
-                    lost.put(id, Base64.getEncoder().encodeToString(AlertCodec.encode(both)));
+                Restore earlier = decode(was);
+                Restore later = decode(is);
+                Alert both = merged(earlier.alert(), later.alert());
+                if (!both.equals(later.alert())) {
+                    byte[] itsCase = (both.isClosed() == later.alert().isClosed() ? later : earlier).itsCase();
+                    lost.put(id, Base64.getEncoder().encodeToString(new Restore(both, itsCase).encode()));
                 }
             }
         });
@@ -48,7 +50,7 @@ public final class LostAlerts {
         return both.toAlert();
     }
 
-    private static Alert decode(String row) {
-        return AlertCodec.decode(Base64.getDecoder().decode(row));
+    private static Restore decode(String row) {
+        return Restore.decode(Base64.getDecoder().decode(row));
     }
 }
