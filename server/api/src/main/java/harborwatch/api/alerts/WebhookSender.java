@@ -2,7 +2,9 @@ package harborwatch.api.alerts;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
@@ -48,6 +50,9 @@ public final class WebhookSender {
     private static final long RETRY_MS = 5_000;
     private static final int ALERTS_AT_ONCE = 100;
     private static final int MOST_RECALLED = 100_000;
+    /** These blame the body, and not the receiver. */
+    private static final Set<Integer> REJECTIONS = Set.of(400, 413, 422);
+
     private static final Comparator<Alert> MOST_URGENT_FIRST = Comparator.comparing(
                     (Alert alert) -> alert.on() != Cause.DISTRESS)
             .thenComparing(Alert::priority, Comparator.reverseOrder())
@@ -105,6 +110,9 @@ public final class WebhookSender {
         private final String setting;
         private final Webhook hook;
         private final Map<Long, Alert> sent = new HashMap<>();
+        /** An alert is here once for each post with it that was rejected. */
+        private final Multiset<Long> rejected = HashMultiset.create();
+
         private CompletableFuture<Void> round = CompletableFuture.allOf();
         /** It is not waited for, since new distress must go out while the archive is slow. */
         private @Nullable CompletableFuture<Recalled> recalling;
@@ -151,12 +159,13 @@ public final class WebhookSender {
                     recalling != null && recalling.state() == Future.State.SUCCESS ? recalling.join() : null;
             List<Alert> news = newsAmong(changed.alerts(), recalled == null ? List.of() : recalled.alerts);
             if (!news.isEmpty()) {
-                List<Alert> next = news.stream().collect(Comparators.least(ALERTS_AT_ONCE, MOST_URGENT_FIRST));
+                List<Alert> next = nextAmong(news);
                 post(next, old.lostIn(due));
                 next.forEach(alert -> sent.put(alert.id(), alert));
-            }
-            if (news.size() > ALERTS_AT_ONCE) {
-                return true;
+                next.forEach(alert -> rejected.setCount(alert.id(), 0));
+                if (news.size() > next.size()) {
+                    return true;
+                }
             }
             if (recalled != null) {
                 recalling = null;
@@ -172,6 +181,18 @@ public final class WebhookSender {
                 }
             }
             return false;
+        }
+
+        /** Those that were rejected go last, and in ever smaller posts, so that one alert cannot hold up the others. */
+        private List<Alert> nextAmong(List<Alert> news) {
+            int rejections = news.stream()
+                    .mapToInt(alert -> rejected.count(alert.id()))
+                    .min()
+                    .orElseThrow();
+            return news.stream()
+                    .filter(alert -> rejected.count(alert.id()) == rejections)
+                    .collect(Comparators.least(
+                            Math.max(1, (int) Math.scalb((double) ALERTS_AT_ONCE, -rejections)), MOST_URGENT_FIRST));
         }
 
         private List<Alert> newsAmong(List<Alert> kept, List<Alert> archived) {
@@ -205,6 +226,9 @@ public final class WebhookSender {
             HttpResponse<InputStream> reply =
                     client.get().send(hook.requestWith(body), HttpResponse.BodyHandlers.ofInputStream());
             reply.body().close();
+            if (REJECTIONS.contains(reply.statusCode())) {
+                some.forEach(alert -> rejected.add(alert.id()));
+            }
             if (reply.statusCode() / 100 != 2) {
                 throw new IOException("it answered " + reply.statusCode());
             }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,7 @@ class WebhookSenderTest {
     private final List<JsonNode> posts = new CopyOnWriteArrayList<>();
     private final Alert dropped = FakeShards.closedAt(0xabc, START + 1);
     private final HttpServer receiver;
+    private volatile String rejected = "";
     private volatile Runnable duringFirstPost = () -> {};
 
     WebhookSenderTest() throws IOException {
@@ -65,6 +67,22 @@ class WebhookSenderTest {
         senderWith(Optional.empty()).send(true).join();
         assertThat(posts.get(1).findValuesAsString("alert")).startsWith("fff");
         assertThat(received()).hasSize(451).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void anAlertThatTheReceiverAlwaysRejectsHoldsUpNoOther() {
+        rejected = "1";
+        var nowMs = new AtomicLong(NOW);
+        var sender = new WebhookSender(
+                shards,
+                new OldAlerts(registry, Optional.empty()),
+                registry,
+                _ -> null,
+                () -> Instant.ofEpochMilli(nowMs.get()));
+        for (int round = 0; round < 10; round++, nowMs.addAndGet(5_000)) {
+            sender.send(true).join();
+        }
+        assertThat(received()).hasSize(449);
     }
 
     @Test
@@ -122,7 +140,12 @@ class WebhookSenderTest {
 
     private void receive(HttpExchange exchange) throws IOException {
         try (exchange) {
-            posts.add(Replies.JSON.readTree(exchange.getRequestBody().readAllBytes()));
+            JsonNode post = Replies.JSON.readTree(exchange.getRequestBody().readAllBytes());
+            if (post.findValuesAsString("alert").contains(rejected)) {
+                exchange.sendResponseHeaders(400, -1);
+                return;
+            }
+            posts.add(post);
             if (posts.size() == 1) {
                 duringFirstPost.run();
             }
