@@ -22,7 +22,7 @@ sensors. So a repeat raises nothing anywhere, and a cancelled call that nobody s
 One sensor's signals are ordered by its own clock, unchanged. Between sensors, no signal counts as made after its arrival.
 
 Costs: a late relay and a slow clock's new call can be the same bytes, so a sensor that never brought the old call raises a warning.
-A sensor whose clock goes back cannot cancel the call that it dated ahead. The active alerts follow from the set of signals, but the number of
+A sensor whose clock goes back [cannot cancel](bugs/corrected-clock-cannot-cancel.md) the call that it dated ahead. The active alerts follow from the set of signals, but the number of
 inactive ones does not: two calls that arrive before the cancellation between them stay one alert.
 
 ## Restores

@@ -17,6 +17,7 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -187,6 +188,29 @@ final class DistressSignalsTest {
         assertThat(coast.active()).isEmpty();
 
         assertThat(say(CALL, "dsc", 0)).isEqualTo(Result.LISTED);
+    }
+
+    @Test
+    @KnownBug("corrected-clock-cannot-cancel")
+    void aClockThatWasFastCancelsItsCallOnceItIsCorrectedOrIsToldThatItHasNot() {
+        say(CALL, "dsc", 60 * MINUTE_MS);
+        coast.pass(MINUTE_MS);
+
+        Result result = say(CANCELLATION, "dsc", 0);
+
+        assertThat(result).isEqualTo(coast.only().isActive() ? Result.AMBIGUOUS : Result.OVER);
+    }
+
+    @Test
+    @KnownBug("slow-call-after-lone-cancellation-is-inactive")
+    void aSlowClocksCallIsActiveAfterACancellationWhoseCallNeverCame() {
+        say(CANCELLATION, "dsc", 0);
+        coast.pass(10_000);
+
+        long saidMs = coast.nowMs - 20_000;
+        coast.tell(0, new Hear(new Signal(CALL, DISTRESS, "slow", SHIP, saidMs, saidMs, null, null), "feed"));
+
+        assertThat(coast.active()).hasSize(1);
     }
 
     @Test
