@@ -9,13 +9,14 @@ import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One call's observations, until each has its verdict. Each row is in the hands of one thread at a time. */
 final class Packet {
-    /** Allows for this machine's clock being off from the cluster's. */
+    /** Allows for an error in what a node told of the cluster's time. */
     private static final long CLOCK_MARGIN_MS = 5_000;
 
     /**
@@ -154,11 +155,15 @@ final class Packet {
     }
 
     /** After an attempt of unknown outcome: true if a refusal does not show that the row has no saved copy. */
-    boolean mayHaveBeenSaved(int row, Verdict refusal, long now) {
-        long time = observations.time[row];
+    boolean mayHaveBeenSaved(int row, Verdict refusal, long now, OptionalLong clusterTime) {
+        long waitedMs = now - sentAt;
+        // This machine's clock may be wrong, so without the cluster's the row is as old as a saved one can be.
+        long ageMs = clusterTime.isPresent()
+                ? clusterTime.getAsLong() - observations.time[row]
+                : waitedMs + Verdict.LATE_AFTER_MS;
         boolean forgotten = refusal == Verdict.LATE
-                && sentAt - time < Verdict.LATE_AFTER_MS + CLOCK_MARGIN_MS
-                && now - time > Verdict.REPEAT_WINDOW_MS - CLOCK_MARGIN_MS;
+                && ageMs - waitedMs < Verdict.LATE_AFTER_MS + CLOCK_MARGIN_MS
+                && ageMs > Verdict.REPEAT_WINDOW_MS - CLOCK_MARGIN_MS;
         return forgotten || refusal.ignoresRepeats();
     }
 }

@@ -246,7 +246,7 @@ public final class Sender implements AutoCloseable {
     private List<Part> onReply(Shipment shipment, URI node, HttpResponse<byte[]> reply) {
         if (reply.statusCode() == 200) {
             nodes.onSuccess(node);
-            return shipment.onVerdicts(reply.body(), clock.millis());
+            return shipment.onVerdicts(reply.body(), clock.millis(), routes.timeAt(monotonicMs()));
         }
         if (RefusedException.isFinal(reply.statusCode())) {
             return shipment.onRefused(new RefusedException(reply.statusCode(), reply.body()));

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -70,9 +71,9 @@ final class Shipment {
     }
 
     /** Status 200. Like the methods below, it returns the parts to send again. */
-    List<Part> onVerdicts(byte[] reply, long now) {
+    List<Part> onVerdicts(byte[] reply, long now, OptionalLong clusterTime) {
         var details = filled(new String[size], "");
-        return settle(readVerdicts(reply, details), details, now);
+        return settle(readVerdicts(reply, details), details, now, clusterTime);
     }
 
     /** A reply that came after the rows had been sent again. Those that it refuses are no longer in doubt for its sake. */
@@ -108,7 +109,11 @@ final class Shipment {
     }
 
     List<Part> onOverload(String detail, long now) {
-        return settle(filled(new Verdict[size], Verdict.OVERLOAD), filled(new String[size], detail), now);
+        return settle(
+                filled(new Verdict[size], Verdict.OVERLOAD),
+                filled(new String[size], detail),
+                now,
+                OptionalLong.empty());
     }
 
     List<Part> onUnknownOutcome(String cause, boolean mayHaveArrived, long now) {
@@ -139,7 +144,7 @@ final class Shipment {
         return List.of();
     }
 
-    private List<Part> settle(Verdict[] verdicts, String[] details, long now) {
+    private List<Part> settle(Verdict[] verdicts, String[] details, long now, OptionalLong clusterTime) {
         // Before any caller has its receipt, or its next packet would get a calm cluster's deadline.
         if (Arrays.asList(verdicts).contains(Verdict.OVERLOAD)) {
             onOverload.run();
@@ -158,7 +163,8 @@ final class Shipment {
                     open.add(row);
                 } else if (mayYetBeSaved && !packet.isExpired(now)) {
                     open.add(row);
-                } else if (mayYetBeSaved || (inDoubt && packet.mayHaveBeenSaved(row, verdicts[line], now))) {
+                } else if (mayYetBeSaved
+                        || (inDoubt && packet.mayHaveBeenSaved(row, verdicts[line], now, clusterTime))) {
                     packet.giveUp(row, verdicts[line], details[line]);
                 } else {
                     packet.record(row, verdicts[line], details[line]);

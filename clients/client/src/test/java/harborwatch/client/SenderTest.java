@@ -315,8 +315,10 @@ class SenderTest {
         assertThat(sender.send(packet(1)).join().verdict(0)).isEqualTo(Verdict.OVERLOAD);
     }
 
-    @Test
-    void lateIsNotBelievedOnceTheClusterMayHaveForgottenTheSavedCopy() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 40_000, -15_000})
+    void lateIsNotBelievedOnceTheClusterMayHaveForgottenTheSavedCopy(long fastMs) {
+        now.addAndGet(fastMs);
         bothNodes(exchange -> {
             now.addAndGet(29_000);
             boolean isFirst = attempts.incrementAndGet() == 1;

@@ -35,7 +35,7 @@ public enum Format {
     private static final int MAX_HEADER_CHARS = 4096;
     private static final Pattern AIS_LINE = Pattern.compile("[!$]..(VD[MO],\\d,\\d,|DSC,\\d\\d,)");
     /** A radio may send only its own fixes, for days, before it has an alert. */
-    private static final Pattern NMEA_LINE = Pattern.compile("(?m)^\\$[A-Z]{5},[^*\\n]*\\*\\p{XDigit}{2}");
+    private static final Pattern NMEA_LINE = Pattern.compile("\\$[A-Z]{5},[^*\\n]*\\*\\p{XDigit}{2}");
 
     private static final Pattern SBS_LINE = Pattern.compile("\\b(MSG|MLAT)\"?[,;\t|] ?\"?\\d\"? ?[,;\t|]");
     private static final Pattern MODE_S_LINE =

@@ -17,6 +17,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -67,6 +69,27 @@ public final class Heard implements Sink {
 
     public Decoding decoding(DecodeOptions options) {
         return new Decoding(options, LocalDate.of(2024, 3, 15), this);
+    }
+
+    /** A live UDP socket, whose senders are the ports of one host. */
+    public final class Port {
+        private final Decoding decoding = decoding(DecodeOptions.NONE);
+        private final Datagrams datagrams = new Datagrams(decoding, Format.AIS, _ -> {});
+
+        /** As a burst of its own. */
+        public void receive(int sender, long arrivalMs, String text) throws IOException {
+            byte[] bytes = text.getBytes(UTF_8);
+            decoding.beginBurst(arrivalMs - 60_000);
+            decoding.setArrival(arrivalMs);
+            datagrams.decode(
+                    sender,
+                    () -> new InetSocketAddress(InetAddress.getLoopbackAddress(), sender),
+                    bytes,
+                    0,
+                    bytes.length,
+                    () -> "");
+            decoding.endBurst();
+        }
     }
 
     public double lat(int row) {

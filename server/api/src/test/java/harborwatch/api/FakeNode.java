@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A node's tables and its touch with the others, as the test sets them. */
 public final class FakeNode implements Registry, Freshness {
+    volatile boolean knowsTime = true;
     /** A change made here directly reaches no watcher, as when news overtakes that call. */
     public final Map<String, Map<String, String>> tables = new ConcurrentHashMap<>();
 

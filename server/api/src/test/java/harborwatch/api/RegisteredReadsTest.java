@@ -39,4 +39,20 @@ final class RegisteredReadsTest {
                     .isEqualTo(503);
         }
     }
+
+    @Test
+    void aNodeThatDoesNotKnowTheClustersTimeTellsNone() throws IOException {
+        var node = new FakeNode();
+        try (var server = new TestServer(node, "127.0.0.1", TestServer.ROOMY)) {
+            assertThat(server.send(server.request("/v1/whoami", TestServer.ADMIN))
+                            .body())
+                    .contains("\"now\"");
+            node.knowsTime = false;
+
+            assertThat(server.send(server.request("/v1/whoami", TestServer.ADMIN))
+                            .body())
+                    .contains("admin")
+                    .doesNotContain("\"now\"");
+        }
+    }
 }

@@ -22,6 +22,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.Voyage;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
@@ -359,6 +360,24 @@ final class StandardsTest {
                 found.toArray(new Name[0]),
                 START_MS,
                 mayBePartial ? missingShards : List.of()));
+    }
+
+    @Test
+    void aNewDestinationKeepsTheRestOfTheVoyage() {
+        postNames("{\"identity\":\"mmsi:240000777\",\"imo\":9074729,\"draught_m\":7.5,\"eta_day\":\"03-15\"}");
+        postNames(entry("mmsi:240000777", "destination", "VOLOS"));
+
+        assertThat(names.find(Identity.keyOf("mmsi:240000777")))
+                .extracting(Name::voyage)
+                .isEqualTo(new Voyage(9074729, 75, "03-15", "VOLOS"));
+    }
+
+    @Test
+    void whatWasHeardEarlierReplacesNothing() {
+        postNames(entry("mmsi:240000778", "name", "NEW"));
+        postNames("{\"identity\":\"mmsi:240000778\",\"name\":\"OLD\",\"callsign\":\"SV1\",\"age_ms\":600000}");
+
+        assertThat(names.find(Identity.keyOf("mmsi:240000778"))).isEqualTo(new Name("mmsi:240000778", "NEW", "SV1"));
     }
 
     private HttpResponse<String> postNames(String entries) {

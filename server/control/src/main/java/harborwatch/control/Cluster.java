@@ -44,4 +44,7 @@ public interface Cluster {
 
     /** Takes the operator's word that a node's disk is current. Gives the number of replicas that were waiting. */
     CompletableFuture<Integer> vouch(int node);
+
+    /** False until this node has heard enough clocks to know the cluster's time. */
+    boolean knowsTime();
 }

@@ -24,7 +24,7 @@ public record Name(
                         name == null ? earlier.name : name,
                         callsign == null ? earlier.callsign : callsign,
                         hull.isKnown() ? hull : earlier.hull,
-                        voyage.isKnown() ? voyage : earlier.voyage);
+                        voyage.over(earlier.voyage));
     }
 
     public boolean saysAnything() {

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Observations {
     public static final long NO_SCAN = -1;
+
+    /** A feed rounds a plot's time to this if it took that from the arrival, so another feed's copy may be a step off. */
+    public static final long ARRIVAL_STEP_MS = 250;
+
     public static final int NO_SIGNAL_AGE = -1;
     public static final int MOST_SIGNAL_AGE_MS = 3_600_000;
 

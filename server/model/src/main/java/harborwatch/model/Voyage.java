@@ -3,18 +3,32 @@ package harborwatch.model;
 /**
  * What a ship states beside its name and size. Zero or empty means unknown.
  *
- * @param eta month, day, hour and minute in UTC, as in {@code 03-15 14:30}. AIS has no year.
+ * @param eta month, day, hour and minute in UTC, as in {@code 03-15 14:30}, or the month and day alone. AIS has no year.
  */
 public record Voyage(int imo, int draughtDm, String eta, String destination) {
     public static final Voyage UNKNOWN = new Voyage(0, 0, "", "");
     public static final int MAX_IMO = 9_999_999;
     public static final int MAX_DRAUGHT_M = 100;
 
+    private static final String DAY = "(0[1-9]|1[0-2])-(0[1-9]|[12]\\d|3[01])";
+
     public boolean isKnown() {
         return !equals(UNKNOWN);
     }
 
     public static boolean isEta(String text) {
-        return text.matches("(0[1-9]|1[0-2])-(0[1-9]|[12]\\d|3[01]) ([01]\\d|2[0-3]):[0-5]\\d");
+        return text.matches(DAY + " ([01]\\d|2[0-3]):[0-5]\\d");
+    }
+
+    public static boolean isDay(String text) {
+        return text.matches(DAY);
+    }
+
+    /** This, with the number and the draught that it lacks. A ship that states no destination or ETA has none. */
+    public Voyage over(Voyage earlier) {
+        return isKnown()
+                ? new Voyage(
+                        imo == 0 ? earlier.imo : imo, draughtDm == 0 ? earlier.draughtDm : draughtDm, eta, destination)
+                : earlier;
     }
 }

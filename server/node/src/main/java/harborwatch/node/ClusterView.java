@@ -57,6 +57,11 @@ record ClusterView(
     }
 
     @Override
+    public boolean knowsTime() {
+        return gossip.clock().nowMs() != 0;
+    }
+
+    @Override
     public int self() {
         return peers.self();
     }

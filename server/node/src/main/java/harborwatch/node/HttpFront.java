@@ -220,7 +220,7 @@ final class HttpFront implements AutoCloseable {
                 new ClusterEndpoints(cluster, clock),
                 new AdminEndpoints(cluster),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
-                new TokenEndpoints(tokens, isFinalized, clock),
+                new TokenEndpoints(tokens, isFinalized, clock, cluster::knowsTime),
                 new SignInEndpoints(sessions, isFinalized),
                 auditLog,
                 new MonitoringEndpoints(

@@ -7,6 +7,7 @@ import harborwatch.model.Observations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,6 +75,22 @@ class TwoPathsTest {
         });
 
         assertThat(desk.unconfirmedRows()).isEmpty();
+    }
+
+    @Test
+    void soDoesOneWhoseFeedsDateItsPlotsByTheirArrival() {
+        desk.nowMs += Math.floorMod(-desk.nowMs, Observations.ARRIVAL_STEP_MS);
+        for (int step = 0; step < 200; step++) {
+            for (int boat = 0; boat < BOATS && step % SCAN_STEPS == 0; boat++) {
+                var plot = new Plot(step, step + noise(10), 300 * boat + noise(10));
+                send(plot, 0, true);
+                send(plot, 1, true);
+            }
+            desk.step();
+        }
+
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isEqualTo(BOATS);
+        desk.assertAllApplied();
     }
 
     private void send(Plot plot, int lagSteps, boolean isNumbered) {

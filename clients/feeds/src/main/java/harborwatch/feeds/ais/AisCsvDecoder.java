@@ -20,6 +20,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import harborwatch.model.Voyage;
 import java.io.ByteArrayOutputStream;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
@@ -294,6 +295,7 @@ public final class AisCsvDecoder extends LineDecoder {
 
     private void complete(CsvColumns header, int row, int mmsi, Kind kind) {
         Observations batch = out.batch();
+        long timeMs = batch.time[row];
         Hull hull = hull(header);
         batch.errM[row] = AisValues.USUAL_ERROR_M;
         batch.speedMps[row] = speedMps(header, kind);
@@ -313,7 +315,9 @@ public final class AisCsvDecoder extends LineDecoder {
                     AisValues.identity(mmsi),
                     fields.text(header.field(Column.NAME)),
                     callsign.equals("Unknown") ? "" : callsign,
-                    hull);
+                    hull,
+                    Voyage.UNKNOWN,
+                    timeMs);
         }
     }
 
@@ -382,17 +386,8 @@ public final class AisCsvDecoder extends LineDecoder {
         return fields.number(header.field(column)) * header.factor(column);
     }
 
-    /** A cell with a digit, such as "12 kn", was meant as a value, so the user is told that it is left out. */
     private double optionalNumber(CsvColumns header, Column column) {
-        int field = header.field(column);
-        double value = field < 0 ? Double.NaN : fields.number(field);
-        if (Double.isNaN(value)
-                && !fields.isEmpty(field)
-                && fields.text(field).chars().anyMatch(Character::isDigit)) {
-            out.assume("cells under " + shown(header.heading(column))
-                    + " that are not plain numbers are left out; put any unit in the heading");
-        }
-        return value * header.factor(column);
+        return CsvNumbers.of(header, column, fields, out) * header.factor(column);
     }
 
     static String shown(String heading) {

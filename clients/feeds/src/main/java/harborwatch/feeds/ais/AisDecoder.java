@@ -29,13 +29,16 @@ public final class AisDecoder extends LineDecoder {
     private static final Skip MALFORMED = Skip.damaged("the sentence's fields are malformed");
     private static final Skip BAD_PAYLOAD = Skip.damaged("the payload is too long or has an illegal character");
 
-    private final Envelope envelope = new Envelope(out, place);
+    private final Map<String, Envelope> envelopes = new Recent<>(4096);
     private final Fragments fragments = new Fragments(this::skip);
     private final AisMessages messages = new AisMessages(out, place);
-    private final Map<String, RadarTargets> radars = new Recent<>(256);
+    private final MarineRadars radars = new MarineRadars(out, place);
     private final Bits bits = new Bits();
     /** By link, the alert that an expansion would belong to. */
     private final Map<String, @Nullable SelectiveCall> lastCalls = new Recent<>(1024);
+
+    /** That of the link which is being read. */
+    private Envelope envelope = new Envelope(out, place);
 
     public AisDecoder(Decoding out) {
         super(out);
@@ -52,6 +55,7 @@ public final class AisDecoder extends LineDecoder {
             skip(NOT_NMEA);
             return;
         }
+        envelope = envelopes.computeIfAbsent(out.link(), _ -> new Envelope(out, place));
         if (start > from) {
             envelope.readPrefix(bytes, from, start);
         }
@@ -100,34 +104,42 @@ public final class AisDecoder extends LineDecoder {
 
     private void onSentence(byte[] bytes, int start, int to) {
         int star = Ascii.find(bytes, start, to, '*');
+        boolean awaitsPart = false;
         if (!Nmea.isSound(bytes, start + 1, star, to)) {
             skip(BAD_CHECKSUM);
-            envelope.clear();
-        } else if (Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "VDM,")
-                || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "VDO,")) {
-            readSuffix(bytes, star, to);
-            onAisSentence(bytes, start, star);
-        } else if (Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "DSC,")
-                || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "DSE,")) {
-            onSelectiveCall(bytes, start, star, to);
         } else if (Ascii.startsWith(bytes, start, star, "$PGHP,")) {
             envelope.readPghp(bytes, start, star);
+            return;
+        } else if (isOfType(bytes, start, star, "VDM,") || isOfType(bytes, start, star, "VDO,")) {
+            readSuffix(bytes, star, to);
+            awaitsPart = onAisSentence(bytes, start, star);
         } else {
-            boolean isRmc = Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "RMC,");
-            boolean isUntimed = envelope.timeMs() == NO_TIME && out.arrivalMs() == NO_TIME;
-            String source = envelope.source().isEmpty() ? out.link().replaceFirst(":\\d+$", "") : envelope.source();
-            RadarTargets radar = radars.computeIfAbsent(source, _ -> new RadarTargets(out, place, source));
-            if (isUntimed && (isRmc || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "ZDA,"))) {
-                long statedMs = envelope.satelliteTime(bytes, start, star, isRmc);
-                messages.onStatedTime(AisClock.OWN_RECEIVER, statedMs);
-                radar.onStatedTime(statedMs);
+            readSuffix(bytes, star, to);
+            envelope.resume(false);
+            if (isOfType(bytes, start, star, "DSC,") || isOfType(bytes, start, star, "DSE,")) {
+                onSelectiveCall(bytes, start, star);
+            } else {
+                onOtherSentence(bytes, start, star);
             }
-            radar.read(bytes, start, star, receivedMs());
         }
+        envelope.clear(awaitsPart);
     }
 
-    private void onSelectiveCall(byte[] bytes, int start, int star, int to) {
-        readSuffix(bytes, star, to);
+    private static boolean isOfType(byte[] bytes, int start, int star, String type) {
+        return Ascii.startsWith(bytes, start + TYPE_OFFSET, star, type);
+    }
+
+    private void onOtherSentence(byte[] bytes, int start, int star) {
+        boolean isRmc = isOfType(bytes, start, star, "RMC,");
+        if (receivedMs() == NO_TIME && (isRmc || isOfType(bytes, start, star, "ZDA,"))) {
+            long statedMs = envelope.satelliteTime(bytes, start, star, isRmc);
+            messages.onStatedTime(AisClock.OWN_RECEIVER, statedMs);
+            radars.onStatedTime(statedMs);
+        }
+        radars.read(bytes, start, star, envelope.source(), envelope.timeMs());
+    }
+
+    private void onSelectiveCall(byte[] bytes, int start, int star) {
         var fields = new Fields();
         fields.split(bytes, start, star, ',');
         boolean expands = fields.text(0).endsWith("DSE");
@@ -142,7 +154,6 @@ public final class AisDecoder extends LineDecoder {
         } else {
             messages.onCall(call, receivedMs(), envelope.timeMs() == NO_TIME);
         }
-        envelope.clear();
     }
 
     private void readSuffix(byte[] bytes, int star, int to) {
@@ -158,17 +169,19 @@ public final class AisDecoder extends LineDecoder {
         return envelope.timeMs() == NO_TIME ? out.arrivalMs() : envelope.timeMs();
     }
 
-    private void onAisSentence(byte[] bytes, int start, int star) {
+    /** True if more parts of its message are to come. */
+    private boolean onAisSentence(byte[] bytes, int start, int star) {
         int at = start + FIELDS_OFFSET;
         int idStart = at + "1,1,".length();
         int payloadStart = Ascii.find(bytes, Ascii.find(bytes, idStart, star, ',') + 1, star, ',') + 1;
         int payloadEnd = Ascii.find(bytes, payloadStart, star, ',');
         if (payloadEnd >= star || bytes[at + 1] != ',' || bytes[at + 3] != ',') {
             skip(MALFORMED);
-            return;
+            return false;
         }
         int total = bytes[at] - '0';
         int number = bytes[at + 2] - '0';
+        envelope.resume(number > 1);
         long receivedMs = receivedMs();
         if (number < 1 || number > total || total > 9) {
             skip(MALFORMED);
@@ -185,6 +198,7 @@ public final class AisDecoder extends LineDecoder {
                 onPayload(whole, 0, whole.length, receivedMs);
             }
         }
+        return number < total;
     }
 
     private void onPayload(byte[] bytes, int from, int to, long receivedMs) {
@@ -195,7 +209,6 @@ public final class AisDecoder extends LineDecoder {
         } else {
             messages.decode(bits, envelope.source(), receivedMs, envelope.timeMs() == NO_TIME);
         }
-        envelope.clear();
     }
 
     private boolean unarmour(byte[] bytes, int from, int to) {

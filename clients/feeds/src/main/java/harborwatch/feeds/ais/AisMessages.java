@@ -102,11 +102,11 @@ final class AisMessages {
             case 1, 2, 3, 9, 18, LONG_RANGE, ADDRESSED_TEXT, BROADCAST_TEXT ->
                 onTimed(bits, source, receivedMs, byArrival);
             case 19 -> {
-                name(bits, bits.text(143, 20), "", hull(bits, 263, 271));
+                name(bits, bits.text(143, 20), "", hull(bits, 263, 271), receivedMs);
                 onTimed(bits, source, receivedMs, byArrival);
             }
-            case 5 -> staticData(bits, 232, bits.text(112, 20), bits.text(70, 7), hull(bits, 232, 240));
-            case 24 -> classBStaticData(bits);
+            case 5 -> staticData(bits, 232, bits.text(112, 20), bits.text(70, 7), hull(bits, 232, 240), receivedMs);
+            case 24 -> classBStaticData(bits, receivedMs);
             case 4, 11 -> {
                 if (receivedMs == NO_TIME) {
                     onStatedTime(mmsi(bits), statedTime(bits));
@@ -114,7 +114,7 @@ final class AisMessages {
                 out.skip(AisValues.BASE_STATION, place);
             }
             case 21 -> {
-                StaticData.readAid(bits, sensor(source), out);
+                StaticData.readAid(bits, sensor(source), receivedMs, out);
                 out.skip(AisValues.AID_TO_NAVIGATION, place);
             }
             default -> out.skip(OTHER_TYPE, place);
@@ -366,9 +366,9 @@ final class AisMessages {
         }
     }
 
-    private void classBStaticData(Bits bits) {
+    private void classBStaticData(Bits bits, long receivedMs) {
         if (bits.length() >= 40 && bits.unsigned(HEADER_BITS, 2) == 0) {
-            staticData(bits, 160, bits.text(40, 20), "", Hull.UNKNOWN);
+            staticData(bits, 160, bits.text(40, 20), "", Hull.UNKNOWN, receivedMs);
         } else if (bits.length() >= 40 && bits.unsigned(HEADER_BITS, 2) > 1) {
             out.skip(OTHER_TYPE, place);
         } else {
@@ -379,7 +379,8 @@ final class AisMessages {
                     132,
                     "",
                     bits.text(90, 7),
-                    isBoat ? new Hull(bits.unsigned(40, 8), 0, 0) : hull(bits, 40, 132));
+                    isBoat ? new Hull(bits.unsigned(40, 8), 0, 0) : hull(bits, 40, 132),
+                    receivedMs);
         }
     }
 
@@ -393,21 +394,22 @@ final class AisMessages {
         return new Hull(bits.unsigned(typeAt, 8), Outline.lengthM(outline), Outline.beamM(outline));
     }
 
-    private void staticData(Bits bits, int neededBits, String name, String callsign, Hull hull) {
+    private void staticData(Bits bits, int neededBits, String name, String callsign, Hull hull, long receivedMs) {
         if (hasBits(bits, neededBits)) {
-            name(bits, name, callsign, hull);
+            name(bits, name, callsign, hull, receivedMs);
             out.skip(STATIC_DATA, place);
         }
     }
 
-    private void name(Bits bits, String name, String callsign, Hull hull) {
+    private void name(Bits bits, String name, String callsign, Hull hull, long receivedMs) {
         if (mmsi(bits) != 0) {
             out.name(
                     AisValues.identity(mmsi(bits)),
                     name,
                     callsign,
                     hull,
-                    type(bits) == 5 ? StaticData.voyageIn(bits) : Voyage.UNKNOWN);
+                    type(bits) == 5 ? StaticData.voyageIn(bits) : Voyage.UNKNOWN,
+                    receivedMs);
         }
     }
 

@@ -7,8 +7,10 @@ import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Fields;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
+import harborwatch.model.Hull;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.model.Voyage;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -49,22 +51,28 @@ final class CsvAircraft {
         }
         Observations batch = out.batch();
         batch.errM[row] = Transponders.ADSB_ERROR_M;
-        batch.altM[row] = (float) (fields.number(header.field(Column.ALTITUDE)) * metresPerUnit);
+        batch.altM[row] = (float) (CsvNumbers.of(header, Column.ALTITUDE, fields, out) * metresPerUnit);
         if (header.has(Column.ALTITUDE) && Double.isNaN(metresPerUnit)) {
             out.assume(
                     "aircraft's heights may be in feet or metres, so they are left out; put (ft) or (m) in the heading");
         }
-        double speed = fields.number(header.field(Column.SPEED)) * mpsPerUnit;
+        double speed = CsvNumbers.of(header, Column.SPEED, fields, out) * mpsPerUnit;
         batch.speedMps[row] = speed >= 0 ? (float) speed : Float.NaN;
         // Such tables call the course over ground a heading.
         Column course = header.has(Column.COURSE) ? Column.COURSE : Column.HEADING;
-        batch.courseDeg[row] = AisValues.courseDeg(fields.number(header.field(course)) * header.factor(course));
+        batch.courseDeg[row] = AisValues.courseDeg(CsvNumbers.of(header, course, fields, out) * header.factor(course));
 
         batch.condition[row] = Condition.with(Condition.NONE, emergency(fields));
         int address = address(fields.text(header.field(Column.ICAO)));
         Transponders.setIdentity(batch, row, address);
         if (out.commit(place) && address != 0) {
-            out.name(Transponders.identity(address), "", fields.text(header.field(Column.CALLSIGN)));
+            out.name(
+                    Transponders.identity(address),
+                    "",
+                    fields.text(header.field(Column.CALLSIGN)),
+                    Hull.UNKNOWN,
+                    Voyage.UNKNOWN,
+                    timeMs);
         }
     }
 

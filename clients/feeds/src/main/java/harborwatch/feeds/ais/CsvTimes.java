@@ -45,19 +45,23 @@ final class CsvTimes {
     long of(CsvColumns header, Fields row, byte[] bytes) {
         int field = header.field(Column.TIME);
         int dateField = header.field(Column.DATE);
-        long timeMs = timestamps.parse(bytes, row.start(field), row.end(field));
+
         Matcher packed = PACKED.matcher(isShort(row, field) ? row.text(field) : "");
         if (!packed.matches()) {
+            long timeMs = timestamps.parse(bytes, row.start(field), row.end(field));
             return timeMs != NO_TIME || dateField < 0 ? timeMs : parse(row.text(dateField) + " " + row.text(field));
         }
-        long noonMs = row.isEmpty(dateField) ? NO_TIME : parse(row.text(dateField) + " 12:00");
+        // Trials are read as UTC, so that they do not count in the order by which a repeated hour is told apart.
+        long timeMs = timestamps.parseAsUtc(bytes, row.start(field), row.end(field));
+        byte[] noon = (row.text(dateField) + " 12:00").getBytes(UTF_8);
+        long noonMs = row.isEmpty(dateField) ? NO_TIME : timestamps.parseAsUtc(noon, 0, noon.length);
         if (noonMs == NO_TIME && timeMs != NO_TIME && packed.group(2) == null) {
             out.assume(
                     "whole numbers of five digits are taken as a spreadsheet's days; if they are HHMMSS, add a Date column");
         }
         // As a spreadsheet's day number, it must agree with the date.
         if (noonMs == NO_TIME || (timeMs != NO_TIME && Math.abs(timeMs - noonMs) <= Units.DAY)) {
-            return timeMs;
+            return timestamps.parse(bytes, row.start(field), row.end(field));
         }
         // Four digits could be HHMM.
         packsSeconds |= packed.group(1).length() > 4;

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * What networks and loggers wrap around a sentence: when it was received, by whom, and in which group of sentences.
- * It holds from where it is read until the next whole message.
+ * It belongs to one link, and holds from where it is read until the next sentence.
  */
 final class Envelope {
     private static final int PGHP_FIRST_TIME_FIELD = 2;
@@ -21,6 +21,9 @@ final class Envelope {
     private static final int PGHP_COUNTRY = 9;
     private static final int PGHP_STATION = 11;
 
+    private record Held(long timeMs, String source, String group) {}
+
+    private final Decoding context;
     private final Timestamps timestamps;
     private final LoggedTime prefixTime;
     private final LoggedTime suffixTime;
@@ -30,8 +33,10 @@ final class Envelope {
     private String source = "";
     private String suffixSource = "";
     private String group = "";
+    private Held held = new Held(NO_TIME, "", "");
 
     Envelope(Decoding context, Supplier<String> place) {
+        this.context = context;
         timestamps = new Timestamps(context, place);
         prefixTime = new LoggedTime(context, place);
         suffixTime = new LoggedTime(context, place);
@@ -51,7 +56,20 @@ final class Envelope {
         return group.isEmpty() ? source : group;
     }
 
-    void clear() {
+    /** A later part of a message, or of a group, takes what only an earlier one stated. */
+    void resume(boolean isLaterPart) {
+        if (group.isEmpty() ? isLaterPart : group.equals(held.group)) {
+            timeMs = timeMs == NO_TIME ? held.timeMs : timeMs;
+            source = source.isEmpty() ? held.source : source;
+            group = held.group;
+        }
+    }
+
+    /** Ends a sentence. */
+    void clear(boolean awaitsPart) {
+        if (awaitsPart || !group.isEmpty()) {
+            held = new Held(timeMs, source, group);
+        }
         timeMs = NO_TIME;
         source = "";
         suffixSource = "";
@@ -134,8 +152,14 @@ final class Envelope {
         if (sound) {
             lastSoundTagMs = time;
         }
-        if (lastSoundTagMs == NO_TIME || Math.abs(time - lastSoundTagMs) < Units.MINUTE) {
+        // Dated by its arrival, a report that is truly late would replace newer ones.
+        long arrivalMs = context.arrivalMs();
+        boolean mayBeLate =
+                context.isLate() || (arrivalMs != NO_TIME && time <= arrivalMs && time > arrivalMs - Units.DAY);
+        if (mayBeLate || lastSoundTagMs == NO_TIME || Math.abs(time - lastSoundTagMs) < Units.MINUTE) {
             setTime(time);
+        } else {
+            context.assume("some tag blocks have a wrong checksum and a time far from the others', which is left out");
         }
     }
 

@@ -1,234 +1,152 @@
 package harborwatch.feeds.ais;
 
-import harborwatch.feeds.decode.DecodeOptions;
+import static harborwatch.feeds.decode.Decoding.NO_TIME;
+
 import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.TargetNumbers;
-import harborwatch.feeds.decode.Units;
-import harborwatch.feeds.text.Fields;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import org.jspecify.annotations.Nullable;
 
-/** What one marine radar tracks, from its TTM and TLL sentences. Its own place and heading come from others on its link. */
+/** Makes observations of what one marine radar tracks. */
 public final class RadarTargets {
     /** Ends the label of each target that we write, so that it does not come back as a radar's. */
     public static final String OWN_MARK = "/HW";
-
-    private static final long OWN_DATA_LASTS_MS = 10_000;
 
     /** A radar repeats its smoothed tracks between turns, which adds nothing. No antenna turns faster than this. */
     private static final long LEAST_TURN_MS = 1_200;
 
     private static final long VELOCITY_LASTS_MS = 10_000;
-    private static final int MOST_NUMBER = 9_999;
+
+    /** A number that leaps further is another target's. */
+    private static final double ONE_TARGET_M = 500;
+
+    private static final int MOST_IN_A_BURST = 200_000;
 
     // Larger than a plot's, since those of one track are not independent.
     private static final float LEAST_ERROR_M = 30;
     private static final double BEARING_ERROR_RAD = Math.toRadians(0.5);
 
-    private static final Skip NOT_SEEN = Skip.noPosition("a radar's lost, reference or reported target");
     private static final Skip REPEAT = Skip.noPosition("a radar's target, repeated within one turn");
-    private static final Skip MALFORMED = Skip.damaged("the target's number, position or unit is malformed");
-    private static final Skip UNDATED = Skip.damaged("the target has no time");
-    private static final Skip NO_HEADING =
-            Skip.damaged("the target's bearing is relative, and no HDT, THS or OSD gives a heading");
-    private static final Skip NO_SITE =
-            Skip.needsOption("no RMC, GGA or GLL says where the radar is; give --site LAT,LON");
+    private static final Skip HELD_UP =
+            Skip.damaged("a radar's target was held up on the way, and has no time of its own");
 
-    private static final class Target {
-        long reportedMs;
-        long velocityMs;
-        float speedMps = Float.NaN;
-        float courseDeg = Float.NaN;
+    /** {@code site} is the radar's, if that is known. */
+    record Target(
+            int number, boolean isPolar, Site at, @Nullable Site site, float speedMps, float courseDeg) {}
+
+    private record Dated(Target target, long timeMs) {
+        boolean isOf(Target other, long otherMs, long withinMs) {
+            return Math.abs(otherMs - timeMs) < withinMs && target.at.metresTo(other.at) < ONE_TARGET_M;
+        }
     }
+
+    private record Arrival(Target target, long ofDayMs, long atMs, String place) {}
+
+    final RadarClock clock = new RadarClock();
+    long heardMs;
 
     private final Decoding out;
-    private final Supplier<String> place;
-    private final String source;
-    private final Fields fields = new Fields();
+    private final Sensor sensor;
     private final TargetNumbers numbers = new TargetNumbers();
-    private final Map<Integer, Target> targets = new HashMap<>();
-    private long nowMs = Decoding.NO_TIME;
-    private @Nullable Site fix;
-    private long fixMs;
-    private double headingDeg = Double.NaN;
-    private long headingMs;
+    private final Map<Integer, Dated> reported = new HashMap<>();
+    private final Map<Integer, Dated> velocities = new HashMap<>();
+    private final List<Arrival> burst = new ArrayList<>();
 
-    RadarTargets(Decoding out, Supplier<String> place, String source) {
+    RadarTargets(Decoding out, Sensor sensor) {
         this.out = out;
-        this.place = place;
-        this.source = source;
+        this.sensor = sensor;
     }
 
-    /** Takes the body of any sentence. */
-    void read(byte[] bytes, int from, int to, long receivedMs) {
-        fields.split(bytes, from, to, ',');
-        nowMs = receivedMs == Decoding.NO_TIME ? nowMs : receivedMs;
-        String address = fields.text(0);
-        Skip skip = switch (address.substring(Math.min(3, address.length()))) {
-            case "TTM" -> onTarget(11, 12, 14, receivedMs);
-            case "TLL" -> onTarget(6, 8, 7, receivedMs);
-            case "RMC" -> onFix(3, 1, fields.text(2).equals("A"), receivedMs);
-            case "GGA" -> onFix(2, 1, fields.number(6) > 0, receivedMs);
-            case "GLL" -> onFix(1, 5, !fields.text(6).equals("V"), receivedMs);
-            case "HDT", "THS", "OSD" -> onHeading();
-            default -> AisDecoder.OTHER_SENTENCE;
-        };
-        if (skip != null) {
-            out.skip(skip, place);
+    /** For a target on a live link. {@code ofDayMs} may be {@link Decoding#NO_TIME}. */
+    void onArrival(Target target, long ofDayMs, Supplier<String> place) {
+        if (!out.isInBurst()) {
+            report(target, date(ofDayMs, out.arrivalMs()), place);
+            return;
+        }
+        if (burst.isEmpty()) {
+            out.atEndOfBurst(this::dateBurst);
+        }
+        burst.add(new Arrival(target, ofDayMs, out.arrivalMs(), place.get()));
+        if (burst.size() == MOST_IN_A_BURST) {
+            dateBurst();
         }
     }
 
-    /** For a log without times of reception. */
-    void onStatedTime(long timeMs) {
-        nowMs = timeMs == Decoding.NO_TIME ? nowMs : timeMs;
+    private long date(long ofDayMs, long arrivalMs) {
+        long timeMs = ofDayMs == NO_TIME ? arrivalMs : clock.date(ofDayMs, arrivalMs);
+        return ofDayMs != NO_TIME && clock.isRight()
+                ? timeMs
+                : timeMs - Math.floorMod(timeMs, Observations.ARRIVAL_STEP_MS);
     }
 
-    private Skip onFix(int latAt, int timeAt, boolean isValid, long receivedMs) {
-        if (nowMs != Decoding.NO_TIME) {
-            date(timeAt, receivedMs);
+    private void dateBurst() {
+        Set<List<Object>> inLastRound = new HashSet<>();
+        int lastRound = burst.size();
+        for (Arrival each : burst.reversed()) {
+            if (!inLastRound.add(List.of(each.target.number, each.target.isPolar))) {
+                break;
+            }
+            lastRound--;
+            if (each.ofDayMs != NO_TIME) {
+                clock.expect(each.ofDayMs, each.atMs);
+            }
         }
-        var stated = new Site(angle(latAt, "NS"), angle(latAt + 2, "EW"), 0);
-        fix = isValid && Decoding.isPlace(stated.lat(), stated.lon()) ? stated : null;
-        fixMs = nowMs;
-        return AisDecoder.OTHER_SENTENCE;
+        for (int i = 0; i < burst.size(); i++) {
+            Arrival each = burst.get(i);
+            if (each.ofDayMs == NO_TIME && i < lastRound) {
+                out.skip(HELD_UP, each::place);
+            } else {
+                report(each.target, date(each.ofDayMs, each.atMs), each::place);
+            }
+        }
+        burst.clear();
     }
 
-    private Skip onHeading() {
-        headingDeg = fields.text(2).equals("V") ? Double.NaN : fields.number(1);
-        headingMs = nowMs;
-        return AisDecoder.OTHER_SENTENCE;
-    }
-
-    private @Nullable Skip onTarget(int labelAt, int statusAt, int timeAt, long receivedMs) {
-        boolean isPolar = fields.text(0).endsWith("TTM");
-        if (fields.text(labelAt).endsWith(OWN_MARK)) {
-            return Skip.OUR_OWN;
+    void report(Target target, long timeMs, Supplier<String> place) {
+        if (target.isPolar) {
+            velocities.put(target.number, new Dated(target, timeMs));
         }
-        if (fields.text(statusAt).equals("L")
-                || fields.text(statusAt + 1).equals("R")
-                || fields.text(15).equals("R")) {
-            return NOT_SEEN;
+        Dated last = reported.get(target.number);
+        if (last != null && last.isOf(target, timeMs, LEAST_TURN_MS)) {
+            out.skip(REPEAT, place);
+            return;
         }
-        if (!(fields.number(1) >= 0 && fields.number(1) <= MOST_NUMBER)) {
-            return MALFORMED;
-        }
-        long timeMs = date(timeAt, receivedMs);
-        if (timeMs == Decoding.NO_TIME) {
-            return UNDATED;
-        }
-        Target target = targets.computeIfAbsent((int) fields.number(1), _ -> new Target());
-        // One that is still being acquired has no velocity to trust, and a relative one is not over ground.
-        if (isPolar) {
-            boolean isOverGround =
-                    fields.text(statusAt).equals("T") && fields.text(7).equals("T");
-            target.speedMps = isOverGround ? (float) (fields.number(5) * unitM() / 3600) : Float.NaN;
-            target.courseDeg = isOverGround ? (float) fields.number(6) : Float.NaN;
-            target.velocityMs = timeMs;
-        }
-        if (Math.abs(timeMs - target.reportedMs) < LEAST_TURN_MS) {
-            return REPEAT;
-        }
-        return isPolar ? reportPolar(target, timeMs) : report(target, timeMs, angle(2, "NS"), angle(4, "EW"));
-    }
-
-    private @Nullable Skip reportPolar(Target target, long timeMs) {
-        Site site = site();
-        boolean isRelative = fields.text(4).equals("R");
-        if (site == null) {
-            return NO_SITE;
-        }
-        if (isRelative && (Double.isNaN(headingDeg) || !isFresh(headingMs))) {
-            return NO_HEADING;
-        }
-        double rangeM = fields.number(2) * unitM();
-        GeodesicData end =
-                Geodesic.WGS84.Direct(site.lat(), site.lon(), fields.number(3) + (isRelative ? headingDeg : 0), rangeM);
-        return rangeM > 0 ? report(target, timeMs, end.lat2, end.lon2) : MALFORMED;
-    }
-
-    private @Nullable Skip report(Target target, long timeMs, double lat, double lon) {
-        if (Double.isNaN(lat + lon)) {
-            return MALFORMED;
-        }
-        int row = out.begin(out.sensor("radar", source), timeMs, lat, lon, Kind.UNKNOWN, place);
+        int row = out.begin(sensor, timeMs, target.at.lat(), target.at.lon(), Kind.UNKNOWN, place);
         if (row >= 0) {
             Observations batch = out.batch();
-            stateError(batch, row, lat, lon);
-            if (Math.abs(timeMs - target.velocityMs) <= VELOCITY_LASTS_MS) {
-                batch.speedMps[row] = target.speedMps;
-                batch.courseDeg[row] = target.courseDeg;
+            stateError(batch, row, target);
+            Dated moving = velocities.get(target.number);
+            if (moving != null && moving.isOf(target, timeMs, VELOCITY_LASTS_MS)) {
+                batch.speedMps[row] = moving.target.speedMps;
+                batch.courseDeg[row] = moving.target.courseDeg;
             }
-            batch.scan[row] = numbers.scanOf((int) fields.number(1));
-            target.reportedMs = timeMs;
+            batch.scan[row] = numbers.scanOf(target.number);
+            reported.put(target.number, new Dated(target, timeMs));
             out.commit(place);
         }
-        return null;
     }
 
-    private void stateError(Observations batch, int row, double lat, double lon) {
-        Site site = site();
+    private static void stateError(Observations batch, int row, Target target) {
+        Site site = target.site;
         batch.errM[row] = 2 * LEAST_ERROR_M;
         if (site != null) {
-            GeodesicData way = Geodesic.WGS84.Inverse(site.lat(), site.lon(), lat, lon);
+            GeodesicData way = Geodesic.WGS84.Inverse(site.lat(), site.lon(), target.at.lat(), target.at.lon());
             batch.errM[row] = Math.max(LEAST_ERROR_M, (float) Math.rint(way.s12 * BEARING_ERROR_RAD));
             batch.errMinorM[row] = LEAST_ERROR_M;
             batch.errAxisDeg[row] = Math.floorMod(Math.round(way.azi2 + 90), 180);
         }
-    }
-
-    private @Nullable Site site() {
-        return fix != null && isFresh(fixMs) ? fix : out.options().sites().get(DecodeOptions.ANY_RADAR);
-    }
-
-    /** What came before a log's first time is taken to be of that time. */
-    private boolean isFresh(long heardMs) {
-        return heardMs == Decoding.NO_TIME || Math.abs(nowMs - heardMs) <= OWN_DATA_LASTS_MS;
-    }
-
-    /** A radar's clock is often set by hand, so a time of reception outranks one that it could not have come with. */
-    private long date(int field, long receivedMs) {
-        double stated = fields.number(field);
-        if (!(stated >= 0 && stated < 240_000)) {
-            return nowMs;
-        }
-        long ofDayMs = (long) stated / 10_000 * Units.HOUR
-                + (long) stated / 100 % 100 * Units.MINUTE
-                + Math.round(stated % 100 * 1000);
-        if (receivedMs != Decoding.NO_TIME) {
-            long timeMs = Units.nearest(receivedMs, ofDayMs, Units.DAY);
-            return timeMs >= receivedMs - Units.MAX_DELAY_MS && timeMs <= receivedMs + Units.MAX_LEAD_MS
-                    ? timeMs
-                    : receivedMs;
-        }
-        nowMs = nowMs == Decoding.NO_TIME
-                ? out.firstMidnightMs("the radar's log has times of day but no dates") + ofDayMs
-                : Units.nearest(nowMs, ofDayMs, Units.DAY);
-        return nowMs;
-    }
-
-    /** Degrees and minutes in one number, and then the side. NaN if they are not. */
-    private double angle(int field, String sides) {
-        double stated = fields.number(field);
-        int side = fields.text(field + 1).length() == 1 ? sides.indexOf(fields.text(field + 1)) : -1;
-        return side < 0 || stated < 0 || stated % 100 >= 60
-                ? Double.NaN
-                : (1 - 2 * side) * (Math.floor(stated / 100) + stated % 100 / 60);
-    }
-
-    private double unitM() {
-        return switch (fields.text(10)) {
-            case "N", "" -> Units.NAUTICAL_MILE;
-            case "K" -> 1000;
-            case "S" -> 5280 * Units.FOOT;
-            default -> Double.NaN;
-        };
     }
 }

@@ -4,6 +4,8 @@ import harborwatch.feeds.decode.Bits;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.TrackRows;
 import harborwatch.model.ViewReader;
+import net.sf.geographiclib.Geodesic;
+import net.sf.geographiclib.GeodesicData;
 
 /**
  * Tracks as AIS messages. Gateways drop tag blocks and rewrite talkers, so the mark by which a feed knows these for our own is in the
@@ -26,10 +28,23 @@ public final class RelayedAis {
     private RelayedAis() {}
 
     public static Bits position(int mmsi, ViewReader.Track track, double speedMps, double courseDeg, long nowMs) {
-        int second = nowMs - track.time >= Units.MINUTE ? NO_SECOND : Math.floorMod(track.time / 1000, 60);
+        boolean isOld = nowMs - track.time >= Units.MINUTE;
+        boolean isCoasting = (track.flags & TrackRows.FLAG_COASTING) != 0;
+        // A plotter dates a position by its arrival. But a search for a casualty starts where it was last heard.
+        boolean isCarried = isCoasting && !track.inDistress;
+        boolean hasMotion = !(isCoasting && track.inDistress && isOld);
+        double lat = track.latE7 / 1e7;
+        double lon = track.lonE7 / 1e7;
+        if (isCarried && !Double.isNaN(courseDeg)) {
+            GeodesicData end =
+                    Geodesic.WGS84.Direct(lat, lon, courseDeg, speedMps * Math.max(0, nowMs - track.time) / 1000);
+            lat = end.lat2;
+            lon = end.lon2;
+        }
         Bits head = header(1, mmsi).append(track.inDistress ? DISTRESS : NO_STATUS, 4);
-        return AisSentences.appendMotion(head, track.latE7 / 1e7, track.lonE7 / 1e7, speedMps, courseDeg)
-                .append((track.flags & TrackRows.FLAG_COASTING) != 0 ? ESTIMATED : second, 6)
+        return AisSentences.appendMotion(
+                        head, lat, lon, hasMotion ? speedMps : Double.NaN, hasMotion ? courseDeg : Double.NaN)
+                .append(isCarried ? ESTIMATED : isOld ? NO_SECOND : Math.floorMod(track.time / 1000, 60), 6)
                 .append(0, 6)
                 .append(OWN_RADIO_STATE, RADIO_STATE_BITS);
     }

@@ -114,7 +114,8 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
     private static final Pattern ONLY_CANCELS = Pattern.compile(
             "(PLEASE |PLS )?(DISREGARD|IGNORE)( MY| OUR| THE| LAST| PREVIOUS)* " + SIGNAL + "( ALERT| CALL| MESSAGE)?"
                     + "|DISTRESS( TRAFFIC)?( IS| NOW)* (OVER|ENDED|FINISHED)"
-                    + "|((?!MAY ?DAY|SOS|SINKING)\\w+ )*" + SIGNAL + "( ALERT| CALL| IS| WAS| NOW)* OFF");
+                    + "|((?!MAY ?DAY|SOS|SINKING)\\w+ )*" + SIGNAL
+                    + "( ALERT| CALL| IS| WAS| NOW| HAS BEEN| CALLED)* OFF");
 
     private static final Pattern ASKS =
             Pattern.compile("\\?|\\b(YOU|YOUR|IF|WHO|WHY|HOW)\\b|^(IS|WAS|HAS|DID|CAN|SHOULD) ");

@@ -57,6 +57,10 @@ final class ShipSignals {
         }
         note(call.mmsi(), call.emergency(), timeMs, stated);
         boolean cancels = call.emergency() == Emergency.NONE;
+        if (cancels && stated == null && call.mmsi() != 0) {
+            signals.cancelUnplaced(sensor, identity, timeMs, place);
+            return;
+        }
         if (Double.isNaN(call.lat()) || (cancels && stated != null && signals.isFromLastSeen(identity, stated))) {
             reportUnplaced(sensor, call.mmsi(), call.emergency(), timeMs, place);
             return;

@@ -29,20 +29,22 @@ final class StaticData {
                 bits.unsigned(278, 5),
                 bits.unsigned(283, 5),
                 bits.unsigned(288, 6));
+        String day = eta.substring(0, eta.indexOf(' '));
         return new Voyage(
                 imo >= LEAST_IMO && imo <= Voyage.MAX_IMO ? imo : 0,
                 bits.unsigned(294, 8),
-                Voyage.isEta(eta) ? eta : "",
+                Voyage.isEta(eta) ? eta : Voyage.isDay(day) ? day : "",
                 bits.text(DESTINATION, 20).strip());
     }
 
-    static void readAid(Bits bits, Decoding.Sensor sensor, Decoding out) {
+    static void readAid(Bits bits, Decoding.Sensor sensor, long receivedMs, Decoding out) {
         if (bits.length() >= AID_BITS && bits.unsigned(8, 30) != 0) {
             String name = Strings.padEnd(bits.text(43, AID_NAME_CHARS), AID_NAME_CHARS, ' ') + bits.text(AID_BITS, 14);
             // That flag counts only beside a real second.
             boolean isOffPosition = bits.unsigned(259, 1) == 1 && bits.unsigned(253, 6) < 60;
             out.aid(
                     sensor,
+                    receivedMs,
                     AisValues.identity(bits.unsigned(8, 30)),
                     bits.signed(192, 27) / AisMessages.UNITS_PER_DEGREE,
                     bits.signed(164, 28) / AisMessages.UNITS_PER_DEGREE,

@@ -234,44 +234,43 @@ public final class Decoding {
 
     /** Either part may be empty. */
     public void name(String identity, String name, String callsign) {
-        name(identity, name, callsign, Hull.UNKNOWN);
+        name(identity, name, callsign, Hull.UNKNOWN, Voyage.UNKNOWN, NO_TIME);
     }
 
-    public void name(String identity, String name, String callsign, Hull hull) {
-        name(identity, name, callsign, hull, Voyage.UNKNOWN);
-    }
-
-    public void name(String identity, String name, String callsign, Hull hull, Voyage voyage) {
+    public void name(String identity, String name, String callsign, Hull hull, Voyage voyage, long heardMs) {
         var heard = new Name(
                 identity, printable(name, Name.MAX_LENGTH), printable(callsign, Name.MAX_LENGTH), hull, voyage);
         if (heard.saysAnything()) {
-            sink.onName(heard);
+            sink.onName(heard, heardMs);
         }
     }
 
-    public void aid(Sensor sensor, String identity, double lat, double lon, String name) {
+    public void aid(Sensor sensor, long timeMs, String identity, double lat, double lon, String name) {
         if (isPlace(lat, lon)) {
             sink.onAid(new Aid(
                     sensor.name,
+                    timeMs,
                     Degrees.toE7(lat),
                     Degrees.toE7(lon),
                     new Name(identity, printable(name, Name.MAX_LENGTH), null)));
         }
     }
 
-    boolean isLate() {
+    public boolean isLate() {
         return sink.isLate();
     }
 
-    void call(Signal call) {
+    /** False unless there is a cluster to take it. */
+    boolean call(Signal call) {
         if (sink.onCall(call)) {
-            return;
+            return true;
         }
         if (call.type() == Signal.Type.CALL) {
             assume(call.identity() + " signals distress with no position, so it is shown only when one comes");
         } else if (call.type() == Signal.Type.MENTION) {
             assume(call.identity() + " sent a text that may tell of trouble: " + call.text());
         }
+        return false;
     }
 
     public void skip(Skip skip, Supplier<String> place) {

@@ -101,11 +101,23 @@ public final class Signals {
         out.skip(UNPLACED, place);
     }
 
-    private void call(
+    /**
+     * For a cancellation without a place from another device than gives the craft's positions. Only the cluster knows
+     * whether it may be a namesake's.
+     */
+    public void cancelUnplaced(Sensor sensor, String identity, long timeMs, Supplier<String> place) {
+        if (call(sensor, identity, Emergency.NONE, saidMs(identity, timeMs), null) || !knowsPlaceOf(identity, timeMs)) {
+            out.skip(UNPLACED, place);
+        } else {
+            report(sensor, identity, Emergency.NONE, timeMs, place);
+        }
+    }
+
+    private boolean call(
             Sensor sensor, @Nullable String identity, Emergency emergency, long saidMs, @Nullable Place place) {
         boolean cancels = emergency == Emergency.NONE;
         Emergency ofBeacon = identity == null ? Emergency.NONE : Emergency.ofBeacon(Identity.keyOf(identity));
-        out.call(new Signal(
+        return out.call(new Signal(
                 cancels ? Signal.Type.CANCELLATION : Signal.Type.CALL,
                 cancels ? emergency : Transponders.either(ofBeacon, emergency),
                 sensor.name(),

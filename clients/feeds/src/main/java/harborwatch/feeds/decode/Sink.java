@@ -12,6 +12,11 @@ public interface Sink {
 
     void onName(Name name);
 
+    /** {@code heardMs} is {@link Decoding#NO_TIME} if the input does not say. */
+    default void onName(Name name, long heardMs) {
+        onName(name);
+    }
+
     default void onAid(Aid aid) {}
 
     /** For word on distress that is no observation. False unless there is a cluster to take it. */

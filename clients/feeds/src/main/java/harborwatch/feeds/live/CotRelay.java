@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
+import harborwatch.feeds.decode.Recent;
 import harborwatch.model.CotEnvelope;
 import harborwatch.model.CotIds;
 import java.io.BufferedReader;
@@ -11,7 +12,9 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -26,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class CotRelay {
     private static final Logger log = LoggerFactory.getLogger(CotRelay.class);
     private static final long RETRY_MS = 1_000;
+    private static final int MOST_CANCELLED = 1_000;
     /** Beyond the interval. A round waits for every shard, which can take an election. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -37,6 +41,11 @@ public final class CotRelay {
     private final Set<String> shown = new HashSet<>();
     /** Those that were shown before this connection, which has not named them yet. */
     private final Set<String> unheard = new HashSet<>();
+
+    /** The last emergencies that ended. A track goes stale by itself, but TAK keeps an alert until it is cancelled. */
+    private final Set<String> cancelled = Collections.newSetFromMap(new Recent<>(MOST_CANCELLED));
+
+    private long lastEventMs;
 
     CotRelay(Consumer<String> tak) {
         this.tak = tak;
@@ -52,6 +61,7 @@ public final class CotRelay {
                 log.warn("event-unsent detail=\"{}\"", e.getMessage());
             }
         });
+        outlet.greetWith(relay::cancellations);
         while (true) {
             try (var events =
                     new BufferedReader(new InputStreamReader(client.open(path, interval.plus(PATIENCE)), UTF_8))) {
@@ -77,23 +87,43 @@ public final class CotRelay {
         }
     }
 
-    private void note(String event) {
+    private synchronized List<byte[]> cancellations() {
+        return cancelled.stream()
+                .map(uid -> withdrawal(uid, lastEventMs).getBytes(UTF_8))
+                .toList();
+    }
+
+    private void end(String uid) {
+        shown.remove(uid);
+        if (uid.endsWith(CotEnvelope.EMERGENCY_SUFFIX)) {
+            cancelled.add(uid);
+        }
+    }
+
+    private synchronized void note(String event) {
         Matcher head = HEAD.matcher(event);
         if (!head.lookingAt()) {
             return;
         }
         unheard.remove(head.group(1));
         switch (head.group(2)) {
-            case CotEnvelope.REMOVAL_TYPE, CotEnvelope.CANCELLATION_TYPE -> shown.remove(head.group(1));
+            case CotEnvelope.REMOVAL_TYPE, CotEnvelope.CANCELLATION_TYPE -> {
+                lastEventMs = Instant.parse(head.group(3)).toEpochMilli();
+                end(head.group(1));
+            }
             case CotEnvelope.PING_TYPE -> {
+                lastEventMs = Instant.parse(head.group(3)).toEpochMilli();
                 if (!event.contains(CotEnvelope.PARTIAL)) {
-                    long nowMs = Instant.parse(head.group(3)).toEpochMilli();
-                    unheard.forEach(uid -> tak.accept(withdrawal(uid, nowMs)));
-                    shown.removeAll(unheard);
+
+                    unheard.forEach(uid -> tak.accept(withdrawal(uid, lastEventMs)));
+                    unheard.forEach(this::end);
                     unheard.clear();
                 }
             }
-            default -> shown.add(head.group(1));
+            default -> {
+                shown.add(head.group(1));
+                cancelled.remove(head.group(1));
+            }
         }
     }
 

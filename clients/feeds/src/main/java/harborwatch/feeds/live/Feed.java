@@ -220,13 +220,17 @@ public final class Feed implements AutoCloseable {
     }
 
     void submit(Name name) {
-        names.submit(name);
+        submit(name, clock.millis());
+    }
+
+    void submit(Name name, long heardMs) {
+        names.submit(name, heardMs);
     }
 
     void submit(Aid aid) {
         late.submit(aid);
         if (aid.name().saysAnything()) {
-            names.submit(aid.name());
+            names.submit(aid.name(), aid.timeMs());
         }
     }
 

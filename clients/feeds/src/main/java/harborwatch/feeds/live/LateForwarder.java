@@ -85,7 +85,7 @@ final class LateForwarder {
     }
 
     synchronized void submit(Aid aid) {
-        aids.put(aid.name().identity(), aid);
+        aids.merge(aid.name().identity(), aid, (last, next) -> last.timeMs() > next.timeMs() ? last : next);
     }
 
     /** Sends a request of each lane, with all that has gathered and fits. For one thread. */
@@ -125,8 +125,8 @@ final class LateForwarder {
 
     private synchronized Observations takeAids() {
         var rows = new Observations();
-        aids.forEach((identity, aid) ->
-                rows.setIdentity(rows.add(aid.sensor(), 0, clock.millis(), aid.latE7(), aid.lonE7()), identity));
+        aids.forEach((identity, aid) -> rows.setIdentity(
+                rows.add(aid.sensor(), 0, Math.min(aid.timeMs(), clock.millis()), aid.latE7(), aid.lonE7()), identity));
         aids.clear();
         return rows;
     }

@@ -5,6 +5,8 @@ import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.model.Name;
+import harborwatch.model.Verdict;
+import harborwatch.model.Voyage;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -23,39 +25,48 @@ final class NameForwarder {
     /** Sending again now and then lets a cluster that has dropped a name learn it anew. */
     private static final long RESEND_AFTER_MS = 30 * 60_000;
 
-    private record Heard(Name name, long queuedMs) {}
+    private record Heard(Name name, long heardMs, long queuedMs) {}
 
     private final HarborClient client;
     private final InstantSource clock;
     private final Map<String, Heard> heard = new Recent<>(MAX_NAMES);
-    private final Map<String, Name> unsent = new Recent<>(MAX_NAMES);
+    private final Map<String, Heard> unsent = new Recent<>(MAX_NAMES);
 
     NameForwarder(HarborClient client, InstantSource clock) {
         this.client = client;
         this.clock = clock;
     }
 
-    synchronized void submit(Name part) {
+    /** An older message only fills in what the newer ones lack. */
+    synchronized void submit(Name part, long statedMs) {
+        long nowMs = clock.millis();
+        long heardMs = Math.min(statedMs, nowMs);
         Heard earlier = heard.get(part.identity());
-        Name name = part.over(earlier == null ? null : earlier.name);
-        if (earlier == null || !name.equals(earlier.name) || clock.millis() - earlier.queuedMs > RESEND_AFTER_MS) {
-            heard.put(name.identity(), new Heard(name, clock.millis()));
-            unsent.put(name.identity(), name);
+        var next = new Heard(part, heardMs, nowMs);
+        if (earlier != null) {
+            boolean isOlder = heardMs < earlier.heardMs && earlier.heardMs <= nowMs;
+            next = isOlder
+                    ? new Heard(earlier.name.over(part), earlier.heardMs, nowMs)
+                    : new Heard(part.over(earlier.name), heardMs, nowMs);
+            if (next.name.equals(earlier.name) && nowMs - earlier.queuedMs <= RESEND_AFTER_MS) {
+                heard.put(part.identity(), new Heard(next.name, next.heardMs, earlier.queuedMs));
+                return;
+            }
         }
+        heard.put(part.identity(), next);
+        unsent.put(part.identity(), next);
     }
 
     /** What cannot be delivered now waits for the next call. */
     void flush() {
-        for (List<Name> names = peek(); !names.isEmpty(); names = peek()) {
+        for (List<Heard> names = peek(); !names.isEmpty(); names = peek()) {
             try {
                 byte[] reply = client.post(
                         "/v1/names",
                         JsonMapper.shared()
                                 .writeValueAsBytes(Map.of(
                                         "names",
-                                        names.stream()
-                                                .map(NameForwarder::toJson)
-                                                .toList())));
+                                        names.stream().map(this::toJson).toList())));
                 JsonNode refused = JsonMapper.shared().readTree(reply).path("refused");
                 if (!refused.isEmpty()) {
                     log.warn("names refused count={} first={}", refused.size(), refused.path(0));
@@ -71,7 +82,10 @@ final class NameForwarder {
         }
     }
 
-    private static JsonNode toJson(Name name) {
+    private JsonNode toJson(Heard each) {
+        Name name = each.name;
+        long ageMs = clock.millis() - each.heardMs;
+        String eta = name.voyage().eta();
         return JsonMapper.shared()
                 .createObjectNode()
                 .put("identity", name.identity())
@@ -82,19 +96,21 @@ final class NameForwarder {
                 .put("beam_m", name.hull().beamM())
                 .put("imo", name.voyage().imo())
                 .put("draught_m", name.voyage().draughtDm() / 10.0)
-                .put("eta", Strings.emptyToNull(name.voyage().eta()))
+                .put("age_ms", ageMs > Verdict.LATE_AFTER_MS ? ageMs : 0)
+                .put(Voyage.isDay(eta) ? "eta_day" : "eta", Strings.emptyToNull(eta))
                 .put("destination", Strings.emptyToNull(name.voyage().destination()));
     }
 
-    private synchronized List<Name> peek() {
+    private synchronized List<Heard> peek() {
         return unsent.values().stream().limit(NAMES_PER_REQUEST).toList();
     }
 
-    private synchronized void sendWhenNextHeard(List<Name> refused) {
-        refused.forEach(name -> heard.computeIfPresent(name.identity(), (_, last) -> new Heard(last.name, 0)));
+    private synchronized void sendWhenNextHeard(List<Heard> refused) {
+        refused.forEach(each ->
+                heard.computeIfPresent(each.name.identity(), (_, last) -> new Heard(last.name, last.heardMs, 0)));
     }
 
-    private synchronized void forget(List<Name> sent) {
-        sent.forEach(name -> unsent.remove(name.identity(), name));
+    private synchronized void forget(List<Heard> sent) {
+        sent.forEach(each -> unsent.remove(each.name.identity(), each));
     }
 }

@@ -151,6 +151,11 @@ final class Receiver implements Sink {
     }
 
     @Override
+    public void onName(Name name, long heardMs) {
+        feed.submit(name, heardMs == Decoding.NO_TIME ? decoding.arrivalMs() : heardMs);
+    }
+
+    @Override
     public void onAid(Aid aid) {
         feed.submit(aid);
     }

@@ -123,4 +123,33 @@ final class AisCsvDecoderTest {
         assertThat(flight.times()).containsExactly(Heard.NOON, Heard.NOON + 10_000, Heard.NOON + 20_000);
         assertThat(beacon.calls).singleElement().matches(call -> call.emergency() == Emergency.SART);
     }
+
+    @Test
+    void marksBetweenThousandsAreNoDecimals() {
+        Heard heard = Heard.in("""
+                time;icao;lat;lon;Altitude (ft)
+                1710504000;4b1805;39.1;23.2;12,500
+                1710504000;4b1805;39,1;23,2;12.500
+                1710504000;4b1805;39.1;23.2;12,500.0
+                1710504000;4b1805;39,1;23,2;12 500
+                1710504000;4b1805;39.1;23.2;12.500
+                """);
+
+        assertThat(heard.rows.altM).startsWith(3810, 3810, 3810, 3810, 3.81f);
+    }
+
+    @Test
+    void theHourThatIsRepeatedKeepsItsOrderWithPackedTimes() {
+        var athens = new DecodeOptions(null, null, ZoneId.of("Europe/Athens"), null, Map.of());
+        long[] times = Heard.in(athens, """
+                Date,Time,mmsi,lat,lon
+                2026-10-25,025950,1,39,23
+                2026-10-25,030000,1,39,23
+                2026-10-25,035950,1,39,23
+                2026-10-25,030000,1,39,23
+                """).times();
+
+        assertThat(times[3] - times[2]).isEqualTo(10_000);
+        assertThat(times[1] - times[0]).isEqualTo(10_000);
+    }
 }

@@ -16,6 +16,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Signal;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -501,6 +502,78 @@ final class AisSignalsTest {
         assertThat(heard.calls)
                 .singleElement()
                 .matches(call -> call.type() == Signal.Type.CALL && call.place() == null);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"1 | HEHDT,12.0,T", "2 | HEHDT,12.0,T", "1 | AIVDM,1,7,,A,0,0"})
+    void aTagBlockDatesNoOtherSentence(int sender, String tagged) throws IOException {
+        var heard = new Heard();
+        Heard.Port port = heard.new Port();
+        port.receive(
+                sender,
+                NOON,
+                AisSentences.tagBlock("s:HE0001,c:" + (NOON - 7_200_000)) + "$" + AisSentences.withChecksum(tagged)
+                        + "\n");
+        port.receive(1, NOON, untimedFix());
+
+        assertThat(heard.times()).containsExactly(NOON);
+        assertThat(heard.rows.sensor[0]).isEqualTo("ais");
+    }
+
+    @Test
+    void anOldReportKeepsItsTimeThoughItsTagBlockWasEdited() throws IOException {
+        var heard = new Heard();
+        long oldMs = NOON - 6 * 3_600_000;
+        heard.new Port()
+                .receive(
+                        1,
+                        NOON,
+                        AisSentences.tagBlock("s:A,c:" + NOON)
+                                + untimedFix()
+                                + AisSentences.tagBlock("s:A,c:" + oldMs).replace("s:A", "s:B")
+                                + untimedFix());
+
+        assertThat(heard.times()).containsExactly(NOON, oldMs);
+    }
+
+    @Test
+    void anEtaNeedsNoHour() {
+        Bits voyage = header(5, MMSI)
+                .append(0, 32)
+                .appendText("", 27)
+                .append(0, 42)
+                .append(3, 4)
+                .append(15, 5)
+                .append(24, 5)
+                .append(60, 6)
+                .append(0, 8)
+                .appendText("", 20);
+
+        assertThat(StaticData.voyageIn(voyage).eta()).isEqualTo("03-15");
+    }
+
+    @Test
+    void aCallCanBeCalledOff() {
+        assertThat(SafetyText.read("SOS CALLED OFF").signal()).isEqualTo(Emergency.NONE);
+    }
+
+    @Test
+    @KnownBug("safety-texts-misjudged")
+    void aTextThatOnlyOpensLikeACallIsNone() {
+        assertThat(SafetyText.read("SOS LIGHT FOR SALE").signal()).isNull();
+    }
+
+    @Test
+    void aRadiosCancellationWithoutAPlaceIsLeftToTheClusterWhichMayKnowANamesake() {
+        Heard heard = Heard.in(fix(0) + dsc(5, "CDDSC,12,2400001230,12,06,00,9999999999,8888,2400001230,,S,"));
+
+        assertThat(heard.calls).singleElement().matches(call -> call.place() == null);
+    }
+
+    private static String untimedFix() {
+        return AisSentences.sentences(AisSentences.position(MMSI, NOON, 39.1, 23.2, 0, 0), 'A', 0);
     }
 
     private static String text(int second, int type, String text) {

@@ -7,6 +7,7 @@ import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -109,6 +110,100 @@ final class RadarTargetsTest {
         Heard heard = in(lines.toArray(String[]::new));
 
         assertThat(heard.lon(heard.rows.size() - 1)).isCloseTo(EAST_LON, within(1e-5));
+    }
+
+    @Test
+    void aRadarBehindTagBlocksIsRecognisedAndPlacedByAnotherSourcesFix() {
+        Heard heard = Heard.in(
+                AisSentences.tagBlock("s:GP0001") + line(FIX) + AisSentences.tagBlock("s:RA0001") + line(EAST));
+
+        assertThat(heard.times()).hasSize(1);
+        assertThat(heard.lon(0)).isCloseTo(EAST_LON, within(1e-5));
+    }
+
+    @Test
+    void aSpareDeviceThatKnowsNothingBlindsNoRadar() {
+        assertThat(in(FIX, "IIGLL,,,,,,V", "HEHDT,60.0,T", "IIHDT,,T", EAST.replace("90.0,T", "30.0,R"))
+                        .times())
+                .hasSize(1);
+    }
+
+    @Test
+    void twoRadarsOnOneLinkAreTwoSensorsWithNumbersOfTheirOwn() {
+        Heard heard = in(FIX, EAST, EAST.replace("RATTM,07,1.0", "IITTM,07,3.0"));
+
+        assertThat(Arrays.copyOf(heard.rows.sensor, heard.rows.size())).containsExactly("radar", "radar-2");
+    }
+
+    @Test
+    void twoRadarsBehindOneAddressKeepTheirOwnPlaces() throws IOException {
+        var heard = new Heard();
+        Heard.Port port = heard.new Port();
+        port.receive(1, Heard.NOON, line(FIX));
+        port.receive(2, Heard.NOON, line(FIX.replace("3900.", "3930.")));
+        port.receive(1, Heard.NOON + 1_500, line(EAST));
+        port.receive(2, Heard.NOON + 1_500, line(EAST));
+        port.receive(3, Heard.NOON + 1_500, line(EAST));
+
+        assertThat(heard.times()).hasSize(2);
+        assertThat(heard.lat(0)).isCloseTo(39, within(1e-4));
+        assertThat(heard.lat(1)).isCloseTo(39.5, within(1e-4));
+    }
+
+    @Test
+    void anAngleThatMarksAnUnknownOneIsLeftOut() {
+        Heard heard = in(FIX, EAST.replace(",07,1.0,90.0", ",08,1.0,999.9"), EAST.replace("45.0", "999.9"));
+
+        assertThat(heard.times()).hasSize(1);
+        assertThat(heard.rows.courseDeg[0]).isNaN();
+    }
+
+    @Test
+    void inALogTheSatellitesTimeOutranksASlowRadarClock() {
+        assertThat(in(FIX, target("115830", 0), FIX.replace("120000", "120003"), target("115833", 1))
+                        .times())
+                .containsExactly(Heard.NOON, Heard.NOON + 3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12", "09"})
+    void aBacklogKeepsItsTimesWhateverTheRadarsClockShows(String hour) throws IOException {
+        var heard = new Heard();
+        Heard.Port port = heard.new Port();
+        port.receive(1, Heard.NOON, line(target(hour + "0000", 0)));
+        port.receive(
+                1,
+                Heard.NOON + 60_000,
+                line(target(hour + "0003", 1)) + line(target(hour + "0030", 2)) + line(target(hour + "0100", 3)));
+
+        assertThat(Arrays.stream(heard.times()).map(time -> time - Heard.NOON))
+                .containsExactly(0L, 3_000L, 30_000L, 60_000L);
+    }
+
+    @Test
+    void aClockThatIsSetBackIsNoBacklog() throws IOException {
+        var heard = new Heard();
+        Heard.Port port = heard.new Port();
+        port.receive(1, Heard.NOON, line(target("120000", 0)));
+        for (int second = 10; second <= 30; second += 4) {
+            port.receive(1, Heard.NOON + 120_000 + 1000L * second, line(target("1201" + second, 0)));
+        }
+
+        assertThat(heard.times()).endsWith(Heard.NOON + 150_000);
+    }
+
+    @Test
+    void ofABacklogWithoutTimesOnlyTheLastRoundIsNew() throws IOException {
+        var heard = new Heard();
+        heard.new Port().receive(1, Heard.NOON, line(target("", 9)) + line(target("", 5)) + line(target("", 0)));
+
+        assertThat(heard.times()).hasSize(1);
+        assertThat(heard.lat(0)).isEqualTo(39);
+        assertThat(heard.damage()).hasSize(2);
+    }
+
+    private static String target(String time, int step) {
+        return "RATLL,01,3900.0" + step + ",N,02301.0,E,," + time + ",T,";
     }
 
     private static Heard in(String... bodies) {

@@ -1,14 +1,22 @@
 package harborwatch.feeds.live;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.client.HarborClient;
 import harborwatch.model.CotEnvelope;
+import harborwatch.testing.KnownBug;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class CotRelayTest {
     private static final long NOW = 1_799_100_000_000L;
@@ -41,6 +49,46 @@ final class CotRelayTest {
         connection(track("a1") + PING + PING);
 
         assertThat(tak).containsExactly(track("a1"), CotEnvelope.cancellation("a1", NOW), PING, PING);
+    }
+
+    @Test
+    @Timeout(60)
+    void aTakThatWasAwayIsToldOfTheCancellation() throws Exception {
+        int port = EndpointTest.freePort();
+        try (var node = new FakeNode();
+                var client = new HarborClient(List.of(node.address()), "token");
+                var outlet = new Outlet(new Endpoint("tcp-listen", "127.0.0.1", port))) {
+            Thread running = Thread.startVirtualThread(new FutureTask<>(() -> {
+                CotRelay.run(client, "/v1/cot", Duration.ofSeconds(1), outlet);
+                return true;
+            }));
+            // The second is asked for only once the first has been passed on.
+            for (String events : List.of(CotEnvelope.cancellation("a1", NOW), PING)) {
+                node.cotEvents.add(events);
+                while (!node.cotEvents.isEmpty()) {
+                    Thread.sleep(10);
+                }
+            }
+            try (var late = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                late.setSoTimeout(20_000);
+                byte[] cancellation = CotEnvelope.cancellation("a1", NOW).getBytes(UTF_8);
+
+                assertThat(late.getInputStream().readNBytes(cancellation.length))
+                        .isEqualTo(cancellation);
+            } finally {
+                running.interrupt();
+            }
+        }
+    }
+
+    @Test
+    @KnownBug("restarted-cot-misses-cancellation")
+    void anEmergencyThatEndedWhileTheRelayWasDownIsCancelled() throws IOException {
+        connection(track("a1") + track("a1" + CotEnvelope.EMERGENCY_SUFFIX) + PING);
+
+        new CotRelay(tak::add).follow(new BufferedReader(new StringReader(track("a1") + PING)));
+
+        assertThat(tak).contains(CotEnvelope.cancellation("a1", NOW));
     }
 
     private void connection(String events) throws IOException {

@@ -49,7 +49,8 @@ final class FakeNode implements AutoCloseable {
     volatile IntFunction<Verdict> verdictByLatitude = _ -> Verdict.SAVED;
 
     final List<String> lateBodies = new CopyOnWriteArrayList<>();
-    volatile int lateStatus = 200;
+    final Queue<String> cotEvents = new ConcurrentLinkedQueue<>();
+    volatile Predicate<String> takesLate = _ -> true;
 
     private final HttpServer server;
 
@@ -62,7 +63,7 @@ final class FakeNode implements AutoCloseable {
         });
         server.createContext("/v1/late-positions", exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-            int answer = lateStatus;
+            int answer = takesLate.test(body) ? 200 : 503;
             if (answer == 200) {
                 lateBodies.add(body);
             }
@@ -82,6 +83,8 @@ final class FakeNode implements AutoCloseable {
         server.createContext(
                 "/v1/whoami",
                 exchange -> reply(exchange, whoamiStatus, "{\"now\":" + System.currentTimeMillis() + "}"));
+        server.createContext(
+                "/v1/cot", exchange -> reply(exchange, 200, Objects.requireNonNullElse(cotEvents.poll(), "")));
         server.start();
     }
 

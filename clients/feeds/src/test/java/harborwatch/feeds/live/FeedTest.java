@@ -15,6 +15,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
+import harborwatch.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -410,7 +411,7 @@ final class FeedTest {
     @Timeout(20)
     void lateDistressPassesPositionsThatWaitAndThoseAreJoined() throws Exception {
         isLate = true;
-        node.lateStatus = 503;
+        node.takesLate = _ -> false;
 
         runToEnd(feed -> {
             for (int ship = 1; ship <= 10; ship++) {
@@ -425,7 +426,7 @@ final class FeedTest {
             while (node.callBodies.isEmpty()) {
                 Thread.sleep(5);
             }
-            node.lateStatus = 200;
+            node.takesLate = _ -> true;
         });
 
         assertThat(node.lateBodies).hasSizeLessThanOrEqualTo(3);
@@ -480,6 +481,57 @@ final class FeedTest {
         runToEnd(input(""));
 
         assertThat(node.calls()).isNotEmpty();
+    }
+
+    @Test
+    void anAidAndANameKeepTheirTimesAndTheOlderReplacesNothing() throws Exception {
+        long newerMs = System.currentTimeMillis() / 1000 * 1000 - 600_000;
+
+        runToEnd(input(newerMs + " " + buoy("NEW", 39) + (newerMs - 3_600_000) + " " + buoy("OLD", 38)));
+
+        assertThat(node.lateBodies).singleElement().asString().contains("\"time\":" + newerMs, "\"lat\":39");
+        JsonNode name = JsonMapper.shared().readTree(node.nameBodies.getLast()).at("/names/0");
+        assertThat(name.path("name").asString()).isEqualTo("NEW");
+        assertThat(name.path("age_ms").asLong(0)).isGreaterThanOrEqualTo(600_000);
+    }
+
+    @Test
+    @KnownBug("refusals-only-counted-on-full-disk")
+    void aRefusalOnANearlyFullDiskLeavesARecord() throws Exception {
+        freeBytes.set(500_000);
+        node.verdictByLatitude = _ -> Verdict.LATE;
+
+        runToEnd(input(ships(1, 1)));
+
+        assertThat(spool.resolve("refused.jsonl")).exists();
+    }
+
+    @Test
+    @KnownBug("late-positions-wait-for-dead-shard")
+    void aLatePositionThatCannotBeStoredHoldsUpNoOther() throws Exception {
+        var tries = new AtomicInteger();
+        isLate = true;
+        node.takesLate = body -> {
+            tries.incrementAndGet();
+            return !body.contains("mmsi:000000001");
+        };
+
+        runUntil(() -> tries.get() > 3, input(ships(1, 2)));
+
+        assertThat(node.lateBodies).isNotEmpty();
+    }
+
+    private static String buoy(String name, int lat) {
+        return AisSentences.sentences(
+                AisSentences.header(21, 992_400_001)
+                        .append(0, 5)
+                        .appendText(name, 20)
+                        .append(0, 1)
+                        .append(23 * 600_000, 28)
+                        .append(lat * 600_000L, 27)
+                        .append(0, 53),
+                'A',
+                0);
     }
 
     private static Observations casualties(int... latitudes) {

@@ -1,19 +1,22 @@
 package harborwatch.feeds.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -97,8 +100,47 @@ final class OutletTest {
                 assertThat(rounds.next()).hasSameSizeAs(round);
             }
 
-            assertThat(stopped.getInputStream().transferTo(OutputStream.nullOutputStream()))
-                    .isLessThan(20 << 20);
+            assertThatThrownBy(() -> stopped.getInputStream().skipNBytes(20 << 20))
+                    .isInstanceOf(SocketException.class);
+        }
+    }
+
+    @Test
+    void smallRoundsDoNotHideInTheKernel() throws Exception {
+        try (var server = new ServerSocket()) {
+            server.setReceiveBufferSize(4096);
+            server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            server.setSoTimeout(20_000);
+            try (var outlet = new Outlet(new Endpoint("tcp", "127.0.0.1", server.getLocalPort()));
+                    Socket stopped = server.accept()) {
+                while (stopped.getInputStream().available() == 0) {
+                    outlet.send(new byte[1]);
+                    Thread.sleep(10);
+                }
+                for (int round = 0; round < 7; round++) {
+                    outlet.sendRound(Collections.nCopies(10, new byte[1_000]));
+                    Thread.sleep(50);
+                }
+
+                assertThatCode(() -> server.accept().close())
+                        .as("a new connection")
+                        .doesNotThrowAnyException();
+            }
+        }
+    }
+
+    @Test
+    void connectionsThatHaveEndedDoNotPileUpWhileThereIsNothingToSend() throws Exception {
+        int port = freePort();
+        try (var _ = new Outlet(new Endpoint("tcp-listen", "127.0.0.1", port));
+                Socket first = connect(port)) {
+            first.shutdownOutput();
+            first.setSoTimeout(20_000);
+            for (int others = 0; others < 500; others++) {
+                connect(port).close();
+            }
+
+            assertThatThrownBy(() -> first.getInputStream().read()).isInstanceOf(SocketException.class);
         }
     }
 

@@ -3,9 +3,11 @@ package harborwatch.feeds.output;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.feeds.ais.RelayedAis;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.ViewReader.Track;
+import harborwatch.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -97,6 +99,26 @@ final class NmeaRelayTest {
 
         track.inDistress = true;
         assertThat(round(3, track).getFirst()).contains(",DISTRESS/HW,");
+    }
+
+    @Test
+    void aPositionThatIsMarkedAsEstimatedIsOfThePresent() {
+        Track ship = track(1, ARGO);
+        ship.flags = TrackRows.FLAG_COASTING;
+
+        int lat = RelayedAis.position(240_000_123, ship, 10, 0, NOW + 50_000).signed(89, 27);
+
+        assertThat((lat / 600_000.0 - 39.1) * 111_000).isBetween(495.0, 505.0);
+    }
+
+    @Test
+    @KnownBug("restarted-output-reuses-numbers")
+    void aRestartGivesNoNumberToAnotherBoat() {
+        String before = round(0, track(1, ""), track(2, "")).getFirst().substring(0, 10);
+        relay = new NmeaRelay(null);
+
+        assertThat(round(2, track(2, ""), track(1, "")))
+                .noneMatch(line -> line.startsWith(before) && line.contains("#2/"));
     }
 
     /** Without their checksums. */

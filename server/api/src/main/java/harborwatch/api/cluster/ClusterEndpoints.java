@@ -59,6 +59,6 @@ public final class ClusterEndpoints implements Endpoints {
                         .map(node -> new Address(node.id(), node.url(), node.up()))
                         .toList(),
                 status.shards().stream().map(ClusterStatus.Shard::worker).toList(),
-                cluster.upgrade().level() >= Levels.SECOND ? clock.millis() : null);
+                cluster.upgrade().level() >= Levels.SECOND && cluster.knowsTime() ? clock.millis() : null);
     }
 }

@@ -2,6 +2,8 @@ package harborwatch.api.sensors;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
 import harborwatch.model.Aside;
@@ -101,15 +103,17 @@ public record LastKnown(Registry registry, InstantSource clock) {
                 expected.add(new Registry.Expected(TABLE, entry.getKey(), before));
             }
         }
-        Set<String> removals = table.size() + puts.size() <= MOST ? Set.of() : oldestIn(table);
+        int excess = Sets.union(table.keySet(), puts.keySet()).size() - MOST;
+        Set<String> removals =
+                excess <= 0 ? Set.of() : oldestIn(Maps.filterKeys(table, key -> !puts.containsKey(key)), excess);
         return puts.isEmpty() ? CompletableFuture.allOf() : registry.update(TABLE, puts, removals, expected);
     }
 
-    private static Set<String> oldestIn(Map<String, String> table) {
+    private static Set<String> oldestIn(Map<String, String> table, int count) {
         return table.entrySet().stream()
                 .map(row -> Map.entry(row.getKey(), Position.decode(row.getValue()).time))
                 .sorted(Map.Entry.comparingByValue())
-                .limit(2L * MOST_IN_A_CHANGE)
+                .limit(count)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }

@@ -37,7 +37,7 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
     private static final int MOST_OF_A_SENSOR = 16;
     private static final int MOST_SENSORS = 500;
 
-    private record Bearing(
+    record Bearing(
             String sensor,
             long seq,
             long time,
@@ -68,6 +68,7 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
     private final BooleanSupplier areAllowed;
     private final InstantSource clock;
     private final Map<String, List<Bearing>> bySensor = CacheBuilder.newBuilder()
+            .concurrencyLevel(1) // Each segment would evict at its own share of the limit.
             .maximumSize(MOST_SENSORS)
             .<String, List<Bearing>>build()
             .asMap();
@@ -111,7 +112,7 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
                                 .collect(Comparators.least(MOST_OF_A_SENSOR, NEWEST_FIRST))));
     }
 
-    private List<Bearing> recent() {
+    List<Bearing> recent() {
         long oldestMs = clock.millis() - KEPT_MS;
         return bySensor.values().stream()
                 .flatMap(List::stream)

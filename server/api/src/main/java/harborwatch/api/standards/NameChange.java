@@ -3,6 +3,7 @@ package harborwatch.api.standards;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.model.Name;
+import harborwatch.model.Voyage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,13 +49,15 @@ final class NameChange {
     List<Name> add(NameWriter.Post post) {
         validHolders = post.valid().stream().map(NameChange::holderOf).collect(Collectors.toSet());
         var refused = new ArrayList<Name>();
-        for (Name name : post.names()) {
+        for (NameWriter.Entry entry : post.names()) {
+            Name name = entry.name();
+            long heardMs = Math.max(0, nowMs - entry.ageMs());
             String hull = name.hull().isKnown() ? NameDirectory.textOf(name.hull()) : null;
-            boolean named = set(NameDirectory.NAME + name.identity(), name.name(), post.caller());
-            boolean called = set(NameDirectory.CALLSIGN + name.identity(), name.callsign(), post.caller());
-            boolean described = set(NameDirectory.HULL + name.identity(), hull, post.caller());
-            String voyage = name.voyage().isKnown() ? NameDirectory.textOf(name.voyage()) : null;
-            boolean bound = set(NameDirectory.VOYAGE + name.identity(), voyage, post.caller());
+            boolean named = set(NameDirectory.NAME + name.identity(), name.name(), heardMs, post.caller());
+            boolean called = set(NameDirectory.CALLSIGN + name.identity(), name.callsign(), heardMs, post.caller());
+            boolean described = set(NameDirectory.HULL + name.identity(), hull, heardMs, post.caller());
+            String voyage = name.voyage().isKnown() ? voyageAfter(entry) : null;
+            boolean bound = set(NameDirectory.VOYAGE + name.identity(), voyage, heardMs, post.caller());
             if (!named || !called || !described || !bound) {
                 refused.add(name);
             }
@@ -67,12 +70,26 @@ final class NameChange {
         return !puts.keySet().containsAll(unwritten);
     }
 
-    /** Whether the key will have this text. Null asks for no change. */
-    private boolean set(String key, @Nullable String text, Grant caller) {
+    private String voyageAfter(NameWriter.Entry entry) {
+        StoredName old = stored(NameDirectory.VOYAGE + entry.name().identity());
+        return NameDirectory.textOf(
+                entry.voyageOver(old == null ? Voyage.UNKNOWN : NameDirectory.voyageOf(old.text())));
+    }
+
+    private @Nullable StoredName stored(String key) {
+        return StoredName.decode(puts.getOrDefault(key, table.get(key)));
+    }
+
+    /** Whether the key will have this text, or one that was heard later. Null asks for no change. */
+    private boolean set(String key, @Nullable String text, long heardMs, Grant caller) {
         if (text == null) {
             return true;
         }
-        StoredName old = StoredName.decode(puts.getOrDefault(key, table.get(key)));
+        StoredName old = stored(key);
+        if (old != null && heardMs < nowMs && heardMs < old.heardMs()) {
+            unwritten.add(key);
+            return true;
+        }
         if (old != null && isHeld(key, old)) {
             boolean same = old.text().equals(text);
             boolean own = old.holder().equals(holderOf(caller));
@@ -81,14 +98,14 @@ final class NameChange {
             if (own ? same && isRecent : caller.role() != Role.ADMIN) {
                 if (same && old.heardMs() < unbrokenSinceMs) {
                     // A backup may hold a later name that the cluster has lost. This shows which was heard last.
-                    puts.put(key, old.heardAgainAt(nowMs).encode());
+                    puts.put(key, old.heardAgainAt(heardMs).encode());
                 } else {
                     unwritten.add(key);
                 }
                 return same;
             }
         }
-        puts.put(key, new StoredName(nowMs, holderOf(caller), text).encode());
+        puts.put(key, new StoredName(heardMs, holderOf(caller), text).encode());
         if (old != null && !old.text().equals(text) && !NameDirectory.hasNoPast(key)) {
             keepForPlayback(key, old.text());
         }
@@ -97,7 +114,7 @@ final class NameChange {
 
     private void keepForPlayback(String key, String text) {
         String pastKey = NameDirectory.PAST + key.substring(1);
-        StoredName earlier = StoredName.decode(puts.getOrDefault(pastKey, table.get(pastKey)));
+        StoredName earlier = stored(pastKey);
         String all = new PastName(key.substring(0, 1), nowMs, text).after(earlier == null ? "" : earlier.text());
         puts.put(pastKey, StoredName.ofPast(nowMs, all).encode());
     }

@@ -151,7 +151,7 @@ public final class NameDirectory implements Names {
         return voyage.imo() + "," + voyage.draughtDm() + "," + voyage.eta() + "," + voyage.destination();
     }
 
-    private static Voyage voyageOf(String text) {
+    static Voyage voyageOf(String text) {
         String[] parts = text.split(",", 4);
         return new Voyage(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), parts[2], parts[3]);
     }

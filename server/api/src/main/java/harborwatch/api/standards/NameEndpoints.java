@@ -47,7 +47,7 @@ public final class NameEndpoints implements Endpoints {
         if (!entries.isArray()) {
             throw new ApiException(400, "names must be a list of objects with an identity and a name or a callsign");
         }
-        List<Name> names = new ArrayList<>();
+        List<NameWriter.Entry> names = new ArrayList<>();
         for (JsonNode entry : entries) {
             String where = "names[" + names.size() + "]";
             String identity = text(entry, where, "identity", ObservationRules.MAX_TEXT_LENGTH);
@@ -62,7 +62,11 @@ public final class NameEndpoints implements Endpoints {
                 throw new ApiException(
                         400, where + " needs an identity, and a name, a callsign, a ship type, a size or a voyage");
             }
-            names.add(new Name(identity, name, callsign, hull, voyage));
+            names.add(new NameWriter.Entry(
+                    new Name(identity, name, callsign, hull, voyage),
+                    (long) exact(entry, where, "age_ms", Long.MAX_VALUE),
+                    !entry.has("eta") && !entry.has("eta_day"),
+                    !entry.has("destination")));
         }
         List<Grant> valid =
                 tokens.all().stream().filter(grant -> !tokens.hasExpired(grant)).toList();
@@ -81,10 +85,14 @@ public final class NameEndpoints implements Endpoints {
         if (eta != null && !Voyage.isEta(eta)) {
             throw new ApiException(400, where + ".eta must be a month, a day and a time, as in 03-15 14:30");
         }
+        String day = text(entry, where, "eta_day", Name.MAX_LENGTH);
+        if (day != null && !Voyage.isDay(day)) {
+            throw new ApiException(400, where + ".eta_day must be a month and a day, as in 03-15");
+        }
         return new Voyage(
                 number(entry, where, "imo", Voyage.MAX_IMO),
                 (int) Math.round(10 * exact(entry, where, "draught_m", Voyage.MAX_DRAUGHT_M)),
-                Strings.nullToEmpty(eta),
+                Strings.nullToEmpty(eta == null ? day : eta),
                 Strings.nullToEmpty(text(entry, where, "destination", Name.MAX_LENGTH)));
     }
 
@@ -92,7 +100,7 @@ public final class NameEndpoints implements Endpoints {
         return (int) Math.round(exact(entry, where, field, max));
     }
 
-    private static double exact(JsonNode entry, String where, String field, int max) {
+    private static double exact(JsonNode entry, String where, String field, long max) {
         JsonNode value = entry.path(field);
         if (value.isNull() || value.isMissingNode()) {
             return 0;

@@ -7,6 +7,7 @@ import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
 import harborwatch.control.registry.Tables;
 import harborwatch.model.Name;
+import harborwatch.model.Voyage;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,13 +31,25 @@ final class NameWriter {
     private static final int NAMES_AT_ONCE = 5_000;
     private static final int ATTEMPTS = 8;
 
+    /** What was heard of one identity, so long ago. An ETA or a destination that is left out is kept, unlike a null. */
+    record Entry(Name name, long ageMs, boolean keepsEta, boolean keepsDestination) {
+        Voyage voyageOver(Voyage earlier) {
+            Voyage next = name.voyage().over(earlier);
+            return new Voyage(
+                    next.imo(),
+                    next.draughtDm(),
+                    (keepsEta ? earlier : next).eta(),
+                    (keepsDestination ? earlier : next).destination());
+        }
+    }
+
     /**
      * One request.
      *
      * @param valid every token that has not been revoked
      * @param checkCaller throws once the caller's token no longer lets it in
      */
-    record Post(List<Name> names, Grant caller, List<Grant> valid, Runnable checkCaller) {}
+    record Post(List<Entry> names, Grant caller, List<Grant> valid, Runnable checkCaller) {}
 
     private record Waiting(Post post, CompletableFuture<List<Name>> refused) {}
 

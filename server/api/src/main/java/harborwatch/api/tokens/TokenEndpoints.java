@@ -55,7 +55,8 @@ public final class TokenEndpoints implements Endpoints {
         }
     }
 
-    private record Caller(@JsonUnwrapped Shown token, long now) {}
+    private record Caller(
+            @JsonUnwrapped Shown token, @Nullable Long now) {}
 
     private record Revoked(
             @JsonUnwrapped Shown token, @JsonUnwrapped Confirmation confirmation) {}
@@ -63,9 +64,11 @@ public final class TokenEndpoints implements Endpoints {
     private final Tokens tokens;
     private final BooleanSupplier hasPartners;
     private final InstantSource clock;
+    private final BooleanSupplier knowsTime;
 
     /** {@code hasPartners} is whether all nodes know that role. */
-    public TokenEndpoints(Tokens tokens, BooleanSupplier hasPartners, InstantSource clock) {
+    public TokenEndpoints(Tokens tokens, BooleanSupplier hasPartners, InstantSource clock, BooleanSupplier knowsTime) {
+        this.knowsTime = knowsTime;
         this.hasPartners = hasPartners;
         this.tokens = tokens;
         this.clock = clock;
@@ -84,7 +87,7 @@ public final class TokenEndpoints implements Endpoints {
      * never ahead of this machine's clock, or a wrong time would outlast the mending of the nodes' clocks.
      */
     private void whoAmI(RoutingContext request) {
-        long nowMs = Math.min(clock.millis(), System.currentTimeMillis());
+        Long nowMs = knowsTime.getAsBoolean() ? Math.min(clock.millis(), System.currentTimeMillis()) : null;
         Replies.json(request, new Caller(Shown.of(Routes.caller(request), null), nowMs));
     }
 

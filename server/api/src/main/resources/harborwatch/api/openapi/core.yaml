@@ -435,7 +435,7 @@ components:
         session: {type: boolean, description: Present if a person got it by signing in.}
         expires_at: {type: integer, format: int64, description: Absent if it never does.}
         token: {type: string, description: Only in the reply that issues it.}
-        now: {type: integer, format: int64, description: 'Only from `/v1/whoami`. The time by the cluster''s clock, or by the node''s own if that is earlier.'}
+        now: {type: integer, format: int64, description: 'Only from `/v1/whoami`. The time by the cluster''s clock, or by the node''s own if that is earlier. It is absent while the node does not know the cluster''s.'}
         unconfirmed_nodes:
           description: Only in the reply that revokes it. The nodes that have not said that they know.
           type: array

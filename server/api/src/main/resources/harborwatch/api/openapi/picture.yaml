@@ -226,7 +226,7 @@ components:
         beam_m: {type: integer}
         imo: {type: integer}
         draught_m: {type: number}
-        eta: {type: string}
+        eta: {type: string, description: 'In UTC, as in 03-15 14:30, or 03-15 if the ship states no hour.'}
         destination: {type: string}
         shard: {type: integer}
         epoch: {type: integer, format: int64}

@@ -28,8 +28,10 @@ paths:
                       beam_m: {type: number, minimum: 0, maximum: 1022}
                       imo: {type: integer, minimum: 0, maximum: 9999999}
                       draught_m: {type: number, minimum: 0, maximum: 100}
-                      eta: {type: string, description: 'In UTC, as in 03-15 14:30.'}
-                      destination: {type: string, maxLength: 64}
+                      eta: {type: [string, 'null'], description: 'In UTC, as in 03-15 14:30. Beside another part of the voyage, null clears it.'}
+                      eta_day: {type: string, description: 'In place of `eta`, if that has no hour, as in 03-15.'}
+                      destination: {type: [string, 'null'], maxLength: 64, description: Null clears it as it does `eta`.}
+                      age_ms: {type: integer, format: int64, minimum: 0, description: How long ago this was heard. It replaces nothing that was heard since.}
       responses:
         '200':
           description: All that are not listed as refused are durable.

@@ -30,7 +30,11 @@ class LostNamesTest {
 
     private static Map<String, String> posted(Map<String, String> table, int minute, String name) {
         var change = new NameChange(table, at(minute), at(minute));
-        var _ = change.add(new NameWriter.Post(List.of(new Name(SHIP, name, null)), FEED, List.of(FEED), () -> {}));
+        var _ = change.add(new NameWriter.Post(
+                List.of(new NameWriter.Entry(new Name(SHIP, name, null), 0, true, true)),
+                FEED,
+                List.of(FEED),
+                () -> {}));
         var next = new HashMap<>(table);
         next.putAll(change.puts);
         return next;

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,7 +217,10 @@ class NameWriterTest {
         final NameDirectory directory = new NameDirectory(this, () -> Instant.ofEpochMilli(nowMs), () -> term);
 
         CompletableFuture<List<Name>> put(Grant caller, Name... names) {
-            return directory.writer().put(new NameWriter.Post(List.of(names), caller, List.of(NORTH, SOUTH), () -> {
+            List<NameWriter.Entry> entries = Stream.of(names)
+                    .map(name -> new NameWriter.Entry(name, 0, true, true))
+                    .toList();
+            return directory.writer().put(new NameWriter.Post(entries, caller, List.of(NORTH, SOUTH), () -> {
                 if (table(Tables.TOKENS).containsKey(caller.hash())) {
                     throw new ApiException(401, "revoked");
                 }

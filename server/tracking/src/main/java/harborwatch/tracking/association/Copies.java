@@ -1,5 +1,6 @@
 package harborwatch.tracking.association;
 
+import harborwatch.model.Observations;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -18,6 +19,9 @@ final class Copies {
     private static final long GENERATION_MS = 30_000;
 
     private static final int GENERATION_PLOTS = 190_000;
+
+    /** Well within the fastest turn of an antenna. */
+    private static final int STEPS_APART = 2;
 
     private final AwakeClock clock;
     private Receptions newer = new Receptions();
@@ -61,18 +65,34 @@ final class Copies {
 
     /** Notes a plot. Returns the id of the track that took its first reception, if it is a copy. */
     long hear(Report plot) {
-        long key = keyOf(plot);
         newerUntilMs = Math.max(newerUntilMs, plot.sensorTimeMs);
-        int entry = plot.sensorTimeMs <= olderUntilMs ? older.find(key) : Receptions.ABSENT;
+        long id = takerAt(plot, plot.sensorTimeMs);
+        if (id == NO_COPY && plot.sensorTimeMs % Observations.ARRIVAL_STEP_MS == 0) {
+            id = takerNear(plot);
+        }
+        if (id == NO_COPY) {
+            newer.add(keyOf(plot), UNDECIDED);
+        }
+        return id;
+    }
+
+    /** The feeds of a pair hear a plot at the very same place, but not at the same moment. */
+    private long takerNear(Report plot) {
+        long id = NO_COPY;
+        for (int step = -STEPS_APART; step <= STEPS_APART && id == NO_COPY; step++) {
+            id = takerAt(plot, plot.sensorTimeMs + step * Observations.ARRIVAL_STEP_MS);
+        }
+        return id;
+    }
+
+    private long takerAt(Report plot, long timeMs) {
+        long key = keyOf(plot, timeMs);
+        int entry = timeMs <= olderUntilMs ? older.find(key) : Receptions.ABSENT;
         if (entry != Receptions.ABSENT) {
             return older.id(entry);
         }
         entry = newer.find(key);
-        if (entry != Receptions.ABSENT) {
-            return newer.id(entry);
-        }
-        newer.add(key, UNDECIDED);
-        return NO_COPY;
+        return entry == Receptions.ABSENT ? NO_COPY : newer.id(entry);
     }
 
     /** Call it once a first reception has gone to its track. */
@@ -87,7 +107,10 @@ final class Copies {
     }
 
     private static long keyOf(Report plot) {
-        return HashCommon.mix(
-                HashCommon.mix(plot.sensorTimeMs) ^ ((long) plot.sensor.key << Integer.SIZE) + plot.fingerprint);
+        return keyOf(plot, plot.sensorTimeMs);
+    }
+
+    private static long keyOf(Report plot, long timeMs) {
+        return HashCommon.mix(HashCommon.mix(timeMs) ^ ((long) plot.sensor.key << Integer.SIZE) + plot.fingerprint);
     }
 }

@@ -1,0 +1,269 @@
+package harborwatch.feeds.ais;
+
+import static harborwatch.feeds.decode.Decoding.NO_TIME;
+
+import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Site;
+import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Units;
+import harborwatch.feeds.text.Fields;
+import java.util.Map;
+import java.util.function.Supplier;
+import net.sf.geographiclib.Geodesic;
+import net.sf.geographiclib.GeodesicData;
+import org.jspecify.annotations.Nullable;
+
+/** Reads marine radars' TTM and TLL sentences, and those that give the places and headings of their platforms. */
+final class MarineRadars {
+    private static final int MOST_NUMBER = 9_999;
+    private static final int MOST_RADARS = 256;
+
+    // Two devices on one platform, some seconds apart, differ by less.
+    private static final double ONE_PLATFORM_M = 500;
+    private static final double ONE_HEADING_DEG = 30;
+
+    private static final int GGA_SIMULATED = 8;
+
+    private static final Skip NOT_SEEN = Skip.noPosition("a radar's lost, reference or reported target");
+    private static final Skip MALFORMED = Skip.damaged("the target's number, position or unit is malformed");
+    private static final Skip UNDATED = Skip.damaged("the target has no time");
+    private static final Skip NO_HEADING =
+            Skip.damaged("the target's bearing is relative, and no HDT, THS or OSD gives a heading, or they disagree");
+    private static final Skip NO_SITE =
+            Skip.needsOption("no RMC, GGA or GLL says where the radar is, or they disagree; give --site LAT,LON");
+
+    private final Decoding out;
+    private final Supplier<String> place;
+    private final Fields fields = new Fields();
+    private final Map<Talker, RadarTargets> radars = new Recent<>(MOST_RADARS);
+    private final Map<String, RadarTargets> byName = new Recent<>(MOST_RADARS);
+    private final OwnData<Site> fixes = new OwnData<>((one, other) -> one.metresTo(other) < ONE_PLATFORM_M);
+    private final OwnData<Double> headings =
+            new OwnData<>((one, other) -> Math.abs(Math.IEEEremainder(one - other, 360)) < ONE_HEADING_DEG);
+
+    /** The last time in a log that no radar's clock gave, or else its first target's. */
+    private long statedMs = NO_TIME;
+
+    private boolean isStatedOften;
+
+    /** How far the input has got. */
+    private long nowMs = NO_TIME;
+
+    MarineRadars(Decoding out, Supplier<String> place) {
+        this.out = out;
+        this.place = place;
+    }
+
+    /** Takes the body of any sentence, with the source and the time that its envelope may give. */
+    void read(byte[] bytes, int from, int to, String source, long loggedMs) {
+        fields.split(bytes, from, to, ',');
+        onStatedTime(out.arrivalMs() == NO_TIME ? loggedMs : out.arrivalMs());
+        String address = fields.text(0);
+        int typeAt = Math.min(3, address.length());
+        var talker = new Talker(out.link(), source, address.substring(1, typeAt));
+        Skip skip = switch (address.substring(typeAt)) {
+            case "TTM" -> onTarget(talker, 11, 12, 14, loggedMs);
+            case "TLL" -> onTarget(talker, 6, 8, 7, loggedMs);
+            case "RMC" ->
+                onFix(
+                        talker,
+                        3,
+                        1,
+                        fields.text(2).equals("A") && !fields.text(12).equals("S"),
+                        loggedMs);
+            case "GGA" -> onFix(talker, 2, 1, fields.number(6) > 0 && fields.number(6) != GGA_SIMULATED, loggedMs);
+            case "GLL" ->
+                onFix(
+                        talker,
+                        1,
+                        5,
+                        !fields.text(6).equals("V") && !fields.text(7).equals("S"),
+                        loggedMs);
+            case "HDT", "THS", "OSD" -> onHeading(talker);
+            default -> AisDecoder.OTHER_SENTENCE;
+        };
+        if (skip != null) {
+            out.skip(skip, place);
+        }
+    }
+
+    void onStatedTime(long timeMs) {
+        if (timeMs != NO_TIME && timeMs != statedMs) {
+            isStatedOften = statedMs != NO_TIME && Math.abs(timeMs - statedMs) <= OwnData.LASTS_MS;
+            statedMs = timeMs;
+            nowMs = timeMs;
+        }
+    }
+
+    private Skip onFix(Talker talker, int latAt, int timeAt, boolean isValid, long loggedMs) {
+        if (isValid
+                && loggedMs == NO_TIME
+                && out.arrivalMs() == NO_TIME
+                && nowMs != NO_TIME
+                && ofDayMs(timeAt) != NO_TIME) {
+            onStatedTime(Units.nearest(nowMs, ofDayMs(timeAt), Units.DAY));
+        }
+        Site stated = position(latAt);
+        fixes.put(talker, isValid && Decoding.isPlace(stated.lat(), stated.lon()) ? stated : null, nowMs);
+        return AisDecoder.OTHER_SENTENCE;
+    }
+
+    private Skip onHeading(Talker talker) {
+        headings.put(talker, fields.text(2).equals("V") || Double.isNaN(direction(1)) ? null : direction(1), nowMs);
+        return AisDecoder.OTHER_SENTENCE;
+    }
+
+    private @Nullable Skip onTarget(Talker talker, int labelAt, int statusAt, int timeAt, long loggedMs) {
+        if (fields.text(labelAt).endsWith(RadarTargets.OWN_MARK)) {
+            return Skip.OUR_OWN;
+        }
+        if (fields.text(statusAt).equals("L")
+                || fields.text(statusAt + 1).equals("R")
+                || fields.text(15).equals("R")) {
+            return NOT_SEEN;
+        }
+        if (!(fields.number(1) >= 0 && fields.number(1) <= MOST_NUMBER)) {
+            return MALFORMED;
+        }
+        long ofDayMs = ofDayMs(timeAt);
+        if (nowMs == NO_TIME && ofDayMs == NO_TIME) {
+            return UNDATED;
+        }
+        if (nowMs == NO_TIME) {
+            onStatedTime(out.firstMidnightMs("the radar's log has times of day but no dates") + ofDayMs);
+        }
+        RadarTargets radar = radarOf(talker);
+        long timeMs = NO_TIME;
+        if (loggedMs != NO_TIME) {
+            timeMs = ofDayMs == NO_TIME ? loggedMs : radar.clock.date(ofDayMs, loggedMs);
+        } else if (out.arrivalMs() == NO_TIME) {
+            nowMs = ofDayMs == NO_TIME ? nowMs : radar.clock.dateInLog(ofDayMs, statedMs, isStatedOften);
+            timeMs = nowMs;
+        }
+        return locate(talker, radar, ofDayMs, timeMs);
+    }
+
+    /** {@code timeMs} is {@link Decoding#NO_TIME} if its arrival must date it. */
+    private @Nullable Skip locate(Talker talker, RadarTargets radar, long ofDayMs, long timeMs) {
+        boolean isPolar = fields.text(0).endsWith("TTM");
+        Site site = siteOf(talker);
+        Site at = position(2);
+        if (isPolar) {
+            Double headingDeg =
+                    fields.text(4).equals("R") ? headings.of(talker, nowMs, this::hasNoRadar) : Double.valueOf(0);
+            if (site == null || headingDeg == null) {
+                return site == null ? NO_SITE : NO_HEADING;
+            }
+            double rangeM = fields.number(2) * unitM();
+            GeodesicData end = Geodesic.WGS84.Direct(
+                    site.lat(), site.lon(), direction(3) + headingDeg, rangeM > 0 ? rangeM : Double.NaN);
+            at = new Site(end.lat2, end.lon2, 0);
+        }
+        if (Double.isNaN(at.lat() + at.lon())) {
+            return MALFORMED;
+        }
+        // One that is still being acquired has no velocity to trust, and a relative one is not over ground.
+        boolean isOverGround =
+                isPolar && fields.text(12).equals("T") && fields.text(7).equals("T");
+        var target = new RadarTargets.Target(
+                (int) fields.number(1),
+                isPolar,
+                at,
+                site,
+                isOverGround ? speedMps() : Float.NaN,
+                isOverGround ? (float) (direction(6) % 360) : Float.NaN);
+        if (timeMs == NO_TIME) {
+            radar.onArrival(target, ofDayMs, place);
+        } else {
+            radar.report(target, timeMs, place);
+        }
+        return null;
+    }
+
+    /** A sender may use a new port for each datagram, so a port tells a radar apart only if it has fixes of its own. */
+    private RadarTargets radarOf(Talker talker) {
+        Talker key = fixes.isSentBeside(talker) ? talker : talker.onAnyPort();
+        RadarTargets radar = radars.get(key);
+        if (radar == null) {
+            // Its first targets may have come before its first fix.
+            RadarTargets early = radars.remove(talker.onAnyPort());
+            radar = early == null ? newRadar(talker) : early;
+            radars.put(key, radar);
+        }
+        radar.heardMs = nowMs;
+        return radar;
+    }
+
+    /** Radars that work at once are sensors of their own, since two plots in one sensor's scan are two objects. */
+    private RadarTargets newRadar(Talker talker) {
+        String plain = talker.source().isEmpty() ? talker.host() : talker.source();
+        String name = plain;
+        for (int count = 2; isAtWork(byName.get(name)); count++) {
+            name = plain + (plain.isEmpty() ? "" : "-") + count;
+        }
+        var radar = new RadarTargets(out, out.sensor("radar", name));
+        radars.values().remove(byName.put(name, radar));
+        return radar;
+    }
+
+    private boolean isAtWork(@Nullable RadarTargets radar) {
+        return radar != null && Math.abs(nowMs - radar.heardMs) <= OwnData.LASTS_MS;
+    }
+
+    private @Nullable Site siteOf(Talker radar) {
+        Site given = out.options().sites().get(DecodeOptions.ANY_RADAR);
+        Site fix = fixes.of(
+                radar, nowMs, other -> (given == null || other.source().equals(radar.source())) && hasNoRadar(other));
+        return fix == null ? given : fix;
+    }
+
+    /** A source with both fixes and targets is a platform of its own. */
+    private boolean hasNoRadar(Talker device) {
+        return radars.keySet().stream().noneMatch(device::sharesSourceWith);
+    }
+
+    private long ofDayMs(int field) {
+        double stated = fields.number(field);
+        return stated >= 0 && stated < 240_000
+                ? (long) stated / 10_000 * Units.HOUR
+                        + (long) stated / 100 % 100 * Units.MINUTE
+                        + Math.round(stated % 100 * 1000)
+                : NO_TIME;
+    }
+
+    /** NaN for what is no angle, such as the 999.9 that marks an unknown one. */
+    private double direction(int field) {
+        double degrees = fields.number(field);
+        return degrees >= -180 && degrees <= 360 ? degrees + (degrees < 0 ? 360 : 0) : Double.NaN;
+    }
+
+    private float speedMps() {
+        return fields.number(5) >= 0 && fields.number(5) < 999
+                ? (float) (fields.number(5) * unitM() / 3600)
+                : Float.NaN;
+    }
+
+    private Site position(int latAt) {
+        return new Site(angle(latAt, "NS"), angle(latAt + 2, "EW"), 0);
+    }
+
+    /** Degrees and minutes in one number, and then the side. NaN if they are not. */
+    private double angle(int field, String sides) {
+        double stated = fields.number(field);
+        int side = fields.text(field + 1).length() == 1 ? sides.indexOf(fields.text(field + 1)) : -1;
+        return side < 0 || stated < 0 || stated % 100 >= 60
+                ? Double.NaN
+                : (1 - 2 * side) * (Math.floor(stated / 100) + stated % 100 / 60);
+    }
+
+    private double unitM() {
+        return switch (fields.text(10)) {
+            case "N", "" -> Units.NAUTICAL_MILE;
+            case "K" -> 1000;
+            case "S" -> 5280 * Units.FOOT;
+            default -> Double.NaN;
+        };
+    }
+}

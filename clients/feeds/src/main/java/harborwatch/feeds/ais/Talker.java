@@ -1,0 +1,24 @@
+package harborwatch.feeds.ais;
+
+import harborwatch.feeds.decode.Decoding;
+
+/**
+ * A device that sends NMEA sentences.
+ *
+ * @param link as {@link Decoding#link} gives it
+ * @param source from its tag blocks, or empty
+ * @param id the two letters that open its sentences
+ */
+record Talker(String link, String source, String id) {
+    String host() {
+        return link.substring(0, Math.max(0, link.lastIndexOf(':')));
+    }
+
+    Talker onAnyPort() {
+        return new Talker(host() + ":", source, id);
+    }
+
+    boolean sharesSourceWith(Talker other) {
+        return link.equals(other.link) && source.equals(other.source);
+    }
+}

@@ -1,0 +1,42 @@
+package harborwatch.api.sensors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.FakeNode;
+import harborwatch.model.Observations;
+import java.time.InstantSource;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class StatedLimitsTest {
+    private final long nowMs = System.currentTimeMillis();
+
+    @Test
+    void aNewerPositionTakesNoOtherShipsRoom() {
+        var node = new FakeNode();
+        var known = new LastKnown(node, InstantSource.system());
+        known.note(rows(19_900, nowMs - 1_000)).join();
+        known.note(rows(250, nowMs)).join();
+        assertThat(node.table("last-known").keySet()).hasSize(19_900);
+
+        known.note(rows(20_100, nowMs)).join();
+        assertThat(node.table("last-known").keySet()).hasSize(20_000);
+    }
+
+    @Test
+    void theBearingsOfFiveHundredSensorsAreAllKept() {
+        var bearings = new RecentBearings(new SensorWatchTest(), List::of, () -> true, InstantSource.system());
+
+        bearings.onSaved(rows(500, nowMs));
+
+        assertThat(bearings.recent()).hasSize(500);
+    }
+
+    private static Observations rows(int count, long timeMs) {
+        var rows = new Observations();
+        for (int each = 0; each < count; each++) {
+            rows.setIdentity(rows.add("sensor-" + each, 0, timeMs, 0, 0), "mmsi:" + (240_000_000 + each));
+        }
+        return rows;
+    }
+}
