@@ -67,6 +67,9 @@ final class AsidesTest {
                     line("satellite", 1, startMs, 36, "'err_m':5"));
             assertThat(reply.path("refused").findValuesAsString("reason")).containsExactly("late", "future", "invalid");
             post(client, "/v1/late-positions", late(startMs - 20 * MINUTE_MS, 38.4, FAR_SHIP));
+            Thread.sleep(10);
+            reply = post(client, "/v1/late-positions", late(startMs - 20 * MINUTE_MS, 38.4, FAR_SHIP));
+            assertThat(reply.path("saved").asInt()).isOne();
 
             assertThat(get(client, "/v1/alerts").path("alerts").findValuesAsString("identity"))
                     .containsExactly("mmsi:970000003");
@@ -92,7 +95,7 @@ final class AsidesTest {
             assertThat(stored(client, "identity=" + FAR_SHIP))
                     .allMatch(one -> one.has("received"))
                     .extracting(one -> startMs - one.path("time").asLong())
-                    .containsOnly(10 * MINUTE_MS, 20 * MINUTE_MS);
+                    .containsExactlyInAnyOrder(10 * MINUTE_MS, 20 * MINUTE_MS);
         }
     }
 

@@ -1,6 +1,6 @@
 package harborwatch.alerts;
 
-/** The numbers of the tables that only this module reads. Readers have {@link harborwatch.model.alert.AlertRows#TABLE}. */
+/** The numbers of the tables that only a worker reads. Readers have {@link harborwatch.model.alert.AlertRows#TABLE}. */
 public final class Table {
     static final int CASES = 2;
     static final int CANCELLATIONS = 3;
@@ -11,6 +11,7 @@ public final class Table {
     public static final int RECEIVERS = 8;
     public static final int WAYS = 9;
     static final int ENDINGS = 12;
+    public static final int EXPIRIES = 20;
 
     private Table() {}
 }

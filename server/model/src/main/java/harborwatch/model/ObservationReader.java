@@ -20,6 +20,9 @@ public final class ObservationReader {
     /** One bit for each field up to the last required one. */
     private static final int REQUIRED = (2 << ObservationField.LON.ordinal()) - 1;
 
+    /** A busy gateway goes by the first of each that it finds. */
+    private static final int ID = 1 << ObservationField.SENSOR.ordinal() | 1 << ObservationField.SEQ.ordinal();
+
     /** A line that is not plain is seldom alone, and finding that out takes time. */
     private static final int LINES_UNTIL_NEXT_TRY = 16;
 
@@ -109,6 +112,9 @@ public final class ObservationReader {
                 case SIGNAL_AGE_MS -> into.signalAgeMs[row] = signalAgeMs(in);
                 case BEARING_DEG -> bearingDeg = (float) in.number();
                 case ERR_DEG -> errDeg = (float) in.number();
+            }
+            if ((present & ID & 1 << field.ordinal()) != 0) {
+                throw new FormatException(field.label + " is given twice");
             }
             present |= 1 << field.ordinal();
         }

@@ -1,5 +1,6 @@
 package harborwatch.model;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +25,13 @@ class ObservationReaderTest {
     void usualLinesArePlain() {
         assertThat(agreesIfPlain(LINES.get(0))).isTrue();
         assertThat(agreesIfPlain(LINES.get(1))).isTrue();
+    }
+
+    @Test
+    void aLineThatGivesItsIdTwiceIsRefused() {
+        byte[] line = "{'sensor':'a','seq':1,'time':12345678,'lat':1,'lon':1,'seq':2}".replace('\'', '"').getBytes(ISO_8859_1);
+
+        assertThatThrownBy(() -> reader.read(line, 0, line.length, new Observations())).hasMessage("seq is given twice");
     }
 
     @Test

@@ -191,7 +191,7 @@ public final class Raft {
     }
 
     /**
-     * On a leader, makes these nodes the voters, in place of any earlier wish. It adds one at a time, each once it has
+     * On a leader, makes these nodes the voters, in place of any earlier wish. It adds one at a time, once all have
      * caught up, and then removes one at a time. If it is to go itself it hands over, and its successor must be asked
      * to finish. {@link #status} shows the outcome. False if this replica does not lead.
      */

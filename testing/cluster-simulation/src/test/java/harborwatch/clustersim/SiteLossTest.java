@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +13,20 @@ class SiteLossTest {
     private static final long SEED = Long.getLong("seed", 1);
     private static final int OBJECTS = 150;
     private static final long READERS_PATIENCE_MS = 300;
+
+    @Test
+    void aNodeThatRestartsBesideOnlyTheControllersMajorityKnowsTheTime() {
+        var sites = new Sites(SEED, "abca", 30, 10, true);
+        sites.cluster.host(1).kill();
+        sites.cluster.host(4).kill();
+        sites.runFor(3_000);
+
+        sites.cluster.host(3).kill();
+        sites.restart(3);
+        sites.runFor(3_000);
+
+        assertThat(Objects.requireNonNull(sites.cluster.host(3).process()).gossip.clock().nowMs()).isPositive();
+    }
 
     @ParameterizedTest(name = "nodes {1} and {2} of {0}")
     @CsvSource({"abcabc,1,4", "abcabc,2,5", "aabbcc,1,2", "aabbcc,5,6", "abcabc,1,2", "aaaaaa,2,3"})

@@ -1,5 +1,7 @@
 package harborwatch.api.ingest;
 
+import com.google.common.hash.Hashing;
+import harborwatch.stream.commit.IdSet;
 import com.google.common.collect.Lists;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
@@ -45,6 +47,7 @@ public record LatePositionEndpoint(
         InstantSource clock)
         implements Endpoints {
     private static final int MOST_BYTES = 1 << 20;
+    private static final int SEQ_BITS = 52;
     private static final int POSTS_AT_ONCE = 4;
     private static final int CALLS_AT_ONCE = 50;
 
@@ -69,21 +72,26 @@ public record LatePositionEndpoint(
         screen(lines, caller, nowMs);
         Observations rows = lines.batch();
         CompletableFuture<Void> heard = hearCalls(rows, caller, nowMs);
-        // Its time of arrival makes each attempt another report, which must not have the same id.
-        long firstSeq = ThreadLocalRandom.current().nextLong(1L << 52);
         for (int row = 0; row < rows.size(); row++) {
+            rows.seq[row] = seqOf(rows, row);
             Aside.setLate(rows, row, nowMs);
-            rows.seq[row] = firstSeq + row;
         }
         CompletableFuture<Outcome> stored =
                 rows.size() == 0 ? CompletableFuture.completedFuture(new Outcome(List.of())) : store.apply(rows);
         return stored.thenComposeAsync(outcome -> {
-                    if (!outcome.refusals().isEmpty()) {
+                    // A repeat has another time of arrival, so its worker takes it for a reuse of the id.
+                    if (outcome.refusals().stream().anyMatch(refusal -> refusal.verdict() != Verdict.REUSED)) {
                         throw new ApiException(503, "the cluster has no room for these now; send them again");
                     }
                     return lastKnown.note(lines.batch());
                 })
                 .thenCombine(heard, (_, _) -> new Verdicts(lines.saved(), lines.refusals(), Map.of()));
+    }
+
+    /** The same for every attempt, and for no other report, though its sender may give all one {@code seq}. */
+    private static long seqOf(Observations rows, int row) {
+        long hash = Hashing.murmur3_128().newHasher().putLong(rows.seq[row]).putLong(rows.time[row]).putLong(IdSet.fingerprint(rows, row)).hash().asLong();
+        return hash >>> (Long.SIZE - SEQ_BITS);
     }
 
     private void screen(Submission lines, Grant caller, long nowMs) {

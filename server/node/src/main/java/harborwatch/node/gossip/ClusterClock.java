@@ -193,10 +193,12 @@ public final class ClusterClock implements ClusterTime {
         LongPredicate suitsReports = offsetMs -> reported.isPresent() && admits(offsetMs, reported.getAsLong());
         if (agree(slow, fast)) {
             var byClocks = new Time(slow, Basis.CLOCKS);
+            // A backlog suits no time, and must not end the riding out of wrong clocks.
+            boolean ridesOn = inDoubt && reported.isPresent() && time.basis() == Basis.CLOCKS;
             return Stream.concat(Stream.of(byClocks), agreedEarlier.stream())
                     .filter(candidate -> suitsReports.test(candidate.offsetMs()))
                     .findFirst()
-                    .orElse(byClocks);
+                    .orElse(ridesOn ? time : byClocks);
         }
         for (Time earlier : agreedEarlier) {
             if (agree(earlier.offsetMs(), slow) || agree(earlier.offsetMs(), fast)) {

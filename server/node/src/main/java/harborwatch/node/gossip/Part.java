@@ -18,6 +18,11 @@ record Part(Topology topology, IntPredicate includes) {
         return controller != null && holdsMostOf(controller.replicas()) && holdsMostOf(controller.target());
     }
 
+    /** Most of so many clocks must be heard. A part that holds the controller serves, so it must be enough to tell the time. */
+    int clocksThatCount() {
+        return holdsController() ? topology.placement(Topology.CONTROLLER).replicas().size() : topology.members().size();
+    }
+
     private boolean holdsMostOf(Collection<Integer> nodes) {
         return 2 * nodes.stream().filter(includes::test).count() > nodes.size();
     }

@@ -69,6 +69,21 @@ final class ClusterClockTest {
         assertEveryNodeIsOffBy(errorMs);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MS, -HOUR_MS})
+    void aBacklogDoesNotEndTheRidingOutOfWrongClocks(long errorMs) {
+        start(1, 2, 3);
+        report(1, 0);
+        pass(1000);
+        errorsMs[1] = errorsMs[2] = errorMs;
+        pass(10_000);
+
+        report(3, -40_000);
+        pass(1000);
+
+        assertEveryNodeIsOffBy(0);
+    }
+
     @Test
     void reportsNeverOverruleClocksThatHaveNotStepped() {
         errorsMs[3] = -HOUR_MS;

@@ -315,7 +315,10 @@ public final class Feeds {
                     answerAtAwakeMs = loop.awakeMs();
                     page.commits(shard, page.follows()).forEach(this::add);
                     feed.askAtMs = LONG_AGO;
-                    feed.fruitlessAsks += page.entries().isEmpty() || isOld(feed.tail.logTime()) ? 1 : 0;
+                    // Another node would have no more of a shard that rests, and may be frozen.
+                    boolean isResting = feed.restMs > 0 && silenceMs(shard) < LOCAL_SILENCE_MS + feed.restMs;
+                    feed.fruitlessAsks +=
+                            (page.entries().isEmpty() && !isResting) || isOld(feed.tail.logTime()) ? 1 : 0;
                 },
                 _ -> {
                     feed.askAtMs = loop.nowMs() + RETRY_MS;

@@ -48,6 +48,7 @@ final class Informants {
 
     /** Fails all that the node has yet to answer, so that another is asked. */
     void giveUpOn(int node) {
+        silent.add(node);
         open.stream().filter(asked -> asked.node == node).forEach(asked -> asked.answer.cancel(false));
     }
 }

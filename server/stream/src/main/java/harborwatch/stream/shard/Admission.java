@@ -35,6 +35,7 @@ final class Admission {
     private final IdSet recordIds;
     private final SharedCells sharedCells;
     private final Observations admitted;
+    private final Expiries expiries;
     private final LoadMeter meter;
     private final Tracking tracker;
     private final List<ToLongFunction<String>> highestSeqs = new ArrayList<>();
@@ -58,6 +59,7 @@ final class Admission {
             IdSet recordIds,
             SharedCells sharedCells,
             Observations admitted,
+            Expiries expiries,
             LoadMeter meter,
             Tracking tracker) {
         shard = territory.self();
@@ -67,6 +69,7 @@ final class Admission {
         this.recordIds = recordIds;
         this.sharedCells = sharedCells;
         this.admitted = admitted;
+        this.expiries = expiries;
         this.meter = meter;
         this.tracker = tracker;
         earlierIds.forEach(ids -> highestSeqs.add(ids.highestSeqs()));
@@ -118,7 +121,7 @@ final class Admission {
         if (mayBeKnown && isUsedElsewhere(batch.seq[row], fingerprint)) {
             return Verdict.REUSED;
         }
-        if (logTime > submit.deadline() && !DistressLane.isDistress(batch, row)) {
+        if (expiries.refuses(submit.deadline(), time) && !DistressLane.isDistress(batch, row)) {
             return Verdict.EXPIRED;
         }
         meter.noteOffered(leaf);

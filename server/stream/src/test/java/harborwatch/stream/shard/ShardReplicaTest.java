@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.testing.KnownBug;
 import static harborwatch.model.Verdict.FUTURE;
 import static harborwatch.model.Verdict.LATE;
 import static harborwatch.model.Verdict.REUSED;
@@ -102,6 +103,18 @@ class ShardReplicaTest {
         rig.submit(1, first);
         rig.verdicts(5, 1, 1);
         rig.submit(2, other);
+
+        assertThat(rig.verdicts(5, 2, 1)).containsExactly(REUSED);
+    }
+
+    @Test
+    @KnownBug("seq-reused-in-another-cell")
+    void anIdIsListedOnceThoughItIsReusedFarAway() {
+        rig.submit(1, rig.reports("radar", 0, 1, 0));
+        rig.verdicts(5, 1, 1);
+        Observations far = rig.reports("radar", 0, 1, 0);
+        far.latE7[0] += 10_000_000;
+        rig.submit(2, far);
 
         assertThat(rig.verdicts(5, 2, 1)).containsExactly(REUSED);
     }

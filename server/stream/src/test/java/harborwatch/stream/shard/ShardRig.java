@@ -42,6 +42,7 @@ final class ShardRig implements ReplicatedLog {
     final ShardReplica replica;
     long nowMs = 1_800_000_000_000L;
     long clockErrorMs;
+    long deadline = NO_DEADLINE;
     long publishingLagMs;
     long deliveryLagMs;
     long readersLagMs;
@@ -130,7 +131,7 @@ final class ShardRig implements ReplicatedLog {
                 Long.MAX_VALUE,
                 sender,
                 false,
-                NO_DEADLINE,
+                deadline,
                 0,
                 nowMs,
                 batch,

@@ -1,5 +1,7 @@
 package harborwatch.stream.shard;
 
+import harborwatch.testing.KnownBug;
+import harborwatch.model.Aside;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Identity;
@@ -64,6 +66,33 @@ final class WrongClockTest {
         assertThat(send(rig.reports("radar", 3, 3, 0))).containsOnly(Verdict.SAVED);
         assertThat(send(rig.reports("another", 0, 3, 0))).containsOnly(Verdict.SAVED);
         assertThat(rig.appliedObservations()).isEqualTo(9);
+    }
+
+    @Test
+    void whatHasExpiredStaysSoWhenTimeStepsBack() {
+        runWithError(20_000, 1_000);
+        Observations held = rig.reports("radar", 0, 3, 0);
+        rig.deadline = rig.nowMs + 18_000;
+        assertThat(send(held)).containsOnly(Verdict.EXPIRED);
+        rig.replica.restore(rig.replica.checkpoint());
+        runWithError(0, 3_000);
+
+        assertThat(send(held)).containsOnly(Verdict.EXPIRED);
+        assertThat(send(rig.reports("radar", 3, 3, 0))).containsOnly(Verdict.SAVED);
+    }
+
+    @Test
+    @KnownBug("late-position-resent-after-a-minute")
+    void aLatePositionThatIsResentMinutesLaterIsStoredOnce() {
+        long measuredMs = rig.nowMs - HOUR_MS;
+        for (int attempt = 0; attempt < 2; attempt++) {
+            Observations late = rig.reports("satellite", 7, 1, rig.nowMs - measuredMs);
+            Aside.setLate(late, 0, rig.nowMs);
+            send(late);
+            runWithError(0, 120_000);
+        }
+
+        assertThat(rig.appliedObservations()).isOne();
     }
 
     @Test

@@ -330,6 +330,19 @@ class CalmLogTest {
     }
 
     @Test
+    void aGrowingLogOutlastsTheLossOfAMemberAndANewcomerWhileAnotherIsSlow() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.operator.moveTo(List.of(1, 2, 3, 4, 5));
+        log.server(5).pause();
+        log.scheduler.runFor(5000);
+
+        log.server(1).kill();
+        log.server(4).kill();
+
+        assertThat(log.runUntil(() -> log.leader() != null, 3000)).isTrue();
+    }
+
+    @Test
     void aBlankReplicaThatStartedAmidAMoveIsToldOfItsEnd() {
         RaftSimulation log = RaftSimulation.calm(1, 3);
         List<Integer> moved = List.of(2, 3, 4);
