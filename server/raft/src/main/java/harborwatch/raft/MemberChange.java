@@ -92,7 +92,8 @@ final class MemberChange {
 
     private void promoteOneOf(List<Replication> learners) {
         if (learners.stream().allMatch(learner -> learner.isCaughtUp() && learner.isWhole())) {
-            append(Stream.concat(log.voters().stream(), Stream.of(learners.getFirst().node)).toList());
+            append(Stream.concat(log.voters().stream(), Stream.of(learners.getFirst().node))
+                    .toList());
             return;
         }
         if (learners.stream()

@@ -1,10 +1,11 @@
 package harborwatch.clustersim;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,7 +26,11 @@ class SiteLossTest {
         sites.restart(3);
         sites.runFor(3_000);
 
-        assertThat(Objects.requireNonNull(sites.cluster.host(3).process()).gossip.clock().nowMs()).isPositive();
+        assertThat(Objects.requireNonNull(sites.cluster.host(3).process())
+                        .gossip
+                        .clock()
+                        .nowMs())
+                .isPositive();
     }
 
     @ParameterizedTest(name = "nodes {1} and {2} of {0}")

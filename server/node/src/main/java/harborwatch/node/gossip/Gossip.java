@@ -176,8 +176,8 @@ public final class Gossip {
 
         // A node's file may list nodes that have never joined.
         ClusterState state = copy.get();
-        ClockNews time =
-                clock.review(state.version() > 0 ? new Part(state.topology(), this::isUp).clocksThatCount() : nodes.size() + 1);
+        ClockNews time = clock.review(
+                state.version() > 0 ? new Part(state.topology(), this::isUp).clocksThatCount() : nodes.size() + 1);
         var recipients = new TreeSet<>(heartbeat.essentials().equals(announced) ? neighbours : nodes);
         announced = heartbeat.essentials();
         List<Integer> askers = List.copyOf(owedReply);

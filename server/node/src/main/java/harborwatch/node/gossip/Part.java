@@ -20,7 +20,9 @@ record Part(Topology topology, IntPredicate includes) {
 
     /** Most of so many clocks must be heard. A part that holds the controller serves, so it must be enough to tell the time. */
     int clocksThatCount() {
-        return holdsController() ? topology.placement(Topology.CONTROLLER).replicas().size() : topology.members().size();
+        return holdsController()
+                ? topology.placement(Topology.CONTROLLER).replicas().size()
+                : topology.members().size();
     }
 
     private boolean holdsMostOf(Collection<Integer> nodes) {
