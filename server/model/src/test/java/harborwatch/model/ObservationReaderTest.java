@@ -1,8 +1,8 @@
 package harborwatch.model;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Random;
@@ -29,9 +29,12 @@ class ObservationReaderTest {
 
     @Test
     void aLineThatGivesItsIdTwiceIsRefused() {
-        byte[] line = "{'sensor':'a','seq':1,'time':12345678,'lat':1,'lon':1,'seq':2}".replace('\'', '"').getBytes(ISO_8859_1);
+        byte[] line = "{'sensor':'a','seq':1,'time':12345678,'lat':1,'lon':1,'seq':2}"
+                .replace('\'', '"')
+                .getBytes(ISO_8859_1);
 
-        assertThatThrownBy(() -> reader.read(line, 0, line.length, new Observations())).hasMessage("seq is given twice");
+        assertThatThrownBy(() -> reader.read(line, 0, line.length, new Observations()))
+                .hasMessage("seq is given twice");
     }
 
     @Test

@@ -1,8 +1,7 @@
 package harborwatch.api.ingest;
 
-import com.google.common.hash.Hashing;
-import harborwatch.stream.commit.IdSet;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.http.ApiException;
@@ -22,6 +21,7 @@ import harborwatch.model.Verdict;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.Signal;
+import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.stream.gateway.Outcome;
 import java.time.InstantSource;
@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -90,7 +89,13 @@ public record LatePositionEndpoint(
 
     /** The same for every attempt, and for no other report, though its sender may give all one {@code seq}. */
     private static long seqOf(Observations rows, int row) {
-        long hash = Hashing.murmur3_128().newHasher().putLong(rows.seq[row]).putLong(rows.time[row]).putLong(IdSet.fingerprint(rows, row)).hash().asLong();
+        long hash = Hashing.murmur3_128()
+                .newHasher()
+                .putLong(rows.seq[row])
+                .putLong(rows.time[row])
+                .putLong(IdSet.fingerprint(rows, row))
+                .hash()
+                .asLong();
         return hash >>> (Long.SIZE - SEQ_BITS);
     }
 

@@ -500,8 +500,8 @@ final class Composer {
     private void admit(Pending record, List<Slice> slices, List<IdSet> earlierIds) {
         admitted.clear();
         var expiries = new Expiries(shard, tables, logTime);
-        var admission =
-                new Admission(territory, logTime, earlierIds, record.savedIds, sharedCells, admitted, expiries, meter, tracker());
+        var admission = new Admission(
+                territory, logTime, earlierIds, record.savedIds, sharedCells, admitted, expiries, meter, tracker());
         slices.forEach(slice -> record.replies.add(admission.judge(slice)));
         expiries.save();
         record.notices.addAll(sharedCells.takeNotices(

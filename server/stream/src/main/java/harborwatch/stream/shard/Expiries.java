@@ -72,7 +72,10 @@ final class Expiries {
                 spans.pollFirstEntry();
             }
             var out = new ByteWriter();
-            spans.forEach((number, span) -> out.putLong(number).putLong(span.deadline).putLong(span.firstTime).putLong(span.lastTime));
+            spans.forEach((number, span) -> out.putLong(number)
+                    .putLong(span.deadline)
+                    .putLong(span.firstTime)
+                    .putLong(span.lastTime));
             tables.put(TableRow.onShard(key(), shard, out.toBytes()));
         }
     }

@@ -1,6 +1,5 @@
 package harborwatch.stream.shard;
 
-import harborwatch.testing.KnownBug;
 import static harborwatch.model.Verdict.FUTURE;
 import static harborwatch.model.Verdict.LATE;
 import static harborwatch.model.Verdict.REUSED;
@@ -18,6 +17,7 @@ import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Dropped;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

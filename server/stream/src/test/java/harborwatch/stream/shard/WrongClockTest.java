@@ -1,13 +1,13 @@
 package harborwatch.stream.shard;
 
-import harborwatch.testing.KnownBug;
-import harborwatch.model.Aside;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Aside;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
