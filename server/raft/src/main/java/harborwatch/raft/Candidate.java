@@ -32,7 +32,8 @@ final class Candidate implements Role {
             case Message.Vote _ when raft.log.voters().contains(from) -> votes.add(from);
             case Message.PreVote answer when canvass != null -> canvass.onAnswer(from, answer);
             case Message.PreVoteRequest request -> {
-                boolean better = Canvass.answer(raft, from, request, 0);
+                boolean better =
+                        Canvass.answer(raft, from, request, canvass == null ? Canvass.rank(raft, 0) : canvass.rank());
                 if (better && canvass != null) {
                     canvass.askAgain();
                 }

@@ -27,6 +27,8 @@ final class Canvass {
     private final long giveWayForMs;
     private final Map<Integer, Answer> answers = new HashMap<>();
     private long askAtMs;
+    private long rank;
+    private long rankAtMs = Long.MIN_VALUE;
     private long backedSinceMs = Raft.NEVER;
     private long winsAtMs = Raft.NEVER;
 
@@ -43,16 +45,25 @@ final class Canvass {
     }
 
     /** Answers for a replica that has no leader. True if its own claim is the better, so that it should now ask. */
-    static boolean answer(Raft raft, int from, Message.PreVoteRequest request, int lost) {
+    static boolean answer(Raft raft, int from, Message.PreVoteRequest request, long rank) {
         LogEnd own = raft.log.end();
         boolean rival = raft.mayStand()
-                && (request.end().isBefore(own) || (request.end().equals(own) && rank(raft, lost) < request.rank()));
+                && (request.end().isBefore(own) || (request.end().equals(own) && rank < request.rank()));
         raft.send(from, new Message.PreVote(raft.term(), raft.wouldVoteFor(request.end()), rival));
         return rival;
     }
 
+    /** It holds for as long as answers do. If it changed as other logs elect, two could each find the other the worse, and both stand. */
+    long rank() {
+        if (raft.nowMs >= rankAtMs) {
+            rankAtMs = raft.nowMs + ANSWER_HOLDS_FOR_MS;
+            rank = rank(raft, lost);
+        }
+        return rank;
+    }
+
     /** Nodes that host different logs can each think itself the heir, so a draw breaks ties. */
-    private static long rank(Raft raft, int lost) {
+    static long rank(Raft raft, int lost) {
         if ((raft.term() == 0 && raft.self == raft.founder) || raft.hasJustDrawn()) {
             return Long.MIN_VALUE;
         }
@@ -77,7 +88,7 @@ final class Canvass {
         if (raft.nowMs >= askAtMs) {
             askAtMs = raft.nowMs + ASK_EVERY_MS;
             if (raft.mayStand()) {
-                raft.sendToVoters(new Message.PreVoteRequest(raft.term(), raft.log.end(), rank(raft, lost)));
+                raft.sendToVoters(new Message.PreVoteRequest(raft.term(), raft.log.end(), rank()));
             }
         }
         count();
