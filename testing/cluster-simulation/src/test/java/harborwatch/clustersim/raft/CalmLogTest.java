@@ -314,10 +314,16 @@ class CalmLogTest {
         for (int seed = 1; seed <= SEEDS; seed++) {
             RaftSimulation log = RaftSimulation.founding(seed, 3);
             Server slow = log.server(3);
-            slow.pause();
-            log.scheduler.runFor(5L * seed);
-            slow.resume();
-            log.runUntil(() -> log.server(1).isOpen() && log.server(2).isOpen(), 1000);
+            // Replicas ask every 100 ms. The others ask 30 ms after node 3, whose second round is lost.
+            log.servers.subList(0, 2).forEach(Server::pause);
+            log.scheduler.runFor(30);
+            log.servers.forEach(Server::resume);
+            log.scheduler.runFor(50);
+            log.network.cut(3, 1, false);
+            log.network.cut(3, 2, false);
+            log.scheduler.runFor(30);
+            log.network.heal();
+            log.scheduler.runFor(50);
             slow.pause();
             log.scheduler.runFor(5000);
             write(log, 3);
