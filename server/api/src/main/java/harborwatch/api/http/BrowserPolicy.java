@@ -26,9 +26,12 @@ final class BrowserPolicy {
         if (origin != null && nodeOrigins().anyMatch(origin::equals)) {
             // Nodes read no cookies. The console's view asks with credentials only to get connections of its own.
             response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+                    .putHeader(HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS, "ETag")
                     .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_CREDENTIALS, "true");
             if (request.request().method().equals(HttpMethod.OPTIONS)) {
-                response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type")
+                response.putHeader(
+                                HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
+                                "Authorization, Content-Type, If-Match, If-None-Match")
                         .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, "PUT, DELETE")
                         .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "7200")
                         .setStatusCode(204)

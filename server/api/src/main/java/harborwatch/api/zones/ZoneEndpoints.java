@@ -19,6 +19,7 @@ import harborwatch.control.registry.Tables;
 import harborwatch.model.Bbox;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.stream.gateway.AlertDesk;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -79,20 +80,25 @@ public final class ZoneEndpoints implements Endpoints {
         });
         routes.get(one, Access.READ, request -> get(request, shelf.keyOf(request.pathParam(parameter))));
         routes.put(one, Access.CORRECT, MOST_BODY_BYTES, request -> put(request, shelf, request.pathParam(parameter)));
-        routes.delete(
-                one,
-                Access.CORRECT,
-                request -> Replies.when(
-                        request,
-                        write(request, Map.of(), Set.of(shelf.keyOf(request.pathParam(parameter)))),
-                        _ -> Replies.json(request, Map.of())));
+        routes.delete(one, Access.CORRECT, request -> delete(request, shelf.keyOf(request.pathParam(parameter))));
+    }
+
+    private void delete(RoutingContext request, String key) {
+        Replies.when(
+                request,
+                registry.sync(),
+                _ -> Replies.when(
+                        request, write(request, Map.of(), Set.of(key)), _ -> Replies.json(request, Map.of())));
     }
 
     private void get(RoutingContext request, String key) {
-        read(
-                request,
-                table -> Shelf.jsonOf(Optional.ofNullable(table.get(key))
-                        .orElseThrow(() -> new ApiException(404, "there is no " + key))));
+        Replies.when(request, registry.sync(), _ -> {
+            String stored = Optional.ofNullable(registry.table(Tables.ORDERS).get(key))
+                    .orElseThrow(() -> new ApiException(404, "there is no " + key));
+            request.response().putHeader(HttpHeaders.ETAG, Precondition.tagOf(stored));
+            Replies.after(
+                    request, Replies.IN_TURN, () -> Shelf.jsonOf(stored), json -> Replies.bytes(request, JSON, json));
+        });
     }
 
     private void read(RoutingContext request, Function<Map<String, String>, byte[]> reply) {
@@ -173,12 +179,21 @@ public final class ZoneEndpoints implements Endpoints {
         if (added > 0 && table.size() + added > MOST_ORDERS) {
             throw new ApiException(409, "a cluster holds at most " + MOST_ORDERS + " zones and watch lists");
         }
+        Precondition condition = Precondition.of(request);
+        List<Registry.Expected> expected = condition.check(table, puts, removals);
         LOG.info(
                 "orders-written token={} put={} deleted={}",
                 Routes.caller(request).id(),
                 puts.keySet(),
                 removals);
-        return registry.update(Tables.ORDERS, puts, removals)
+        return registry.update(Tables.ORDERS, puts, removals, expected)
+                .exceptionallyCompose(failure -> condition.isGiven()
+                        // Another write may have come between the check and the decision.
+                        ? registry.sync().thenCompose(_ -> {
+                            var _ = condition.check(registry.table(Tables.ORDERS), puts, removals);
+                            return CompletableFuture.failedFuture(failure);
+                        })
+                        : CompletableFuture.failedFuture(failure))
                 .thenCompose(_ -> desk.submit(List.of(new AlertCommand.Heed(editions.newestVersion()))));
     }
 }

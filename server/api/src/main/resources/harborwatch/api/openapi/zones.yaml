@@ -12,6 +12,8 @@ paths:
     post:
       operationId: importZones
       summary: Puts all the features of a collection, each under its `id`, or none of them
+      parameters:
+        - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Zones'}}}}
       responses:
         '200': {description: Every later observation is judged by them., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
@@ -48,13 +50,15 @@ paths:
       parameters:
         - {name: zone, in: path, required: true, schema: {type: string}}
       responses:
-        '200': {description: As it was put., content: {application/json: {schema: {$ref: '#/components/schemas/Zone'}}}}
+        '200': {description: As it was put., headers: {ETag: {schema: {type: string}}}, content: {application/json: {schema: {$ref: '#/components/schemas/Zone'}}}}
         default: {$ref: '#/components/responses/Error'}
     put:
       operationId: putZone
       summary: Adds or replaces a zone. It is safe to repeat.
       parameters:
         - {name: zone, in: path, required: true, schema: {type: string, maxLength: 128}}
+        - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
+        - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Zone'}}}}
       responses:
         '200': {description: Every later observation is judged by it., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
@@ -64,6 +68,7 @@ paths:
       summary: Removes a zone, and makes its alerts inactive. It is safe to repeat.
       parameters:
         - {name: zone, in: path, required: true, schema: {type: string}}
+        - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
       responses:
         '200': {description: There is no such zone now., content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -88,13 +93,15 @@ paths:
       parameters:
         - {name: list, in: path, required: true, schema: {type: string}}
       responses:
-        '200': {description: As it was put., content: {application/json: {schema: {$ref: '#/components/schemas/WatchList'}}}}
+        '200': {description: As it was put., headers: {ETag: {schema: {type: string}}}, content: {application/json: {schema: {$ref: '#/components/schemas/WatchList'}}}}
         default: {$ref: '#/components/responses/Error'}
     put:
       operationId: putWatchList
       summary: Adds or replaces a watch list. It is safe to repeat.
       parameters:
         - {name: list, in: path, required: true, schema: {type: string, maxLength: 128}}
+        - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
+        - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/WatchList'}}}}
       responses:
         '200': {description: Every later observation is judged by it., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
@@ -104,6 +111,7 @@ paths:
       summary: Removes a watch list, and makes its alerts inactive. It is safe to repeat.
       parameters:
         - {name: list, in: path, required: true, schema: {type: string}}
+        - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
       responses:
         '200': {description: There is no such list now., content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}
