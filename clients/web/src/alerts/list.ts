@@ -2,10 +2,23 @@ import type { Alert, AlertList } from '../server/shapes';
 
 export const PRIORITIES: Alert['priority'][] = ['emergency', 'alarm', 'warning', 'caution'];
 
+/** 0 while it waits for an officer, 1 once it is acknowledged, and 2 while it is shelved. */
+const stageOf = ({ acknowledged, shelved }: Alert) => (acknowledged ? 1 : shelved ? 2 : 0);
+
+/** The lowest is the gravest. A call comes before what a rule of the same priority has raised. */
+export const rankOf = ({ priority, on }: Alert) => 2 * PRIORITIES.indexOf(priority) + Number(on !== 'distress');
+
+/** The first so many of each stage, so that none crowds out another, and all that may be calls for help. */
+export function shortlist(alerts: Alert[], most: number): Alert[] {
+  const counts: [number, number, number] = [0, 0, 0];
+  return alerts.filter(
+    (alert) => (alert.on === 'distress' && alert.priority !== 'caution') || counts[stageOf(alert)]++ < most,
+  );
+}
+
 const byUrgency = (one: Alert, other: Alert) =>
-  Number(one.acknowledged !== undefined) - Number(other.acknowledged !== undefined) ||
-  Number(one.shelved !== undefined) - Number(other.shelved !== undefined) ||
-  PRIORITIES.indexOf(one.priority) - PRIORITIES.indexOf(other.priority) ||
+  stageOf(one) - stageOf(other) ||
+  rankOf(one) - rankOf(other) ||
   one.raised - other.raised ||
   one.alert.localeCompare(other.alert);
 

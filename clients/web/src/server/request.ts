@@ -14,8 +14,9 @@ export function request(
   signal: AbortSignal,
   posted?: object,
   method = posted ? 'POST' : 'GET',
+  headers?: Record<string, string>,
 ): Promise<Response> {
-  return send(url, token, { signal, method, body: posted && JSON.stringify(posted) });
+  return send(url, token, { signal, method, headers, body: posted && JSON.stringify(posted) });
 }
 
 /**
@@ -44,8 +45,12 @@ export async function requestAny(nodes: string[], ask: (node: string) => Promise
 /** Whether a node has said that it did not do it. After any other failure, it may have. */
 export const isRefused = (error: unknown) => error instanceof Refusal && error.status < 500;
 
+export const hasStatus = (error: unknown, status: number) => error instanceof Refusal && error.status === status;
+
 async function send(url: string, token: string, init: RequestInit): Promise<Response> {
-  const response = await fetch(url, { ...init, headers: { Authorization: `Bearer ${token}` }, cache: 'no-store' });
+  const headers = new Headers(init.headers);
+  headers.set('Authorization', `Bearer ${token}`);
+  const response = await fetch(url, { ...init, headers, cache: 'no-store' });
   if (response.ok) return response;
   const body = (await response.json().catch(() => ({}))) as { error?: string };
   throw new Refusal(response.status, body.error ?? `The node answered with status ${response.status}.`);

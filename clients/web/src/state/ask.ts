@@ -26,11 +26,26 @@ export async function askAny<T>(path: string, posted?: object, timeoutMs = TIMEO
   return (await response.json()) as T;
 }
 
-/** The same, for a change whose reply is not needed. */
-export async function tellAny(method: string, path: string, posted?: object): Promise<void> {
+/** Headers by which the cluster refuses a change, with status 412, if the copy that it rests on is stale. */
+export type Condition = Record<string, string>;
+export const IF_NEW: Condition = { 'If-None-Match': '*' };
+
+/** Reads something that will be changed and saved whole. */
+export async function askForCopy<T>(path: string): Promise<{ copy: T; ifUnchanged: Condition }> {
+  const asker = token.peek();
+  const response = await requestAny(nodesInOrder(), async (node) => {
+    const reply = await request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS));
+    if (!reply.headers.has('ETag')) throw new Error('This cannot be changed until the nodes have been upgraded.');
+    return reply;
+  });
+  return { copy: (await response.json()) as T, ifUnchanged: { 'If-Match': response.headers.get('ETag') ?? '' } };
+}
+
+/** Like `askAny`, for a change whose reply is not needed. */
+export async function tellAny(method: string, path: string, posted?: object, condition?: Condition): Promise<void> {
   const asker = token.peek();
   await requestAny(nodesInOrder(), (node) =>
-    request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS), posted, method),
+    request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS), posted, method, condition),
   );
 }
 

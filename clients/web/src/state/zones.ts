@@ -2,7 +2,8 @@ import { computed } from '@preact/signals';
 import type { LineString, MultiPolygon, Point, Polygon } from 'geojson';
 import { bboxOf } from '../geo/mercator';
 import { poll } from '../server/polling';
-import { tellAny } from './ask';
+import { hasStatus } from '../server/request';
+import { askForCopy, tellAny, type Condition } from './ask';
 import { editCount } from './sectors';
 import { camera } from './store';
 
@@ -13,8 +14,23 @@ export type Rule = { on: string } & Record<string, unknown>;
 export interface Zone {
   id: string;
   geometry: Point | LineString | Polygon | MultiPolygon;
-  properties: { name?: string; radius_m?: number; rules?: Rule[] };
+  properties: {
+    name?: string;
+    radius_m?: number;
+    rules?: Rule[];
+    min_alt_m?: number;
+    max_alt_m?: number;
+    schedule?: Record<string, unknown>;
+  };
 }
+
+/** A zone in the form. One that is not saved yet has no id, and no condition. */
+export interface Draft extends Zone {
+  ifUnchanged?: Condition;
+}
+
+/** GeoJSON lets a feature have no properties. */
+const withProperties = (zone: Zone): Zone => ({ ...zone, properties: { ...zone.properties } });
 
 const answer = poll<{ features: Zone[] }>(
   () => camera.value !== undefined && `/v1/zones?bbox=${bboxOf(camera.value).join()}&limit=${MOST_ZONES_SHOWN}`,
@@ -24,13 +40,25 @@ const answer = poll<{ features: Zone[] }>(
 let shown = '[]';
 /** The last ones stay while the map moves. As text, so that it is drawn again only when they differ. */
 const text = computed(() => (shown = answer.value.reply ? JSON.stringify(answer.value.reply.features) : shown));
-export const zones = computed(() => JSON.parse(text.value) as Zone[]);
+export const zones = computed(() => (JSON.parse(text.value) as Zone[]).map(withProperties));
 
 const pathOf = (id: string) => `/v1/zones/${encodeURIComponent(id)}`;
 
-export const saveZone = ({ id, geometry, properties }: Zone) =>
-  tellAny('PUT', pathOf(id), { type: 'Feature', geometry, properties });
-export const deleteZone = ({ id }: Zone) => tellAny('DELETE', pathOf(id));
+/** The zone as it is now. The map's copy may be old. */
+export async function draftOf({ id }: Zone): Promise<Draft> {
+  const { copy, ifUnchanged } = await askForCopy<Zone>(pathOf(id));
+  return { ...withProperties(copy), ifUnchanged };
+}
+
+const write = (method: string, { id, ifUnchanged }: Draft, feature?: object) =>
+  tellAny(method, pathOf(id), feature, ifUnchanged).catch((error: unknown) => {
+    if (!hasStatus(error, 412)) throw error;
+    throw new Error('Not saved: this zone has been changed or deleted since you opened it. Cancel, and open it again.');
+  });
+
+export const saveZone = (zone: Draft) =>
+  write('PUT', zone, { type: 'Feature', geometry: zone.geometry, properties: zone.properties });
+export const deleteZone = (zone: Draft) => write('DELETE', zone);
 
 /** The random end keeps a new zone from replacing one of the same name that is out of view. */
 export const newZoneId = (name: string) =>
@@ -41,15 +69,3 @@ export const newZoneId = (name: string) =>
       ?.join('-')
       .slice(0, 40) ?? 'zone'
   }-${Math.random().toString(36).slice(2, 6)}`;
-
-type Imported = Pick<Zone, 'geometry'> & { id?: unknown; properties?: Zone['properties'] | null };
-
-/** Takes a Feature or a FeatureCollection, whole or not at all. Only a text id is kept, since programs number the features of every file alike. */
-export async function importZones(file: Blob): Promise<void> {
-  const content = JSON.parse(await file.text()) as Imported & { features?: Imported[] };
-  const features = (content.features ?? [content]).map((each) => ({
-    ...each,
-    id: typeof each.id === 'string' ? each.id : newZoneId(each.properties?.name ?? ''),
-  }));
-  await tellAny('POST', '/v1/zones', { type: 'FeatureCollection', features });
-}

@@ -10,8 +10,8 @@ export function kindText({ on, emergency, priority }: Alert): string {
 }
 
 /** Whom it is about, as far as is known. */
-export function subjectText(alert: Alert): string {
-  const { on, sensor = '', zone, other_track: id, other_identity: identity = '', other_name: name = '' } = alert;
+export function subjectText(alert: Alert, zone = alert.zone): string {
+  const { on, sensor = '', other_track: id, other_identity: identity = '', other_name: name = '' } = alert;
   if (on === 'archive') return 'History is not being archived';
   if (on === 'sensor') return `${sensor} is silent`;
   return [craftText(alert), id && `and ${titleOf({ id, identity, name })}`, zone && `in ${zone}`]

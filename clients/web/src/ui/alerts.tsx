@@ -1,5 +1,6 @@
 import { computed, signal } from '@preact/signals';
 import { useLayoutEffect, useRef } from 'preact/hooks';
+import { rankOf, shortlist } from '../alerts/list';
 import { sectorsOf, TO_SUPERVISORS_MS } from '../alerts/routing';
 import { clockText, countOf, countText, dateText, durationText, positionText } from '../geo/units';
 import type { Alert } from '../server/shapes';
@@ -8,6 +9,7 @@ import { calling, secondMs, sectors } from '../state/sectors';
 import { onChangeOfOfficer } from '../state/session';
 import { silence, SILENCE_MS, soundIsBlocked, sounding } from '../state/sound';
 import { change, following, goTo, select } from '../state/store';
+import { zoneNameOf } from '../state/zone-names';
 import { AlertLog } from './alert-log';
 import { kindText, statesOf, subjectText } from './alert-words';
 import { SteadyList } from './steady-list';
@@ -15,15 +17,13 @@ import { SteadyList } from './steady-list';
 /** In a storm the others come up as these are acknowledged. */
 const MOST_ROWS = 200;
 const DAY_MS = 86_400_000;
-/** Too short to read a row that has just come under the pointer. */
-const UNREAD_MS = 400;
 
 /** The alert whose log is open, as it was then. */
 const opened = signal<Alert>();
 onChangeOfOfficer(() => (opened.value = undefined));
 
-/** When waiting rows last moved, as they do when a colleague acknowledges one. A click then may be meant for another. */
-let shiftedAtMs = -Infinity;
+const mostRows = signal(MOST_ROWS);
+onChangeOfOfficer(() => (mostRows.value = MOST_ROWS));
 
 const whenText = (timeMs: number) => (Date.now() - timeMs < DAY_MS / 2 ? clockText(timeMs) : dateText(timeMs));
 
@@ -35,7 +35,19 @@ function show({ track = '', lat, lon }: Alert): void {
 }
 
 /** This officer's come first. */
-const listed = computed(() => [...new Set([...calling.value, ...alerts.value])].slice(0, MOST_ROWS));
+const listed = computed(() => shortlist([...new Set([...calling.value, ...alerts.value])], mostRows.value));
+
+/** Of the gravest alerts that wait for this officer, the first that was not among them at the last drawing. */
+function useNewcomer(): string | undefined {
+  const known = useRef(new Set<string>());
+  const [first] = calling.value;
+  const gravest = calling.value.filter((each) => first && rankOf(each) === rankOf(first)).map(({ alert }) => alert);
+  const before = known.current;
+  known.current = new Set(gravest);
+  // The rows stay still for an officer who is working through others that are as grave.
+  const isAtWork = gravest.some((id) => before.has(id)) && document.querySelector('.alarms:hover');
+  return isAtWork ? undefined : gravest.find((id) => !before.has(id));
+}
 
 function Whose({ alert }: { alert: Alert }) {
   if (sectors.value.length === 0) return null;
@@ -51,24 +63,12 @@ function Whose({ alert }: { alert: Alert }) {
   );
 }
 
-function Row({ alert, index }: { alert: Alert; index: number }) {
+function Row({ alert, isNewcomer }: { alert: Alert; isNewcomer: boolean }) {
   const { acknowledged, priority, track, lat, lon, notes } = alert;
   const row = useRef<HTMLLIElement>(null);
-  const isFirstInLine = priority === calling.peek()[0]?.priority && calling.peek().includes(alert);
   useLayoutEffect(() => {
-    const before = row.current?.parentElement?.scrollTop;
-    if (isFirstInLine) row.current?.scrollIntoView({ block: 'nearest' });
-    if (row.current?.parentElement?.scrollTop !== before) shiftedAtMs = performance.now();
-  }, [isFirstInLine]);
-  const lastIndex = useRef(index);
-  useLayoutEffect(() => {
-    if (!acknowledged && index !== lastIndex.current) shiftedAtMs = performance.now();
-    lastIndex.current = index;
-  }, [index]);
-  const acknowledge = ({ detail, timeStamp }: MouseEvent) => {
-    const isByKeyboard = detail === 0;
-    if (isByKeyboard || timeStamp > shiftedAtMs + UNREAD_MS) void act(alert, 'acknowledge');
-  };
+    if (isNewcomer) row.current?.scrollIntoView({ block: 'nearest' });
+  }, [isNewcomer]);
   const failure = unsavedOf(alert);
   const note = notes.at(-1);
   const place = lat !== undefined && lon !== undefined && positionText([lon, lat]);
@@ -80,7 +80,7 @@ function Row({ alert, index }: { alert: Alert; index: number }) {
       data-active={alert.active}
     >
       <p>
-        <strong>{kindText(alert)}</strong> <bdi>{subjectText(alert)}</bdi>{' '}
+        <strong>{kindText(alert)}</strong> <bdi>{subjectText(alert, zoneNameOf(alert))}</bdi>{' '}
         {statesOf(alert).map((state) => (
           <mark>{state}</mark>
         ))}{' '}
@@ -109,7 +109,7 @@ function Row({ alert, index }: { alert: Alert; index: number }) {
       {(track !== undefined || place) && <button onClick={() => show(alert)}>Show</button>}
       <button onClick={() => (opened.value = alert)}>{acknowledged ? 'Note or close…' : 'Note…'}</button>
       {!acknowledged && (
-        <button data-settles disabled={failure?.isSending} onClick={acknowledge}>
+        <button data-settles disabled={failure?.isSending} onClick={() => void act(alert, 'acknowledge')}>
           Acknowledge
         </button>
       )}
@@ -119,6 +119,7 @@ function Row({ alert, index }: { alert: Alert; index: number }) {
 
 function Count() {
   const [open, waiting] = [alerts.value.length, unacknowledged.value];
+  const unlisted = open - listed.value.length;
   if (open === 0) return null;
   return (
     <header
@@ -129,8 +130,9 @@ function Count() {
       <p class="alarm-count">
         {countOf(open, 'alert')}, {waiting.length > 0 ? `${countText(waiting.length)} not` : 'all'} acknowledged
         {waiting.length === 0 && alerts.value.some(({ acknowledged }) => !acknowledged) && ' or shelved'}
-        {open > MOST_ROWS && `. The first ${MOST_ROWS} are listed.`}
+        {unlisted > 0 && `. Not listed: ${countText(unlisted)}, none of them distress.`}
       </p>
+      {unlisted > 0 && <button onClick={() => (mostRows.value *= 2)}>List more</button>}
       {waiting.length > 0 && (
         <button disabled={!sounding.value} onClick={silence}>
           Silence for {durationText(SILENCE_MS)}
@@ -142,6 +144,7 @@ function Count() {
 
 /** Alerts anywhere in the picture, whatever is on the screen. */
 export function Alerts() {
+  const newcomer = useNewcomer();
   return (
     <>
       {unheard.value && (
@@ -156,8 +159,8 @@ export function Alerts() {
       )}
       <Count />
       <SteadyList class="alarms" label="Alerts">
-        {listed.value.map((alert, index) => (
-          <Row key={alert.alert} alert={alert} index={index} />
+        {listed.value.map((alert) => (
+          <Row key={alert.alert} alert={alert} isNewcomer={alert.alert === newcomer} />
         ))}
       </SteadyList>
       {opened.value && <AlertLog seen={opened.value} onClose={() => (opened.value = undefined)} />}

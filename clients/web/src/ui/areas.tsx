@@ -10,7 +10,8 @@ import { caller } from '../state/remote';
 import { sectors } from '../state/sectors';
 import { onChangeOfOfficer } from '../state/session';
 import { ruler, sketch } from '../state/store';
-import { importZones, MOST_ZONES_SHOWN, zones, type Zone } from '../state/zones';
+import { importZones } from '../state/zone-import';
+import { draftOf, MOST_ZONES_SHOWN, zones, type Draft, type Zone } from '../state/zones';
 import { supervises, useEdits } from './editing';
 import { focusMap } from './keys';
 import { Modal } from './modal';
@@ -19,7 +20,7 @@ import { WatchLists } from './watch-lists';
 import { ZoneForm } from './zone-form';
 
 export const areasOpen = signal(false);
-const edited = signal<Zone>();
+const edited = signal<Draft>();
 const searched = signal<Zone>();
 onChangeOfOfficer(() => (searched.value = undefined));
 onChangeOfOfficer(() => ([areasOpen.value, edited.value, sketch.value] = [false, undefined, undefined]));
@@ -49,7 +50,14 @@ function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<vo
 }
 
 function Lists() {
-  const { edit, outcome } = useEdits();
+  const { edit, fail, outcome } = useEdits();
+  const open = (zone: Zone) => draftOf(zone).then((draft) => areasOpen.peek() && (edited.value ??= draft), fail);
+  const take = (input: HTMLInputElement) => {
+    const file = input.files?.[0];
+    if (file) edit(importZones(file, (question) => confirm(question)));
+    // Or else the same file, once corrected, could not be chosen again.
+    input.value = '';
+  };
   const close = () => (areasOpen.value = false);
   const draw = () => {
     [areasOpen.value, sketch.value, ruler.value] = [false, [], undefined];
@@ -77,18 +85,13 @@ function Lists() {
                 </small>
               </p>
               <button onClick={() => ([searched.value, areasOpen.value] = [zone, false])}>Who was here?</button>
-              {supervises.value && <button onClick={() => (edited.value = zone)}>Edit</button>}
+              {supervises.value && <button onClick={() => void open(zone)}>Edit</button>}
             </li>
           ))}
         </ul>
         {supervises.value && (
           <label>
-            Import GeoJSON{' '}
-            <input
-              type="file"
-              accept=".geojson,.json"
-              onChange={({ currentTarget: { files } }) => files?.[0] && edit(importZones(files[0]))}
-            />
+            Import GeoJSON <input type="file" accept=".geojson,.json" onChange={(event) => take(event.currentTarget)} />
           </label>
         )}
         {outcome}

@@ -5,9 +5,17 @@ import { editCount } from '../state/sectors';
 
 export const supervises = computed(() => ['supervisor', 'admin'].includes(caller.value.reply?.role ?? ''));
 
+/** Gives a function that empties a form once it is saved, unless more has been typed in it meanwhile. */
+export function clearSent(form: HTMLFormElement): () => void {
+  const contents = () => JSON.stringify([...new FormData(form)]);
+  const sent = contents();
+  return () => contents() === sent && form.reset();
+}
+
 /** Gives a function that sends a change, and the line that says how that went. */
 export function useEdits() {
   const said = useSignal({ text: '', bad: false });
+  const fail = (error: unknown) => (said.value = { text: explain(error), bad: true });
   const edit = (change: Promise<void>, onSaved?: () => void) => {
     said.value = { text: 'Saving…', bad: false };
     void change
@@ -15,7 +23,7 @@ export function useEdits() {
         said.value = { text: 'Saved.', bad: false };
         onSaved?.();
       })
-      .catch((error: unknown) => (said.value = { text: explain(error), bad: true }))
+      .catch(fail)
       .finally(() => editCount.value++);
   };
   const outcome = (
@@ -23,5 +31,5 @@ export function useEdits() {
       {said.value.text}
     </p>
   );
-  return { edit, outcome };
+  return { edit, fail, outcome };
 }

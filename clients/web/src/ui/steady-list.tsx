@@ -1,20 +1,64 @@
+import { useSignal, useSignalEffect } from '@preact/signals';
 import type { ComponentChildren } from 'preact';
-import { useRef } from 'preact/hooks';
+import { useLayoutEffect, useRef } from 'preact/hooks';
 
-const DEAF_MS = 700;
+/** The longest between the halves of a double click. */
+const DOUBLE_MS = 700;
+/** Too short to read a row that has just come under the pointer. */
+const UNREAD_MS = 400;
+const TOLD_MS = 8000;
 
-/** A click can take a row away and slide the next under the pointer. The second half of a double click is ignored. */
+const placesIn = (list: Element | null) =>
+  [...(list?.children ?? [])]
+    .map((row) => ({ row, box: row.getBoundingClientRect() }))
+    .filter(({ box }) => box.bottom > 0 && box.top < innerHeight);
+
+/**
+ * A list whose rows can slide under the pointer. A button marked `data-settles` refuses a click that may have been
+ * meant for the row that was there before, and the list says so.
+ */
 export function SteadyList(props: { class?: string; label: string; children: ComponentChildren }) {
-  const deafUntilMs = useRef(0);
-  const ignoreSecondClick = (event: MouseEvent) => {
+  const list = useRef<HTMLUListElement>(null);
+  const places = useRef(placesIn(null));
+  const cameAtMs = useRef(new WeakMap<Element, number>());
+  const settled = useRef<{ row?: Element; atMs: number }>({ atMs: -Infinity });
+  const refusedAtMs = useSignal(0);
+  useSignalEffect(() => {
+    const timer = refusedAtMs.value > 0 ? setTimeout(() => (refusedAtMs.value = 0), TOLD_MS) : undefined;
+    return () => clearTimeout(timer);
+  });
+  const measure = () => (places.current = placesIn(list.current));
+  useLayoutEffect(() => {
+    const before = places.current;
+    for (const { row, box } of measure()) {
+      const middle = (box.top + box.bottom) / 2;
+      const former = before.find((each) => each.box.top <= middle && middle < each.box.bottom);
+      if (former && former.row !== row) cameAtMs.current.set(row, performance.now());
+    }
+  });
+  const vet = (event: MouseEvent) => {
+    const { detail: clicks, timeStamp } = event;
+    const button = (event.target as Element).closest('button');
+    const row = button?.closest('li');
     // A key presses the button that has the focus, wherever that has moved.
-    if (event.detail === 0) return;
-    if (event.detail > 1 || event.timeStamp < deafUntilMs.current) event.stopPropagation();
-    else if ((event.target as Element).matches('[data-settles]')) deafUntilMs.current = event.timeStamp + DEAF_MS;
+    if (clicks === 0 || !button || !row) return;
+    const settles = button.matches('[data-settles]');
+    const readAtMs = Math.max(settled.current.atMs + DOUBLE_MS, (cameAtMs.current.get(row) ?? -Infinity) + UNREAD_MS);
+    if (clicks > 1 || (settles && timeStamp < readAtMs)) {
+      event.stopPropagation();
+      if (settles && row !== settled.current.row) refusedAtMs.value = timeStamp;
+    } else if (settles) [settled.current, refusedAtMs.value] = [{ row, atMs: timeStamp }, 0];
   };
   return (
-    <ul class={props.class} aria-label={props.label} onClickCapture={ignoreSecondClick}>
-      {props.children}
-    </ul>
+    <>
+      <ul ref={list} class={props.class} aria-label={props.label} onClickCapture={vet} onScroll={measure}>
+        {props.children}
+      </ul>
+      {refusedAtMs.value > 0 && (
+        <p class="unheeded" role="status">
+          Your last click did nothing, because the rows were moving. Read the row, and click again.
+        </p>
+      )}
+    </>
   );
 }

@@ -1,68 +1,58 @@
-import { signal } from '@preact/signals';
+import { signal, useSignal } from '@preact/signals';
+import { dateText } from '../geo/units';
 import { poll } from '../server/polling';
-import { askAny, tellAny } from '../state/ask';
 import { editCount } from '../state/sectors';
-import { supervises, useEdits } from './editing';
+import { addEntries, endOf, hasExpired, removeEntry, type WatchList } from '../state/watch-lists';
+import { clearSent, supervises, useEdits } from './editing';
+import { SteadyList } from './steady-list';
 
-const MOST_SHOWN = 200;
-/** The list that entries made here go to. Programs keep their own. */
-const OWN_LIST = 'console';
-
-interface Entry {
-  identity: string;
-  reason?: string;
-}
-
-interface Lists {
-  watchlists: { id: string; name?: string; entries: Entry[] }[];
-}
+const FIRST_SHOWN = 200;
 
 const isOpen = signal(false);
-const lists = poll<Lists>(() => isOpen.value && '/v1/watchlists', 30_000, editCount);
-
-/** A list is saved whole, so it is read again just before. */
-async function replace(listId: string, identity: string, ...added: Entry[]): Promise<void> {
-  const list = (await askAny<Lists>('/v1/watchlists')).watchlists.find(({ id }) => id === listId);
-  const entries = [...added, ...(list?.entries.filter((each) => each.identity !== identity) ?? [])];
-  await tellAny('PUT', `/v1/watchlists/${encodeURIComponent(listId)}`, { ...list, id: undefined, entries });
-}
+const lists = poll<{ watchlists: WatchList[] }>(() => isOpen.value && '/v1/watchlists', 30_000, editCount);
 
 export function WatchLists() {
   const { edit, outcome } = useEdits();
+  const mostShown = useSignal(FIRST_SHOWN);
   const all =
-    lists.value.reply?.watchlists.flatMap(({ id, name, entries }) =>
-      entries.map((entry) => ({ id, name, ...entry })),
+    lists.value.reply?.watchlists.flatMap(
+      ({ id, name, entries }) => entries?.map((entry) => ({ id, name, entry })) ?? [],
     ) ?? [];
   const add = (form: HTMLFormElement) => {
     const { typed = '', reason = '' } = Object.fromEntries(new FormData(form)) as Record<string, string>;
-    const identity = typed
-      .trim()
-      .replace(/^\d{9}$/, 'mmsi:$&')
-      .replace(/^\d{7}$/, 'imo:$&');
-    edit(replace(OWN_LIST, identity, { identity, reason }), () => form.reset());
+    edit(addEntries(typed, reason.trim()), clearSent(form));
   };
   return (
     <details open={isOpen.value} onToggle={(event) => (isOpen.value = event.currentTarget.open)}>
       <summary>Watch lists</summary>
       {lists.value.problem && <p class="problem">{lists.value.problem}</p>}
-      {all.length > MOST_SHOWN && (
+      {all.length > mostShown.value && (
         <p class="quiet">
-          The first {MOST_SHOWN} of {all.length}
+          The first {mostShown} of {all.length} <button onClick={() => (mostShown.value *= 2)}>List more</button>
         </p>
       )}
-      <ul>
-        {all.slice(0, MOST_SHOWN).map(({ id, name, identity, reason }) => (
-          <li key={`${id} ${identity}`}>
+      <SteadyList label="Listed craft">
+        {all.slice(0, mostShown.value).map(({ id, name, entry }) => (
+          <li key={`${id} ${entry.identity}`}>
             <p>
-              <bdi>{identity}</bdi>
+              <bdi>{entry.identity}</bdi>
               <small class="quiet">
-                <bdi>{name ?? id}</bdi>: <bdi>{reason}</bdi>
+                <bdi>{name ?? id}</bdi>: <bdi>{entry.reason}</bdi>
               </small>
+              {endOf(entry) < Infinity && (
+                <mark>
+                  {hasExpired(entry) ? 'expired' : 'until'} {dateText(endOf(entry))}
+                </mark>
+              )}
             </p>
-            {supervises.value && <button onClick={() => edit(replace(id, identity))}>Remove</button>}
+            {supervises.value && (
+              <button data-settles onClick={() => edit(removeEntry(id, entry))}>
+                Remove
+              </button>
+            )}
           </li>
         ))}
-      </ul>
+      </SteadyList>
       {supervises.value && (
         <form
           onSubmit={(event) => {

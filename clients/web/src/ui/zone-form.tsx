@@ -1,7 +1,8 @@
 import { useSignal } from '@preact/signals';
 import { PRIORITIES } from '../alerts/list';
-import { KNOT_MPS } from '../geo/units';
-import { deleteZone, newZoneId, saveZone, type Rule, type Zone } from '../state/zones';
+import { dateText, KNOT_MPS } from '../geo/units';
+import { identitiesIn } from '../state/typed-identities';
+import { deleteZone, newZoneId, saveZone, type Draft, type Rule, type Zone } from '../state/zones';
 import { useEdits } from './editing';
 import { Modal } from './modal';
 
@@ -28,6 +29,34 @@ const RULES: Record<string, [words: string, ...limits: (keyof typeof LIMITS)[]]>
   meet: ['meets another at sea', 'after_s', 'within_m', 'under_mps'],
   loiter: ['loiters', 'after_s', 'within_m'],
 };
+
+/** Exceptions that have been edited are text until they are saved. */
+function withExceptionsRead(rule: Rule): Rule {
+  if (typeof rule.except !== 'string') return rule;
+  const except = identitiesIn(rule.except);
+  return { ...rule, except: except.length > 0 ? except : undefined };
+}
+
+/** What limits a zone, though the form has no field for it. */
+function boundsOf({ min_alt_m, max_alt_m, schedule }: Zone['properties']): string {
+  const times = Object.entries(schedule ?? {}).map(
+    ([key, value]) => `${key.replace('_', ' ')} ${typeof value === 'number' ? dateText(value) : String(value)}`,
+  );
+  return [
+    typeof min_alt_m === 'number' && `above ${min_alt_m} m`,
+    typeof max_alt_m === 'number' && `below ${max_alt_m} m`,
+    times.length > 0 && `on a schedule (${times.join(', ')})`,
+  ]
+    .filter(Boolean)
+    .join(', ');
+}
+
+/** On a closed list, each of these keys would choose an option, and so add a rule. */
+function openInsteadOfStepping(event: KeyboardEvent & { currentTarget: HTMLSelectElement }): void {
+  if (!/^(Arrow.*|Page.*|Home|End|\S)$/.test(event.key) || event.ctrlKey || event.metaKey) return;
+  event.preventDefault();
+  event.currentTarget.showPicker();
+}
 
 function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule) => void }) {
   const [words = rule.on, ...limits] = RULES[rule.on] ?? [];
@@ -73,8 +102,8 @@ function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule)
         Except
         <input
           placeholder="mmsi:240000123"
-          value={listOf('except')}
-          onChange={(event) => setList('except', event.currentTarget.value)}
+          value={[(rule.except as string | string[] | undefined) ?? []].flat().join(', ')}
+          onInput={(event) => onChange({ ...rule, except: event.currentTarget.value })}
         />
       </label>
       <button type="button" onClick={() => onChange()}>
@@ -84,17 +113,22 @@ function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule)
   );
 }
 
-/** A zone that is not saved yet has no id. What the form has no field for, such as a schedule, stays as it is. */
-export function ZoneForm({ zone, onClose }: { zone: Zone; onClose: () => void }) {
+/** What the form has no field for, such as a schedule, stays as it is. */
+export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }) {
   const { edit, outcome } = useEdits();
   const properties = useSignal(zone.properties);
   const { name = '', radius_m, rules = [] } = properties.value;
   const change = (changes: Zone['properties']) => (properties.value = { ...properties.peek(), ...changes });
   const id = useSignal(zone.id);
+  const bounds = boundsOf(zone.properties);
+  const save = async () => {
+    const read = { ...properties.value, rules: properties.value.rules?.map(withExceptionsRead) };
+    await saveZone({ ...zone, id: id.value, properties: read });
+  };
   const submit = (event: Event) => {
     event.preventDefault();
     id.value ||= newZoneId(name);
-    edit(saveZone({ ...zone, id: id.value, properties: properties.value }), onClose);
+    edit(save(), onClose);
   };
   return (
     <Modal title="Zone" onClose={onClose}>
@@ -108,13 +142,15 @@ export function ZoneForm({ zone, onClose }: { zone: Zone; onClose: () => void })
             Radius, m
             <input
               type="number"
-              min={1}
+              min={0}
+              step="any"
               required={zone.geometry.type === 'Point'}
               value={radius_m}
               onInput={(event) => change({ radius_m: event.currentTarget.valueAsNumber || undefined })}
             />
           </label>
         )}
+        {bounds && <p>It applies only {bounds}. Saving keeps that.</p>}
         {rules.map((rule) => (
           <RuleFields
             rule={rule}
@@ -124,6 +160,7 @@ export function ZoneForm({ zone, onClose }: { zone: Zone; onClose: () => void })
         <select
           aria-label="Add a rule"
           value=""
+          onKeyDown={openInsteadOfStepping}
           onChange={(event) => change({ rules: [...rules, { on: event.currentTarget.value }] })}
         >
           <option value="">Raise an alert when a track…</option>

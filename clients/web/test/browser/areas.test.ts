@@ -132,8 +132,8 @@ test('a zone that is drawn, and one that is imported, raise alerts after the dea
     { identity: 'mmsi:240000606', lat: 42, lon: 20 },
   );
 
-  await soon(wordsOf(page, 240_000_604)).toMatch(/ENTER .* in range-b/);
-  await soon(wordsOf(page, 240_000_605)).toMatch(/DWELL .* in cable/);
+  await soon(wordsOf(page, 240_000_604)).toMatch(/ENTER .* in Range <b>/);
+  await soon(wordsOf(page, 240_000_605)).toMatch(/DWELL .* in Cable/);
   await soon(wordsOf(page, 240_000_606)).toMatch(/LISTED .*detained/);
   await acknowledge(page, 240_000_604);
 });

@@ -115,6 +115,12 @@ export class Cluster {
     }
   }
 
+  /** Returns the status. */
+  async send(method: string, path: string, body?: object): Promise<number> {
+    const headers = { Authorization: `Bearer ${this.token}` };
+    return (await fetch(this.url(1) + path, { method, headers, body: JSON.stringify(body) })).status;
+  }
+
   async read<T>(path: string): Promise<T> {
     const response = await fetch(this.url(1) + path, { headers: { Authorization: `Bearer ${this.token}` } });
     if (!response.ok) throw new Error(`${path}: ${await response.text()}`);

@@ -1,0 +1,191 @@
+/** What supervisors save in zones and watch lists is saved, works, and undoes nobody's change. */
+import type { Page } from 'playwright-core';
+import { expect, test } from 'vitest';
+import type { WatchList } from '../../src/state/watch-lists';
+import type { Zone } from '../../src/state/zones';
+import { wordsOf } from '../rig/alerts';
+import { click, Desk, LAPTOP, soon, textOf } from '../rig/desk';
+import { circle, saveZones } from '../rig/zones';
+
+const desk = new Desk(3);
+
+async function openAreas(lat: number, node = 1): Promise<Page> {
+  const page = await desk.open(`at=${lat},20,12`, await desk.profile(LAPTOP), node);
+  await click(page, 'Areas');
+  return page;
+}
+
+async function openLists(node = 1): Promise<Page> {
+  const page = await openAreas(0, node);
+  await page.getByText('Watch lists').click();
+  return page;
+}
+
+async function add(page: Page, pasted: string, reason = 'wanted'): Promise<void> {
+  await page.getByLabel('MMSI or identity').clear();
+  await page.keyboard.insertText(pasted);
+  await page.getByLabel('Reason').fill(reason);
+  await click(page, 'Add');
+}
+
+const problemOf = (page: Page) => textOf(page, 'dialog .problem');
+const propertiesOf = (id: string) => async () => (await desk.cluster.read<Zone>(`/v1/zones/${id}`)).properties;
+const listed = async () =>
+  (await desk.cluster.read<WatchList>('/v1/watchlists/console')).entries?.map(({ identity }) => identity);
+
+test("a zone's form starts from the newest copy, and neither undoes a colleague's change nor brings a zone back", async () => {
+  await saveZones(desk.cluster, circle('quay', 10, 20, { name: 'Quay' }));
+  const [one, other] = [await openAreas(10), await openAreas(10, 2)];
+  for (const page of [one, other]) await click(page, 'Edit');
+  await other.getByLabel('Name', { exact: true }).fill('North quay');
+  await one.getByLabel('Add a rule').selectOption('enter');
+  await click(one, 'Save');
+  await soon(propertiesOf('quay')).toHaveProperty('rules');
+  await click(other, 'Save');
+  await soon(problemOf(other)).toContain('changed or deleted since you opened it');
+
+  for (const name of ['Cancel', 'Edit']) await click(other, name);
+  await other.getByLabel('Name', { exact: true }).fill('North quay');
+  // Another node takes it, across origins.
+  await other.route(`${desk.cluster.url(2)}/v1/zones/*`, (route) => route.abort());
+  await click(other, 'Save');
+  await soon(propertiesOf('quay')).toMatchObject({ name: 'North quay', rules: [{ on: 'enter' }] });
+
+  await click(other, 'Edit');
+  await other.getByLabel('Add a rule').waitFor();
+  await desk.cluster.send('DELETE', '/v1/zones/quay');
+  await click(other, 'Save');
+  await soon(problemOf(other)).toContain('changed or deleted');
+  expect(await desk.cluster.send('GET', '/v1/zones/quay')).toBe(404);
+});
+
+test('of writes that rest on one copy, the cluster takes one, and takes that again', async () => {
+  const path = '/v1/watchlists/race';
+  await desk.cluster.send('PUT', path, { entries: [] });
+  const Authorization = `Bearer ${desk.cluster.token}`;
+  const read = await fetch(desk.cluster.url(1) + path, { headers: { Authorization } });
+  const headers = { Authorization, 'If-Match': read.headers.get('ETag') ?? '' };
+  const write = async (each: number, method = 'PUT') => {
+    const body = method === 'PUT' ? JSON.stringify({ name: `List ${each}`, entries: [] }) : undefined;
+    return (await fetch(desk.cluster.url(1 + (each % 3)) + path, { method, headers, body })).status;
+  };
+  const statuses = await Promise.all([0, 1, 2, 3, 4, 5].map((each) => write(each)));
+  expect(statuses.toSorted()).toEqual([200, 412, 412, 412, 412, 412]);
+  expect(await write(statuses.indexOf(200))).toBe(200);
+  expect(await write(0, 'DELETE')).toBe(412);
+});
+
+test('two supervisors who add to a list at once both have their entry', async () => {
+  const pages = [await openLists(1), await openLists(2)];
+  const held: (() => void)[] = [];
+  for (const [index, page] of pages.entries()) {
+    await page.route('**/v1/watchlists/console', async (route) => {
+      if (route.request().method() === 'PUT' && held.length < 2) await new Promise<void>((go) => held.push(go));
+      await route.continue();
+    });
+    await add(page, `24300000${index}`);
+  }
+  await soon(() => held.length).toBe(2);
+  for (const go of held) go();
+  for (const page of pages) await soon(textOf(page, 'details [role=status]')).toBe('Saved.');
+  expect((await listed())?.toSorted()).toEqual(['mmsi:243000000', 'mmsi:243000001']);
+});
+
+test('a pasted column lists each of its ships, and what is no identity is named', async () => {
+  await desk.cluster.send('DELETE', '/v1/watchlists/console');
+  const page = await openLists();
+  await add(page, '243000005\r\nmmsi:243000006\nMMSI: 243000007\nIMO 9074729\nicao:4CA123\n');
+  await soon(listed).toEqual(['mmsi:243000005', 'mmsi:243000006', 'mmsi:243000007', 'imo:9074729', 'icao:4ca123']);
+  await desk.keepReporting({ identity: 'mmsi:243000007', lat: 5, lon: 5 });
+  await soon(wordsOf(page, 243000007)).toContain('LISTED');
+  await add(page, '243000008 24300009');
+  await soon(problemOf(page)).toContain('"24300009" is not an MMSI');
+  await add(page, '243000008', ' ');
+  await soon(problemOf(page)).toContain('give a reason');
+  await add(page, '243000005', 'stolen');
+  await soon(problemOf(page)).toContain('already listed');
+});
+
+test('every entry can be reached, an expired one says so, and a double click removes one', async () => {
+  const entries = Array.from({ length: 203 }, (_, each) => ({ identity: `mmsi:${244_000_000 + each}` }));
+  const expired = { identity: 'uas:old', until: Date.now() - 1000 };
+  await desk.cluster.send('PUT', '/v1/watchlists/console', { entries: [...entries, expired] });
+  const page = await openLists();
+  await page.getByRole('button', { name: 'Remove' }).first().click();
+  await soon(textOf(page, 'details li:first-child')).toContain('244000001');
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await soon(textOf(page, 'details [role=status]')).toContain('Saved.');
+  expect.soft(await listed()).toHaveLength(203);
+  await click(page, 'List more');
+  await soon(textOf(page, 'details li:last-child')).toMatch(/uas:old[^]*expired/);
+});
+
+test('the form edits any zone that the cluster took, and shows what else limits it', async () => {
+  const rules = [{ on: 'enter', except: ['uas:Coast Guard 1'] }];
+  const limits = { radius_m: 185.2, max_alt_m: 120, schedule: { from: '22:00', to: '06:00' } };
+  await saveZones(desk.cluster, circle('pad', 11, 20, { name: 'Pad', rules, ...limits }));
+  const page = await openAreas(11);
+  await click(page, 'Edit');
+  await page.getByLabel('Except').press('End');
+  await page.keyboard.type(' MMSI: 243000012');
+  expect.soft(await textOf(page, 'dialog')()).toContain('below 120 m, on a schedule (from 22:00, to 06:00)');
+  await click(page, 'Save');
+  await soon(propertiesOf('pad')).toMatchObject({
+    ...limits,
+    rules: [{ except: ['uas:Coast Guard 1', 'mmsi:243000012'] }],
+  });
+  await click(page, 'Edit');
+  await page.getByLabel('Add a rule').press('ArrowDown');
+  expect(await page.locator('dialog fieldset').count()).toBe(1);
+});
+
+const upload = (page: Page, features: object[], encoding: BufferEncoding = 'utf8') =>
+  page.getByLabel('Import GeoJSON').setInputFiles({
+    name: 'zones.geojson',
+    mimeType: 'application/geo+json',
+    buffer: Buffer.from(JSON.stringify({ type: 'FeatureCollection', features }), encoding),
+  });
+
+test('a file is read as mapping programs save it, or refused for its own fault', async () => {
+  const page = await openAreas(12);
+  const line = [
+    [20, 12],
+    [20.01, 12],
+  ];
+  const cable = (...coordinates: unknown[]) => ({
+    ...circle(undefined, 12, 20, { NAME: 'Câble' }),
+    geometry: { type: 'MultiLineString', coordinates },
+  });
+  const faults: [object[], string | RegExp, BufferEncoding?][] = [
+    [[], 'has no features'],
+    [[cable(line)], 'not in UTF-8', 'latin1'],
+    [[cable(line), { type: 'Feature', geometry: null }], 'feature 2 has no geometry'],
+    [[cable(line, line)], 'feature 1 (Câble) has 2 lines'],
+    [[circle(undefined, 12, 20, { name: 'Buoy', radius_m: -1 })], /Feature 1 \(Buoy\).*radius_m/],
+  ];
+  for (const [features, words, encoding] of faults) {
+    await upload(page, features, encoding);
+    await soon(problemOf(page)).toMatch(words);
+  }
+  // A browser tells of no change if the file that is chosen is the one that it has.
+  expect(await page.getByLabel('Import GeoJSON').inputValue()).toBe('');
+  await upload(page, [cable(line), circle(undefined, 12, 20, { name: 17 })]);
+  await soon(textOf(page, '.areas > ul bdi')).toBe('17\nCâble');
+});
+
+test('an import asks before it replaces or doubles a zone', async () => {
+  const farm = circle('farm', 13, 20, { name: 'Farm', rules: [{ on: 'exit' }] });
+  await saveZones(desk.cluster, farm, circle('wreck-1', 13, 20.01, { name: 'Wreck' }));
+  const page = await openAreas(13);
+  const file = [circle('farm', 13, 20, { name: 'Farm' }), circle(undefined, 13, 20.01, { name: 'Wreck' })];
+  let question = '';
+  page.once('dialog', (dialog) => ((question = dialog.message()), void dialog.dismiss()));
+  await upload(page, file);
+  await soon(problemOf(page)).toBe('Nothing was imported.');
+  expect(question).toMatch(/replaces.*rules: Farm[^]*same name or shape: Wreck/);
+  expect(await propertiesOf('farm')()).toHaveProperty('rules');
+  page.once('dialog', (dialog) => void dialog.accept());
+  await upload(page, file);
+  await soon(propertiesOf('farm')).not.toHaveProperty('rules');
+});
