@@ -3,15 +3,18 @@ package harborwatch.tracking.pipeline;
 import harborwatch.model.Aside;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.rows.Changes;
+import harborwatch.tracking.rows.RowCodec;
 import harborwatch.tracking.sensor.ScanQueue;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Lists each {@link Aside} on a tentative track of its own, so that it is in the lineage once, like every saved report. That track
@@ -40,6 +43,15 @@ final class Asides {
             (Aside.is(batch, row) ? waiting : others).add(batch, row);
         }
         return others;
+    }
+
+    /** Finds those of an earlier tracker among its rows. They alone have had no hit. */
+    void resume(TrackRows rows) {
+        for (int row = 0; row < rows.size(); row++) {
+            if (!rows.wasEverShown(row) && RowCodec.hasHadNoHit(rows, row)) {
+                listers.add(Objects.requireNonNull(tracks.withId(rows.id(row))));
+            }
+        }
     }
 
     void endEarlier() {

@@ -129,6 +129,7 @@ public final class Tracker implements Tracking {
     @Override
     public void restore(TrackRows rows, byte[] sensorModels, long stoppedMs, long nowMs) {
         IntStream.range(0, rows.size()).forEach(resume(rows, sensorModels, stoppedMs, nowMs));
+        asides.resume(rows);
     }
 
     @Override
@@ -139,6 +140,7 @@ public final class Tracker implements Tracking {
         }
         IntConsumer reader = resume(table.rows(), sensorModels, stoppedMs, nowMs);
         tracks.inherit(table, reader.andThen(_ -> budget.spend(Budget.READING)));
+        asides.resume(table.rows());
         if (nowMs - stoppedMs <= Tuning.OUTAGE_MS) {
             // Only an outage has all tracks judged before the first report.
             reviewedUntilMs = clock.awakeMs();

@@ -247,6 +247,16 @@ public final class RowCodec {
         return !track.hasIdentity() && track.label == null;
     }
 
+    public static boolean hasHadNoHit(TrackRows rows, int row) {
+        ByteReader memo = rows.memo(row);
+        memo.take((CORE_WORDS - 1L) * Long.BYTES);
+        return hits(memo.getLong()) == 0 && (rows.flags(row) & TrackRows.FLAG_SUPPRESSED) == 0;
+    }
+
+    private static int hits(long counts) {
+        return octet(counts, 3) & 0xf;
+    }
+
     /** Makes or overwrites the track that a row describes, and indexes it. */
     public Track read(TrackRows rows, int row, AwakeClock clock) {
         ByteReader memo = rows.memo(row);
@@ -290,7 +300,7 @@ public final class RowCodec {
 
         track.transponder.firstMs = track.birthMs = readBirth(core[2], track.timeMs);
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
-        track.hits = octet(counts, 3) & 0xf;
+        track.hits = hits(counts);
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
         track.missesInARow = octet(counts, 4) & (DEMOTED - 1);
         // The track of a lone fix lies exactly on it.
