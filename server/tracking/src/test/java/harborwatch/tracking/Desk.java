@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.Condition;
 import harborwatch.model.Correction;
@@ -210,6 +211,12 @@ final class Desk {
         // A shard keeps these for each new worker.
         renumbered.forEach(
                 (id, newId) -> trackers.get(holders.getOrDefault(id, 0)).noteNewId(id, newId));
+    }
+
+    /** Call it once the owners say that all of one tracker's cells are another's. */
+    void moveAll(int from, int to) {
+        revision++;
+        trackers.get(from).releaseCells(CellSet.of(List.of(new CellSet.Range(0, CellSet.END))), to, nowMs);
     }
 
     /** Gives every track a new id, as a repair does in each shard alone. */

@@ -62,6 +62,7 @@ public final class Edges {
     private final SortedMap<Integer, Shipment> parcels = new TreeMap<>();
     private long revision;
     private long blindUntilMs;
+    private long movingUntilMs;
     private int handoffs;
     private int forwarded;
 
@@ -143,6 +144,9 @@ public final class Edges {
     public boolean haveMoved() {
         long before = revision;
         revision = territory.revision();
+        if (revision != before) {
+            movingUntilMs = clock.awakeMs() + BLIND_MS;
+        }
         return revision != before;
     }
 
@@ -153,8 +157,11 @@ public final class Edges {
 
     /** True for a short while if a neighbour may be showing the track's object without our knowing. */
     public boolean awaitsGhostsNear(Track track) {
+        // A cell comes with its tracks, but without the ghosts around them.
+        long newUntilMs = Math.max(track.stayAwakeMs, clock.awakeAt(track.birthMs) + BLIND_MS);
+        long untilMs = Math.max(blindUntilMs, Math.min(movingUntilMs, newUntilMs));
         for (int neighbour : borders.neighboursOf(track)) {
-            if (clock.awakeMs() < blindUntilMs
+            if (clock.awakeMs() < untilMs
                     || (!territory.isReachable(neighbour) && track.spanMs() < 2 * Ghosts.ORPHAN_LIFE_MS)) {
                 return true;
             }

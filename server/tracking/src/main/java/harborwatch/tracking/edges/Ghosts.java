@@ -306,7 +306,7 @@ public final class Ghosts {
         Track namesake = tracks.holders.namesake(ghost);
         if (namesake != null && !namesake.isGhost()) {
             tracks.timers.wake(namesake);
-            if (namesake.isLive() && (!ghost.isLive() || ghost.hits == 1)) {
+            if ((namesake.isLive() || namesake.bars(ghost)) && (!ghost.isLive() || ghost.hits == 1)) {
                 write(namesake, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());
             }
         }

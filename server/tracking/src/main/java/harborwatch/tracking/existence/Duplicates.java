@@ -157,21 +157,34 @@ final class Duplicates {
         return resumes;
     }
 
-    /** True for a new track on an object that a supervisor has removed, which began while a neighbour could not take its reports. */
-    boolean isBarredByAGhost(Track track) {
-        if (track.wasEverShown || track.neighbours.length == 0) {
+    /** True for a new track on an object that a supervisor has removed, which began while that one's track could not take its reports. */
+    boolean liesOnARemovedObject(Track track) {
+        if (track.wasEverShown) {
             return false;
         }
         IntArrayList around = neighbours(track, 0);
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null
-                    && other.isGhost()
                     && other.bars(track)
+                    && (other.isGhost() || !Dormancy.holds(other))
                     && !Identities.conflict(track, other)
                     && (pair.of(track, other).isTouching()
                             || (pair.isClose() && pair.gap.length() < Hull.HALF_LONGEST_M))
                     && !sightings.isProvenApart(track, other, around)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Merges a new track whose fixes are those of a ship that a supervisor has removed, and then returns true. */
+    boolean joinsRemovedNamesake(Track track) {
+        for (Track holder = track.wasEverShown || !track.mayHaveNamesake ? null : tracks.holders.first(track.identity);
+                holder != null;
+                holder = holder.nextWithIdentity) {
+            if (holder.bars(track) && Identities.liesWhereFixLeads(track, holder)) {
+                merge(track, holder);
                 return true;
             }
         }

@@ -174,11 +174,12 @@ public final class Lifecycle {
                     // Fixes that proved to be another track's, and one stray plot, are no proof of an object.
                     && (track.wasEverLive || !swaps.undo(track))
                     && !duplicates.resumesNamesake(track)
+                    && !duplicates.joinsRemovedNamesake(track)
                     && isProven(track)
                     && !edges.awaitsGhostsNear(track)
                     && !track.isSuppressed()
                     && duplicates.admit(track)
-                    && !duplicates.isBarredByAGhost(track)
+                    && (track.neighbours.length == 0 || !duplicates.liesOnARemovedObject(track))
                     && suspicion.admits(track)) {
                 if (!track.wasEverLive) {
                     forerunners.link(track);
@@ -239,7 +240,10 @@ public final class Lifecycle {
             giveUp(track);
         } else if (track.isLive()) {
             reviewLive(track, quietMs, supportedByFixes);
-        } else if (track.isLoneFix() && !duplicates.joinsNamesakesWay(track) && isAnswered(track)) {
+        } else if (!duplicates.joinsRemovedNamesake(track)
+                && track.isLoneFix()
+                && !duplicates.joinsNamesakesWay(track)
+                && isAnswered(track)) {
             propose(track);
         }
         if (tracks.holds(track)
@@ -379,7 +383,7 @@ public final class Lifecycle {
                     || duplicates.fellSilentWithBeacon(track);
         } else {
             unconfirmed = (isSteady(track) || (!track.isWithheld() && isProbablyReal(track, quietMs)))
-                    && !duplicates.isBarredByAGhost(track)
+                    && !duplicates.liesOnARemovedObject(track)
                     && !(clock.awakeMs() < dormantUntilAwakeMs && duplicates.mayResumeDormant(track));
         }
         if (unconfirmed != track.isUnconfirmed) {
@@ -486,7 +490,8 @@ public final class Lifecycle {
                 && !track.isFlying()
                 && !track.isOverdue(clock.awakeMs())
                 && clutterAlarmAround(track) == null
-                && !wildFixes.mayExplain(track);
+                && !wildFixes.mayExplain(track)
+                && !edges.awaitsGhostsNear(track);
     }
 
     private void reviewLive(Track track, long quietMs, boolean supportedByFixes) {

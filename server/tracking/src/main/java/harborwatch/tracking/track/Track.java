@@ -132,11 +132,12 @@ public final class Track extends Custody {
         return label != null && label.identity() == given && identity != given;
     }
 
-    /** True if this track is suppressed, and another has begun since. That one must not bring the object back. */
+    /** True if this track is suppressed, and another has begun since, or is a stray of its fixes. That one must not bring the object back. */
     public boolean bars(Track other) {
         return isSuppressed()
                 && !other.isSuppressed()
-                && other.birthMs >= Math.min(birthMs, timeMs)
+                && (other.birthMs >= Math.min(birthMs, timeMs)
+                        || (hasIdentity() && identity == other.identity && !other.wasEverShown))
                 && !other.isInDistress();
     }
 
