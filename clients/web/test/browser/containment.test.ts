@@ -13,6 +13,9 @@ async function expectNewAlarm(page: Page): Promise<void> {
 }
 
 test('a period or an address out of range stops nothing', async () => {
+  // The history of a cluster that has recorded nothing begins anew each minute, so the last ten could lie before it.
+  await desk.report({ identity: 'mmsi:240000100', lat: 10, lon: 10, time: Date.now() - 2000 });
+  await desk.trackOf('mmsi:240000100');
   const page = await desk.open('page=playback&at=39,23,12');
   await soon(textOf(page, '.playback [role]')).toContain('0 tracks');
   const [from, to] = [page.getByLabel('From'), page.locator('.playback .date').last()];
