@@ -44,6 +44,19 @@ export function crossingOf(one: Bearing, other: Bearing): LonLat | undefined {
     : undefined;
 }
 
+/** The newest crossing of each pair of sensors, of bearings that come newest first. */
+export function fixesOf(bearings: Bearing[]): { place: LonLat; time: number }[] {
+  const byPair = new Map<string, { place: LonLat; time: number }>();
+  for (const one of newestOfEach(bearings).toSorted((first, second) => second.time - first.time)) {
+    for (const other of bearings) {
+      const place = crossingOf(one, other);
+      const pair = JSON.stringify([one.sensor, other.sensor].sort());
+      if (place && !byPair.has(pair)) byPair.set(pair, { place, time: one.time });
+    }
+  }
+  return [...byPair.values()];
+}
+
 /** Of bearings that come newest first. */
 export const newestOfEach = (bearings: Bearing[]) => [
   ...new Map(bearings.toReversed().map((each) => [each.sensor, each])).values(),

@@ -48,6 +48,17 @@ const eastward = (from: number, to: number) => (to >= from ? to - from : to - fr
 
 export const widthDeg = ([west, , east]: Bbox) => eastward(west, east);
 
+/** The nearest view in which a camera has all of a box, with a little to spare. */
+export function viewOf(box: Bbox, { widthPx, heightPx }: Camera): Pick<Camera, 'lon' | 'lat' | 'zoom'> {
+  const [top, bottom] = [yOf(box[3]), yOf(box[1])];
+  const fittingPx = 0.8 * Math.min((360 * widthPx) / widthDeg(box), heightPx / (bottom - top), worldPx(17));
+  return {
+    lon: lonNear(box[0] + widthDeg(box) / 2, 0),
+    lat: latOf((top + bottom) / 2),
+    zoom: Math.log2(fittingPx / worldPx(0)),
+  };
+}
+
 /** A box with so many metres more on each side. */
 export function padded(box: Bbox, metres: number): Bbox {
   const [west, south, east, north] = box;

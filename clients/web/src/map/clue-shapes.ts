@@ -1,6 +1,6 @@
 import type { Feature, FeatureCollection, Geometry } from 'geojson';
 import type { ExpressionSpecification, LayerSpecification } from 'maplibre-gl';
-import { crossingOf, halfWidthDeg, newestOfEach, REACH_M, type Bearing } from '../geo/bearings';
+import { fixesOf, halfWidthDeg, newestOfEach, REACH_M, type Bearing } from '../geo/bearings';
 import type { LonLat } from '../geo/mercator';
 import { placeFrom } from '../geo/range';
 import { bearingText, durationText, positionText } from '../geo/units';
@@ -38,10 +38,9 @@ export function bearingShapes(all: Bearing[], marked: LonLat[], nowMs: number): 
       coordinates: [[...ray(each, -halfWidthDeg(each)), ...ray(each, halfWidthDeg(each)).reverse()]],
     }),
   );
-  const crossings = newest
-    .flatMap((one, index) => newest.slice(0, index).map((other) => crossingOf(one, other)))
-    .filter((place) => place !== undefined)
-    .map((place) => ring(place, 5, `Fix ${positionText(place)}`));
+  const crossings = fixesOf(all).map(({ place, time }) =>
+    ring(place, 5, `Fix ${positionText(place)}, ${durationText(nowMs - time)} ago`),
+  );
   return collection([...wedges, ...lines, ...marked.map((place) => ring(place, 15)), ...crossings]);
 }
 

@@ -19,7 +19,6 @@ import { worldCoastline } from './world';
 import { sectorShapes, sketchShapes, zoneShapes } from './zone-shapes';
 
 const CLICK_REACH_PX = 16;
-const STICKING_PX = 8;
 const FOLLOW_SLACK_PX = 40;
 const NO_POINTS: LonLat[] = [];
 
@@ -45,9 +44,7 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
   chart.map.on('mousemove', ({ lngLat }) => (store.pointer.value = lngLat.toArray()));
   chart.map.on('mouseout', () => (store.pointer.value = undefined));
   chart.map.on('click', ({ lngLat, originalEvent: { clientX, clientY } }) => {
-    const labelled = !store.ruler.peek() && !store.sketch.peek() && traffic.tags.labelAt(clientX, clientY);
-    if (labelled) store.select(labelled);
-    else void pointAt(lngLat.toArray(), CLICK_REACH_PX);
+    void pointAt(lngLat.toArray(), CLICK_REACH_PX, traffic.tags.labelAt(clientX, clientY));
   });
   chart.map.getCanvas().addEventListener('keydown', ({ key }) => {
     if (key === 'Enter') void pointAt(chart.map.getCenter().toArray(), Infinity);
@@ -55,11 +52,12 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
   });
 }
 
-async function pointAt(place: LonLat, reachPx: number): Promise<void> {
+async function pointAt(place: LonLat, reachPx: number, labelled?: string): Promise<void> {
+  const trackWithin = async (px: number) => labelled ?? (await engine.nearest(place, px))?.id;
   const corners = store.sketch.peek();
   if (corners) store.sketch.value = [...corners, place];
-  else if (store.ruler.peek()) store.mark(place, (await engine.nearest(place, STICKING_PX))?.id);
-  else store.select((await engine.nearest(place, reachPx))?.id ?? '');
+  else if (store.ruler.peek()) store.mark(place, await trackWithin(CLICK_REACH_PX));
+  else store.select((await trackWithin(reachPx)) ?? '');
 }
 
 function showBase(chart: Chart, follow: Follow): void {
@@ -102,7 +100,6 @@ function showTraffic(traffic: Traffic, follow: Follow): void {
       palette: PALETTES[store.paletteName.value],
       trail: trail.value,
       ruler: measurement.value.ends,
-      reading: measurement.value.text,
     });
   });
 }

@@ -22,7 +22,6 @@ export interface TrafficProps {
   palette: Palette;
   trail: LonLat[];
   ruler: LonLat[];
-  reading: string;
 }
 
 /** Everything that moves over the chart: symbols, vectors, labels, the selection's trail and the ruler. */
@@ -92,7 +91,7 @@ export class Traffic {
 
   private placeTags(): void {
     if (!this.props) return;
-    const { scene, ruler, reading } = this.props;
+    const { scene } = this.props;
     const elapsedS = this.drawnS || 0;
     const centreLon = this.map.getCenter().lng;
     const tags: Tag[] = [];
@@ -105,8 +104,6 @@ export class Traffic {
       if (scene) pin(id, className, text, positionOf(scene, motion, elapsedS), offsetPx);
     }
     if (scene?.selected) pin('selection', 'selection', '', positionOf(scene, scene.selected.motion, elapsedS));
-    const [from, to] = ruler;
-    if (from && to) pin('ruler', 'reading', reading, to, [12, -30]);
     this.tags.show(tags);
   }
 }

@@ -18,6 +18,14 @@ export function namesAt(track: Omit<RecordedTrack, 'shown'>, timeMs: number) {
   return then === identity ? { identity, name, callsign } : { identity: then, name: undefined, callsign: undefined };
 }
 
+/** A track that is in the area between two reports from outside it, with just those two. */
+function passingAt(recorded: RecordedTrack, timeMs: number): RecordedTrack | undefined {
+  const crossing = spanAt(recorded.crossings, timeMs);
+  if (!crossing || spanAt(recorded.shown, timeMs)) return undefined;
+  const { from, to, points } = crossing;
+  return { ...recorded, points, identities: undefined, shown: [{ from, to: points.at(-1)?.[0] ?? to }] };
+}
+
 /** An area's past, which can be shown at any moment of its period. */
 export class Recording {
   constructor(
@@ -30,7 +38,8 @@ export class Recording {
   /** The tracks that the screens showed then, each on its way from one of its positions to the next. */
   moversAt(timeMs: number): Mover[] {
     const frozen = spanAt(this.frozen, timeMs);
-    return this.tracks.flatMap((recorded) => {
+    return this.tracks.flatMap((whole) => {
+      const recorded = passingAt(whole, timeMs) ?? whole;
       const { points, before, after, track: id, kind } = recorded;
       const shown = spanAt(recorded.shown, timeMs);
       const index = points.findLastIndex(([time]) => time <= timeMs);

@@ -32,18 +32,14 @@ const [about, alerts, ...pages] = [...document.querySelectorAll('script[type]')]
 ];
 const tracks = new Map<string, RecordedTrack>();
 for (const page of pages) addPage(tracks, page);
-const recording = new Recording(
-  [...tracks.values()],
-  1000,
-  about.to,
-  pages.flatMap(({ frozen = [] }) => frozen),
-);
+const frozen = pages.flatMap((page) => page.frozen ?? []);
+const recording = new Recording([...tracks.values()], 1000, about.to, frozen);
 
 const events = alerts
   .flatMap((alert) => {
     const { raised, acknowledged, notes, closed_by } = alert;
     return [
-      { time: raised, text: 'raised' },
+      { time: raised, text: alert.text ? `raised: ${alert.text}` : 'raised' },
       ...(acknowledged ? [{ ...acknowledged, text: `acknowledged by ${acknowledged.by}` }] : []),
       ...notes.map(({ time, by, text }) => ({ time, text: `${by} noted: ${text}` })),
       ...(closed_by ? [{ ...closed_by, text: `closed by ${closed_by.by}` }] : []),
@@ -94,6 +90,11 @@ render(
       {about.trail_gaps.map(({ from, to }) => (
         <p class="problem">
           Tracks from {dateText(from)} to {dateText(to)} may be missing.
+        </p>
+      ))}
+      {frozen.map(({ from, to }) => (
+        <p class="problem">
+          From {dateText(from)} to {dateText(to)}, some of this area was not being updated.
         </p>
       ))}
       {about.holds.map(({ id, placed }) => (

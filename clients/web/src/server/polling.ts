@@ -27,13 +27,14 @@ export function poll<T>(
   const answer = signal<Answer<T>>({});
   const path = computed(() => token.value !== '' && pathOf());
   let subject: string | undefined;
+  let answeredPrompt: unknown;
   effect(() => {
     const asked = path.value;
     const now = `${token.value} ${asked}`;
     if (now !== subject) [answer.value, subject] = [{}, now];
-    if (asked === false || (answer.peek().reply !== undefined && periodMs === undefined)) return;
-    // eslint-disable-next-line @typescript-eslint/no-unused-expressions -- Reading it subscribes to it.
-    prompt?.value;
+    const prompted = prompt?.value;
+    const isAnswered = answer.peek().reply !== undefined && prompted === answeredPrompt;
+    if (asked === false || (isAnswered && periodMs === undefined)) return;
     const url = node.value + asked;
     const stop = new AbortController();
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -46,7 +47,7 @@ export function poll<T>(
           AbortSignal.any([stop.signal, AbortSignal.timeout(TIMEOUT_MS)]),
         );
         const reply = (await response.json()) as T;
-        if (!stop.signal.aborted) answer.value = { reply };
+        if (!stop.signal.aborted) [answer.value, answeredPrompt] = [{ reply }, prompted];
       } catch (error) {
         if (stop.signal.aborted) return;
         answer.value = { ...answer.peek(), problem: explain(error) };

@@ -45,13 +45,24 @@ export const downloadAlerts = (list: AlertList, fromMs: number, toMs: number) =>
 /** All that is kept of the selected track, or else those of the period in the area on the screen. */
 export const downloadObservations = (summary: Summary) => report(saveObservations(period.peek() ?? summary));
 
-export const downloadIncident = (wanted: Period) => report(saveIncident(wanted));
+/** By their queries. A node makes one bundle at a time, so a second click waits for the first. */
+const incidentsUnderWay = new Map<string, Promise<string>>();
 
-async function saveIncident(wanted: Period): Promise<string> {
-  const [query, asker] = [queryOf(screen(), wanted), token.peek()];
-  const reply = await requestAny(nodesInOrder(), (node) =>
-    request(`${node}/v1/incident?${query}`, asker, AbortSignal.timeout(INCIDENT_TIMEOUT_MS)),
-  );
+export function downloadIncident(wanted: Period): Promise<void> {
+  const query = queryOf(screen(), wanted);
+  const saving =
+    incidentsUnderWay.get(query) ?? saveIncident(query, wanted).finally(() => incidentsUnderWay.delete(query));
+  incidentsUnderWay.set(query, saving);
+  return report(saving);
+}
+
+async function saveIncident(query: string, wanted: Period): Promise<string> {
+  const asker = token.peek();
+  const reply = await requestAny(nodesInOrder(), async (node) => {
+    const begun = await request(`${node}/v1/incident?${query}`, asker, AbortSignal.timeout(INCIDENT_TIMEOUT_MS));
+    // Read here, so that the next node is asked if this one dies half way.
+    return new Response(await begun.blob());
+  });
   await save(await reply.blob(), 'zip', wanted.fromMs, query);
   return 'Saved this area and period. Open play.html in the file to play it; that page also names any gaps.';
 }

@@ -1,7 +1,10 @@
 import { useSignal } from '@preact/signals';
-import { dateText } from '../geo/units';
-import type { Alert } from '../server/shapes';
+import { useEffect, useRef } from 'preact/hooks';
+import { dateText, durationText } from '../geo/units';
+import type { Alert, AlertList } from '../server/shapes';
 import { act, alerts, unsavedOf } from '../state/alerts';
+import { askAny } from '../state/ask';
+import { zoneNameOf } from '../state/zone-names';
 import { isDistress, kindText, statesOf, subjectText } from './alert-words';
 import { Modal } from './modal';
 
@@ -12,20 +15,33 @@ const SHELVINGS_S = { 'Shelve for 15 min': 900, '1 h': 3600, '4 h': 14_400 };
 export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }) {
   const note = useSignal('');
   const current = alerts.value.find(({ alert }) => alert === seen.alert);
-  const alert = current ?? seen;
-  const { acknowledged, active } = alert;
+  const lastOpen = useRef(seen);
+  lastOpen.current = current ?? lastOpen.current;
+  const closed = useSignal<Alert>();
+  useEffect(() => {
+    if (!current)
+      askAny<AlertList>(`/v1/alerts?from=${seen.raised}&to=${seen.raised}`).then(
+        (list) => (closed.value = list.alerts.find(({ alert }) => alert === seen.alert)),
+        reportError,
+      );
+  }, [!current]);
+  const alert = current ?? closed.value ?? lastOpen.current;
+  const { acknowledged, closed_by, active } = alert;
   const entries = [
     { by: alert.sensor ?? '', time: alert.raised, text: alert.text ?? 'Raised.' },
     ...(acknowledged ? [{ ...acknowledged, text: 'Acknowledged.' }] : []),
     ...alert.notes,
+    ...(closed_by ? [{ ...closed_by, text: 'Closed.' }] : []),
   ].sort((one, other) => one.time - other.time);
   const failure = unsavedOf(alert);
   const save = async (action: 'note' | 'close' | 'shelve', forS?: number) => {
-    if (await act(alert, action, note.value, forS)) onClose();
+    // An alert forgets a shelving that has ended, but keeps its notes.
+    const deed = forS === undefined ? '' : forS > 0 ? `Shelved for ${durationText(1000 * forS)}. ` : 'Unshelved. ';
+    if (await act(alert, action, deed + note.value, forS)) onClose();
   };
   const mayClose = current && acknowledged && (alert.on === 'distress' || !active);
   return (
-    <Modal title={`${kindText(alert).toUpperCase()}: ${subjectText(alert)}`} onClose={onClose}>
+    <Modal title={`${kindText(alert).toUpperCase()}: ${subjectText(alert, zoneNameOf(alert))}`} onClose={onClose}>
       <div class="question">
         {statesOf(alert).map((state) => (
           <mark>{state}</mark>

@@ -3,6 +3,7 @@ import { useEffect, useRef } from 'preact/hooks';
 import { mountMap } from '../map/mount';
 import { loaded } from '../state/playback';
 import { isPartner } from '../state/remote';
+import { measurement } from '../state/ruler';
 import { token } from '../state/session';
 import { following, page, ruler, selectedId, settings, sketch } from '../state/store';
 import { Alerts } from './alerts';
@@ -75,6 +76,23 @@ export function App() {
   );
 }
 
+function Reading() {
+  const { text, between } = measurement.value;
+  return (
+    <div class="hint ruler">
+      {text && <p class="reading">{text}</p>}
+      {between && (
+        <p>
+          From <bdi>{between}</bdi>
+        </p>
+      )}
+      <p class="quiet">
+        Range and bearing: click two points or tracks, or move the map and press Enter at each. Esc ends it.
+      </p>
+    </div>
+  );
+}
+
 function MapView() {
   const map = useRef<HTMLDivElement>(null);
   const tags = useRef<HTMLDivElement>(null);
@@ -100,11 +118,7 @@ function MapView() {
         <PastWarning />
       )}
       {sketch.value && <SketchBar drawn={sketch.value} />}
-      {ruler.value && (
-        <p class="hint">
-          Range and bearing: click two points or tracks, or move the map and press Enter at each. Esc ends it.
-        </p>
-      )}
+      {ruler.value && <Reading />}
     </div>
   );
 }

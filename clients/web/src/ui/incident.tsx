@@ -1,6 +1,6 @@
 /** Keeps what playback shows for an inquiry: as a file, or by a hold on the archive. */
 import { signal } from '@preact/signals';
-import { lonNear, widthDeg, type Bbox } from '../geo/mercator';
+import { viewOf, type Bbox } from '../geo/mercator';
 import { dateText } from '../geo/units';
 import type { Period } from '../playback/history';
 import { poll } from '../server/polling';
@@ -10,7 +10,7 @@ import { downloadIncident, screen } from '../state/exports';
 import { choose } from '../state/playback';
 import { editCount } from '../state/sectors';
 import { onChangeOfOfficer } from '../state/session';
-import { goTo } from '../state/store';
+import { camera, destination } from '../state/store';
 import { supervises, useEdits } from './editing';
 import { Modal } from './modal';
 
@@ -26,11 +26,12 @@ onChangeOfOfficer(() => (isOpen.value = false));
 const answer = poll<{ holds: Hold[] }>(() => isOpen.value && '/v1/holds', 15_000, editCount);
 
 function Holds({ fromMs, toMs }: Period) {
-  const { edit, outcome } = useEdits();
+  const { edit, fail, outcome } = useEdits();
   const close = () => (isOpen.value = false);
   const place = () => {
     const note = prompt('Why is it held?')?.trim();
-    if (note)
+    if (note === '') fail(new Error('Nothing is held: give a reason.'));
+    else if (note)
       edit(
         tellAny('PUT', `/v1/holds/${Math.random().toString(36).slice(2, 12)}`, {
           bbox: screen(),
@@ -43,10 +44,12 @@ function Holds({ fromMs, toMs }: Period) {
   const show = ({ bbox, from, to }: Hold) => {
     close();
     choose({ fromMs: from, toMs: to });
-    goTo({ lon: lonNear(bbox[0] + widthDeg(bbox) / 2, 0), lat: (bbox[1] + bbox[3]) / 2 });
+    if (camera.value) destination.value = viewOf(bbox, camera.value);
   };
-  const release = ({ id }: Hold) =>
-    confirm('Release it? What is past its retention will be deleted.') && edit(tellAny('DELETE', `/v1/holds/${id}`));
+  const release = ({ id, note, from, to }: Hold) =>
+    confirm(
+      `Release "${note ?? id}", ${dateText(from)} to ${dateText(to)}? What is past its retention will be deleted.`,
+    ) && edit(tellAny('DELETE', `/v1/holds/${id}`));
   return (
     <Modal title="Holds against expiry" onClose={close}>
       <div class="areas">

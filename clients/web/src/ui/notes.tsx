@@ -3,7 +3,7 @@ import { poll } from '../server/polling';
 import { tellAny } from '../state/ask';
 import { editCount } from '../state/sectors';
 import { page, selectedId } from '../state/store';
-import { useEdits } from './editing';
+import { clearSent, useEdits } from './editing';
 
 const path = () => `/v1/tracks/${selectedId.value}/notes`;
 const answer = poll<{ notes: { note: string; by: string; time: number; text: string }[] }>(
@@ -14,10 +14,13 @@ const answer = poll<{ notes: { note: string; by: string; time: number; text: str
 
 /** What officers have written about the selected track. */
 export function Notes() {
-  const { edit, outcome } = useEdits();
+  const { edit, fail, outcome } = useEdits();
   const notes = answer.value.reply?.notes;
-  const add = (form: HTMLFormElement) =>
-    edit(tellAny('POST', path(), Object.fromEntries(new FormData(form))), () => form.reset());
+  const add = (form: HTMLFormElement) => {
+    const text = (new FormData(form).get('text') as string).trim();
+    if (text === '') fail(new Error('Not saved: the note is blank.'));
+    else edit(tellAny('POST', path(), { text }), clearSent(form));
+  };
   if (!notes) return null;
   return (
     <div class="track-notes">
@@ -27,7 +30,13 @@ export function Notes() {
           <small class="quiet">
             <bdi>{by}</bdi>, {dateText(time)}
           </small>{' '}
-          <button aria-label="Remove this note" onClick={() => edit(tellAny('DELETE', `/v1/notes/${note}`))}>
+          <button
+            aria-label="Remove this note"
+            onClick={() =>
+              confirm(`Remove this note by ${by}, for everyone?\n${text}`) &&
+              edit(tellAny('DELETE', `/v1/notes/${note}`))
+            }
+          >
             ✕
           </button>
         </p>

@@ -90,7 +90,7 @@ export function Passages({ zone, onClose }: { zone: Zone; onClose: () => void })
     <Modal title={`Who was in ${zone.properties.name ?? zone.id}?`} onClose={onClose}>
       <form class="areas" onSubmit={submit}>
         <label>
-          In the last <input name="days" type="number" required min={0.01} max={366} step="any" defaultValue="7" /> days
+          In the last <input name="days" type="number" required min={0} max={366} step="any" defaultValue="7" /> days
         </label>
         <label>
           Slower than <input name="knots" type="number" min={0.1} max={999} step="any" /> knots

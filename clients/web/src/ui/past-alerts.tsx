@@ -1,22 +1,30 @@
+import { rankOf } from '../alerts/list';
 import { clockText } from '../geo/units';
 import { poll } from '../server/polling';
 import type { AlertList } from '../server/shapes';
 import { downloadAlerts } from '../state/exports';
 import { period } from '../state/playback';
 import { goTo, page, playheadMs, select } from '../state/store';
-import { kindText, subjectText } from './alert-words';
+import { zoneNameOf } from '../state/zone-names';
+import { isDistress, kindText, subjectText } from './alert-words';
 
 const MOST_LISTED = 200;
 
-const past = poll<AlertList>(() => {
-  const chosen = page.value === 'playback' && period.value;
-  return chosen ? `/v1/alerts?from=${Math.floor(chosen.fromMs)}&to=${Math.floor(chosen.toMs)}` : false;
-});
+const past = poll<AlertList>(
+  () => {
+    const chosen = page.value === 'playback' && period.value;
+    return chosen ? `/v1/alerts?from=${Math.floor(chosen.fromMs)}&to=${Math.floor(chosen.toMs)}` : false;
+  },
+  undefined,
+  period,
+);
 
 /** The whole coast's alerts that were open in the period. Choosing one goes to when and where it was raised. */
 export function PastAlerts({ fromMs, toMs }: { fromMs: number; toMs: number }) {
   const { reply, problem } = past.value;
   const alerts = reply?.alerts.toSorted((one, other) => one.raised - other.raised) ?? [];
+  const gravest = new Set(alerts.toSorted((one, other) => rankOf(one) - rankOf(other)).slice(0, MOST_LISTED));
+  const listed = alerts.filter((alert) => isDistress(alert) || gravest.has(alert));
   const show = (id: string) => {
     const { raised = fromMs, lon, lat, track = '' } = alerts.find(({ alert }) => alert === id) ?? {};
     playheadMs.value = Math.max(fromMs, raised);
@@ -37,9 +45,12 @@ export function PastAlerts({ fromMs, toMs }: { fromMs: number; toMs: number }) {
             onChange={(event) => show(event.currentTarget.value)}
           >
             <option value="">Alerts: {alerts.length}</option>
-            {alerts.slice(0, MOST_LISTED).map((alert) => (
+            {listed.length < alerts.length && (
+              <option disabled>Only the {listed.length} gravest are listed. The export has all.</option>
+            )}
+            {listed.map((alert) => (
               <option value={alert.alert}>
-                {clockText(alert.raised)} {kindText(alert)}: {subjectText(alert)}
+                {clockText(alert.raised)} {kindText(alert)}: {subjectText(alert, zoneNameOf(alert))}
                 {alert.acknowledged &&
                   `, acknowledged by ${alert.acknowledged.by} at ${clockText(alert.acknowledged.time)}`}
               </option>

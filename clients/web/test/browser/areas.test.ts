@@ -2,7 +2,7 @@
 import type { Page } from 'playwright-core';
 import { expect, test } from 'vitest';
 import { acknowledge, listenTo, rowOf, sounds, wordsOf } from '../rig/alerts';
-import { click, Desk, exported, LAPTOP, soon, textOf } from '../rig/desk';
+import { click, Desk, exported, LAPTOP, soon, textOf, visit } from '../rig/desk';
 
 const desk = new Desk(3);
 
@@ -55,6 +55,25 @@ test('the ruler sticks to two ships, and gives their closest approach', async ()
   await clickChart(page, (closing.lon - 10) * pxPerDegree, -0.002 * pxPerDegree);
 
   await soon(textOf(page, '.reading')).toMatch(/CPA 0\.12 NM .* in 1\d min/);
+});
+
+test('the ruler takes a ship by its label or its edge, names its ends, and keeps one that is off the screen', async () => {
+  const page = await open('ranger', 'officer', 1, 'at=0,11,13');
+  await desk.keepReporting(
+    { identity: 'mmsi:240000611', lat: 0, lon: 11 },
+    { identity: 'mmsi:240000612', lat: 0, lon: 11.02 },
+  );
+  const label = page.locator('.label', { hasText: '240000612' });
+  await soon(textOf(page, '.label')).toMatch(/611[^]*612|612[^]*611/);
+  await click(page, 'Range');
+  await clickChart(page, 0, 11);
+  await soon(textOf(page, '.hint')).toContain('From 240000611 to a fixed point');
+  await label.click({ force: true });
+  await soon(textOf(page, '.hint')).toContain('From 240000611 to 240000612');
+  await visit(page, 'at=0,11,17');
+  await soon(textOf(page, '.label')).not.toContain('612');
+  await page.waitForResponse('**/v1/tracks/*');
+  await soon(textOf(page, '.reading')).toMatch(/^1\.20? NM/);
 });
 
 test('an alert sounds for whoever holds its sector, until it is shelved, and is then in playback', async () => {

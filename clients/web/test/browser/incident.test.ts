@@ -5,6 +5,7 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { setTimeout as delay } from 'node:timers/promises';
 import { afterAll, beforeAll, expect, test } from 'vitest';
+import { covers, type Bbox } from '../../src/geo/mercator';
 import type { AlertList } from '../../src/server/shapes';
 import { click, Desk, soon, textOf } from '../rig/desk';
 
@@ -37,6 +38,8 @@ beforeAll(async () => {
     `/v1/alerts/${(await call())?.alert}`,
     JSON.stringify({ action: 'note', note: 'Lifeboat <i>out' }),
   );
+  const calls = [{ sensor: 'vhf', identity: 'mmsi:240000902', emergency: 'mentioned', text: 'MAYDAY, ON FIRE' }];
+  await desk.cluster.save('/v1/calls', JSON.stringify({ calls }));
   times.end = Date.now();
 }, 120_000);
 
@@ -53,6 +56,7 @@ test('one button saves a bundle, whose page plays with no network', async () => 
   await page.close();
   await player.context().setOffline(true);
   await player.goto(`file://${folder}/play.html`);
+  await soon(textOf(player, 'aside')).toContain('MAYDAY, ON FIRE');
   await click(player, 'Play 60×');
   await soon(() => player.locator('svg').textContent()).toBe(`${NAME} DISTRESS`);
   await player.getByRole('button', { name: 'noted: Lifeboat <i>out' }).click();
@@ -74,9 +78,43 @@ test('a zone tells who was in it at a low speed, and plays that back', async () 
   const page = await desk.open('at=30,20,12');
   await click(page, 'Areas');
   await click(page, 'Who was here?');
+  await page.getByLabel('In the last').fill('0.009');
   await page.getByLabel('Slower than').fill('3');
   await page.locator('dialog').getByRole('button', { name: 'Search' }).click();
   await soon(textOf(page, 'dialog ul')).toContain(NAME);
   await click(page, 'Play back');
   await soon(textOf(page, '.playback')).toContain('1 track');
+});
+
+test('a hold is shown whole, and a double click exports it once', async () => {
+  const bbox = [19.9, 29.9, 20.1, 30.1] as Bbox;
+  await desk.cluster.send('PUT', '/v1/holds/wide', { bbox, from: times.start, to: times.end, note: 'Wide' });
+  const page = await desk.open(playback());
+  await click(page, 'Holds');
+  const row = page.locator('dialog li', { hasText: 'Wide' });
+  let question = '';
+  page.once('dialog', (dialog) => ((question = dialog.message()), void dialog.dismiss()));
+  await row.getByRole('button', { name: 'Release' }).click();
+  expect.soft(question).toContain('Wide');
+  await row.getByRole('button', { name: 'Show' }).click();
+  const asked: URL[] = [];
+  page.on('request', (request) => void asked.push(new URL(request.url())));
+  await Promise.all([
+    page.waitForEvent('download'),
+    page.getByText('Export incident').evaluate((button: HTMLElement) => {
+      button.click();
+      button.click();
+    }),
+  ]);
+  const boxes = asked
+    .filter(({ pathname }) => pathname === '/v1/incident')
+    .map(({ searchParams }) => searchParams.get('bbox')?.split(',').map(Number) as Bbox);
+  expect(boxes.map((box) => covers(box, bbox))).toEqual([true]);
+});
+
+test('a past alert bears the name of its time', async () => {
+  await desk.cluster.save('/v1/names', JSON.stringify({ names: [{ identity: CALLER.identity, name: 'SOLD' }] }));
+  const page = await desk.open(playback());
+  await soon(textOf(page, '.alarms')).toContain('SOLD');
+  await soon(() => page.locator('.past-alerts').textContent()).toContain(NAME);
 });

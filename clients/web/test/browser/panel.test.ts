@@ -1,5 +1,6 @@
 /** A track's panel says what is known of it, and how. */
 import { expect, test } from 'vitest';
+import type { TrackUpdate } from '../../src/server/shapes';
 import { click, Desk, soon, textOf } from '../rig/desk';
 
 const desk = new Desk(1);
@@ -47,6 +48,41 @@ test('a note stays text, and goes with its track into a merge', async () => {
   await desk.cluster.save('/v1/corrections', JSON.stringify({ action: 'merge', track, into }));
   const reader = await desk.open(`at=42,23,12&track=${into}`);
   await soon(textOf(reader, '.track-notes')).toContain('at noon founding admin');
+  let question = '';
+  reader.once('dialog', (dialog) => ((question = dialog.message()), void dialog.accept()));
   await click(reader, 'Remove this note');
+  expect(question).toContain('by founding admin');
   await soon(textOf(reader, '.track-notes')).toBe('Saved.');
+});
+
+test('what is typed while a note is being saved stays, and a blank note is refused as such', async () => {
+  await desk.keepReporting({ lat: 43, lon: 23, identity: 'mmsi:240000976' });
+  const page = await desk.open(`at=43,23,12&track=${await desk.trackOf('mmsi:240000976')}`);
+  const field = page.getByLabel('Remark on this track');
+  await page.route('**/notes', async (route) => {
+    if (route.request().method() === 'POST') await field.fill('Second');
+    await route.continue();
+  });
+  await field.fill('First');
+  await field.press('Enter');
+  await soon(textOf(page, '.track-notes')).toContain('Saved.');
+  expect(await field.inputValue()).toBe('Second');
+  await field.fill(' ');
+  await field.press('Enter');
+  await soon(textOf(page, '.track-notes')).toContain('is blank');
+});
+
+test('a note on one of two ships with one identity is not on the other', async () => {
+  const identity = 'mmsi:240000977';
+  await desk.keepReporting({ lat: 44, lon: 23, identity }, { lat: 44.5, lon: 23, identity });
+  const rivals = async () =>
+    (await desk.cluster.read<{ tracks: TrackUpdate[] }>(`/v1/search?q=${identity}`)).tracks.filter(
+      (each) => each.identity_conflict,
+    );
+  await soon(rivals).toHaveLength(2);
+  const [one, other] = await rivals();
+  await desk.cluster.save(`/v1/tracks/${one?.track}/notes`, '{"text":"Genuine"}');
+  await desk.cluster.save(`/v1/tracks/${other?.track}/notes`, '{"text":"Impostor"}');
+  const page = await desk.open(`at=44,23,12&track=${other?.track}`);
+  await soon(textOf(page, '.track-notes p > bdi')).toBe('Impostor');
 });

@@ -84,6 +84,19 @@ test('a text that only mentions distress is a lesser alert, whose words and note
   }
 });
 
+test("an open log shows a colleague's shelving and close", async () => {
+  const [reader, actor] = [await officer('reader', 1), await officer('actor', 2)];
+  const call = { sensor: 'vhf', identity: 'mmsi:240000420', emergency: 'mentioned', text: 'MAYDAY?' };
+  await desk.cluster.save('/v1/calls', JSON.stringify({ calls: [call] }));
+  for (const page of [reader, actor]) await rowOf(page, 240000420).getByRole('button', { name: 'Note' }).click();
+  await click(actor, 'Shelve for 15 min');
+  await soon(() => actor.locator('dialog').count()).toBe(0);
+  await soon(raisedOf(actor, 240000420)).toEqual([false]);
+  await acknowledge(actor, 240000420);
+  await close(actor, 240000420);
+  await soon(textOf(reader, '.log')).toMatch(/actor\sShelved for 15 min[^]*Acknowledged[^]*actor\sClosed/);
+});
+
 test('a click that was meant for an alert which a colleague has just acknowledged does not take the next', async () => {
   const [east, west] = [await officer('east-desk', 1), await officer('pier-desk', 2)];
   for (const mmsi of [970000411, 970000412]) {

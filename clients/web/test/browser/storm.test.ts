@@ -106,3 +106,14 @@ test('a click counts while other rows move, and one on a row that has just come 
   await acknowledge(page, 970000704);
   await soon(textOf(colleague, '.unheeded')).toContain('click did nothing');
 });
+
+test('playback lists distress among many alerts, says that it left some out, and loads them anew', async () => {
+  const second = Math.floor(Date.now() / 1000) * 1000;
+  const page = await desk.open(`page=playback&at=39,23,12&period=${second - 600_000},${second + 600_000}`);
+  const options = () => page.locator('.past-alerts').textContent();
+  await soon(options).toContain('gravest are listed');
+  await beacon(970000705);
+  await soon(raisedOf(page, 970000705)).toEqual([true]);
+  await click(page, 'Load');
+  await soon(options).toContain('970000705');
+});

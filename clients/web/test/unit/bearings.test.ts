@@ -1,4 +1,5 @@
 import { expect, test } from 'vitest';
+import { bearingShapes } from '../../src/map/clue-shapes';
 import { crossingOf, liesOn, newestOfEach, type Bearing } from '../../src/geo/bearings';
 import type { LonLat } from '../../src/geo/mercator';
 import { placeFrom, rangeAndBearing } from '../../src/geo/range';
@@ -38,4 +39,12 @@ test('a ship is on a bearing within twice its error, across north too', () => {
 test("a sensor's newest bearing is the first in the list", () => {
   const [newer, older] = [taken('df', [23, 39], [23, 40], 9), taken('df', [23, 39], [24, 39], 1)];
   expect(newestOfEach([newer, older])).toEqual([newer]);
+});
+
+test('a fix stays, with its age, when one finder reports again alone', () => {
+  const west = { sensor: 'west', time: 0, lon: 20, lat: 0, bearing_deg: 45 };
+  const east = { sensor: 'east', time: 0, lon: 20.2, lat: 0, bearing_deg: 315 };
+  const { features } = bearingShapes([{ ...west, time: 10_000 }, east, west], [], 10_000);
+  const names = features.map(({ properties }) => String(properties?.name));
+  expect(names.filter((name) => name.startsWith('Fix'))).toEqual([expect.stringContaining('10 s ago')]);
 });

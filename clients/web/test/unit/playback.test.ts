@@ -38,6 +38,12 @@ test('ships are there at both ends of the period, under the identity that they h
   ]);
 });
 
+test('a ship that passes through between two reports is drawn on its way', () => {
+  const crossings = [{ ...span(100, 140), points: [at(0, 23), at(240, 23.024)] }];
+  const recording = new Recording([{ track: 'a', points: [], shown: [], crossings }], 1000, 999_000);
+  expect([90, 120, 150].map((seconds) => lonsAt(recording, seconds))).toEqual([[], ['23.012'], []]);
+});
+
 test('the selection follows a merge when the playhead reaches it', () => {
   const merged = { track: 'a', into: 'b', shown: [span(10, 22)], points: [at(10, 23), at(20, 23)] };
   const recording = new Recording([merged], 2000, 100_000);

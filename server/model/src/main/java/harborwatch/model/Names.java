@@ -12,6 +12,11 @@ public interface Names {
     @Nullable
     Name find(long identity);
 
+    /** What it was called at a time, if that is kept. */
+    default @Nullable Name findAt(long identity, long time) {
+        return find(identity);
+    }
+
     /** From now on tells {@code listener}, which must not block, of the identities whose names change. */
     default void watch(Consumer<LongList> listener) {}
 }

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,7 +99,8 @@ public final class AlertEndpoints implements Endpoints {
             Replies.after(
                     request,
                     Replies.IN_TURN,
-                    () -> Replies.JSON.writeValueAsBytes(listingOf(found)),
+                    () -> Replies.JSON.writeValueAsBytes(
+                            listingOf(found, from.isEmpty() ? json::published : json::recalled)),
                     body -> Replies.bytes(request, "application/json", body));
         });
     }
@@ -110,18 +112,18 @@ public final class AlertEndpoints implements Endpoints {
         return found;
     }
 
-    private Listing listingOf(OldAlerts.Found found) {
+    private Listing listingOf(OldAlerts.Found found, Function<Alert, PublishedAlert> named) {
         AlertList list = found.list();
         return new Listing(
-                inOrder(list.alerts()),
+                inOrder(list.alerts(), named),
                 list.cursor(),
                 list.missingShards(),
-                inOrder(list.lastKnown()),
+                inOrder(list.lastKnown(), named),
                 found.gaps().isEmpty() ? null : found.gaps());
     }
 
-    private List<PublishedAlert> inOrder(List<Alert> found) {
-        return found.stream().sorted(MOST_URGENT_FIRST).map(json::published).toList();
+    private static List<PublishedAlert> inOrder(List<Alert> found, Function<Alert, PublishedAlert> named) {
+        return found.stream().sorted(MOST_URGENT_FIRST).map(named).toList();
     }
 
     private void stream(RoutingContext request, Outlet outlet) {

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Writes alerts for clients, each with its craft's name as it is now. Thread-safe. */
+/** Writes alerts for clients, each with its craft's name. Thread-safe. */
 final class AlertJson implements AlertLines {
     private record CursorLine(
             String cursor,
@@ -39,7 +39,16 @@ final class AlertJson implements AlertLines {
     }
 
     PublishedAlert published(Alert alert) {
-        return PublishedAlert.of(alert, titleOf(alert.identity()), titleOf(alert.otherIdentity()));
+        return published(alert, names);
+    }
+
+    /** With the names of the time when it was raised. */
+    PublishedAlert recalled(Alert alert) {
+        return published(alert, identity -> names.findAt(identity, alert.raisedMs()));
+    }
+
+    private static PublishedAlert published(Alert alert, Names names) {
+        return PublishedAlert.of(alert, titleOf(alert.identity(), names), titleOf(alert.otherIdentity(), names));
     }
 
     @Override
@@ -57,7 +66,7 @@ final class AlertJson implements AlertLines {
         return Bytes.concat(Replies.JSON.writeValueAsBytes(value), new byte[] {'\n'});
     }
 
-    private @Nullable String titleOf(@Nullable String identity) {
+    private static @Nullable String titleOf(@Nullable String identity, Names names) {
         Name name = identity == null ? null : names.find(Identity.keyOf(identity));
         return name == null ? null : name.name() == null ? name.callsign() : name.name();
     }

@@ -42,7 +42,7 @@ public record NoteEndpoints(
             long id = TrackRows.parseId(track);
             return id == trail.track().id()
                     || trail.mergedFrom().contains(id)
-                    || (identity != null && identity.equals(identityOf(trail)));
+                    || (identity != null && identity.equals(identityOf(trail)) && !sharesIdentity(trail));
         }
     }
 
@@ -123,6 +123,10 @@ public record NoteEndpoints(
             throw unknown;
         }
         return trails.apply(TrackRows.parseId(id)).thenApply(trail -> trail.orElseThrow(() -> unknown));
+    }
+
+    private static boolean sharesIdentity(Trail trail) {
+        return (trail.track().last().flags(0) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0;
     }
 
     private static @Nullable String identityOf(Trail trail) {

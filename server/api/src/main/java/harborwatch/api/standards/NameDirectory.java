@@ -78,6 +78,7 @@ public final class NameDirectory implements Names {
     }
 
     /** As it was at a time. A part that was first heard later counts too. */
+    @Override
     public @Nullable Name findAt(long identity, long time) {
         Name now = find(identity);
         if (now == null) {
