@@ -116,7 +116,7 @@ final class HttpFront implements AutoCloseable {
             throws IOException {
         this.metrics = metrics;
         Runtime runtime = Runtime.getRuntime();
-        limits = Limits.forNode(runtime.maxMemory(), (double) runtime.availableProcessors() / config.nodesOnThisHost());
+        limits = Limits.forNode(runtime.maxMemory(), CoreShare.ofThisProcess(config.nodesOnThisHost()));
         this.config = config;
         this.cluster = cluster;
         this.foundingToken = foundingToken;
