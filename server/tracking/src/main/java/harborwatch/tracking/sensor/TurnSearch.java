@@ -67,6 +67,7 @@ public final class TurnSearch {
 
     private final List<Plot> plots;
     private final @Nullable Measurement site;
+    private long votesCast;
 
     public TurnSearch(List<Plot> plots, @Nullable Measurement site) {
         this.plots = plots;
@@ -76,6 +77,11 @@ public final class TurnSearch {
     /** The log likelihood ratio, against chance, of the plots as they lie. */
     public double evidenceUnturned() {
         return under(Motion.NONE).againstChance();
+    }
+
+    /** The measure of its work. */
+    public long votesCast() {
+        return votesCast;
     }
 
     public @Nullable Found best() {
@@ -111,6 +117,7 @@ public final class TurnSearch {
             double rangeM = Math.sqrt(east * east + north * north) + 1;
             double along = along(plot.place(), east, north) + along(anchor, east, north) + anchored.variance();
             double across = along(plot.place(), north, -east) + along(anchor, north, -east) + anchored.variance();
+            votesCast += plot.inReach().size();
             for (Ship ship : plot.inReach()) {
                 double toEast = ship.east() - anchored.east();
                 double toNorth = ship.north() - anchored.north();

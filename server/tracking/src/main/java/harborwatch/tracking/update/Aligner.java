@@ -77,6 +77,11 @@ public final class Aligner {
     private static final int EAGER_TESTS = 8;
     private static final long FRUITLESS_REST_MS = 5_000;
 
+    /** About a fiftieth of a core. On a new coast every radar is due at once, just when births leave no time to spare. */
+    private static final int VOTES_A_MS = 2_000;
+
+    private static final long MOST_OWED_MS = 500;
+
     private record Heard(long id, Course course) {}
 
     private final Tracks tracks;
@@ -88,6 +93,8 @@ public final class Aligner {
     private final Offset offset = new Offset();
     private long listedUntilAwakeMs;
     private int listed;
+    /** When the searches so far will have been paid for. */
+    private long searchedUntilAwakeMs;
 
     public Aligner(Tracks tracks, Changes changes) {
         this.tracks = tracks;
@@ -180,7 +187,14 @@ public final class Aligner {
                 .toList();
         var search = new TurnSearch(plots, site);
         double unturned = Math.max(0, search.evidenceUnturned());
+        if (unturned <= CONVINCING && unturned > LIKELY && searchedUntilAwakeMs > clock.awakeMs() + MOST_OWED_MS) {
+            // Its plots seem to fit, so it can wait. By its next turn more ships have been heard, which often settles
+            // it.
+            bearings.restUntil(0);
+            return;
+        }
         Found found = unturned > CONVINCING ? null : search.best();
+        searchedUntilAwakeMs = Math.max(searchedUntilAwakeMs, clock.awakeMs()) + search.votesCast() / VOTES_A_MS;
         double gain = found != null && isATurn(found, site) ? found.evidence() - unturned : 0;
         double suspectedRad = bearings.suspectedRad;
         bearings.suspectedRad = 0;
