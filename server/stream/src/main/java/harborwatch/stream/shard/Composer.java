@@ -285,6 +285,12 @@ final class Composer {
         }
     }
 
+    void putOffUpkeep() {
+        if (tracker != null) {
+            tracker.putOffUpkeep();
+        }
+    }
+
     /** See {@link Tracking#useSpareTime}. A failure is left for the next step, which knows what to do about one. */
     boolean useSpareTime() {
         try {

@@ -68,11 +68,16 @@ final class Intake {
     /** Two such steps in a row are no pause: the worker is short of CPU, and so is all that follows it on its node. */
     private static final long SLOW_STEP_MS = 250;
 
+    /** Reviews end doubles, which may last for 10 s. */
+    private static final long LONGEST_WITHOUT_REVIEWS_MS = 7_000;
+
     private static final double CAPACITY_MEMORY_MS = 1_000;
     private static final double BEST_CAPACITY_MEMORY_MS = 15_000;
     private static final double SHARES_MEMORY_MS = 60_000;
     /** In steady rows, what starting a track costs in its own step. Most of its cost comes later. */
     private static final int BIRTH_ROWS = 4;
+
+    private static final double SETTLED_BIRTHS_A_ROW = 0.05;
 
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
@@ -196,6 +201,18 @@ final class Intake {
 
     boolean isStrained() {
         return isStrained;
+    }
+
+    /**
+     * Finding a whole coast at once takes several times its usual work, for some seconds. Nearly half of that is reviewing and showing
+     * the new tracks, which can wait, whereas a row that waits is refused.
+     */
+    boolean putsRowsFirst(long nowMs) {
+        return isFindingNewCoast(nowMs) && backloggedMs > PLAN_EVERY_MS && backloggedMs < LONGEST_WITHOUT_REVIEWS_MS;
+    }
+
+    private boolean isFindingNewCoast(long nowMs) {
+        return beganEmpty && nowMs < warmAtMs;
     }
 
     /** The rows that this step may save. */
@@ -367,7 +384,9 @@ final class Intake {
         double growth = (double) (waitMs - plannedWaitMs) / (double) (nowMs - plannedAtMs);
         waitGrowth += (Math.clamp(growth, -1, 1) - waitGrowth) / 2;
         plannedWaitMs = waitMs;
-        boolean isStanding = backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
+        // A queue that births have made ends with them.
+        boolean isPassing = putsRowsFirst(nowMs) && births > SETTLED_BIRTHS_A_ROW * servedRows;
+        boolean isStanding = !isPassing && backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
         boolean isExcused = nowMs < warmAtMs && waitMs + foreseenMs() <= (isStanding ? BURST_MS : COLD_WAIT_MS);
         boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;
         if (!isStrained && (((isGrowing || isTooLate) && !isExcused) || isStarved || slowMs > STANDING_AFTER_MS)) {
@@ -392,7 +411,7 @@ final class Intake {
             }
             if (isStrained && strainedAtMs >= plannedAtMs) {
                 // One drone makes its area known within seconds, while the rest of a new coast is still to be found.
-                hasKnownWater = familiar.hasKnownWater() && !(beganEmpty && nowMs < warmAtMs);
+                hasKnownWater = familiar.hasKnownWater() && !isFindingNewCoast(nowMs);
             }
             var load = new Triage.Load(
                     demand.flows(nowMs),
@@ -494,7 +513,8 @@ final class Intake {
             if (isTaken && batch.fresh.get(batch.next) && freshRows.takeLast()) {
                 stepWork = Math.max(stepWork, untilWork);
             }
-            refusedAtMs = isTaken ? refusedAtMs : nowMs;
+            // A row that came too late says nothing of the worker's load.
+            refusedAtMs = isTaken || batch.isExpired(batch.arrivedAtMs) ? refusedAtMs : nowMs;
         }
         slices.add(new Slice(batch, from, batch.next, run));
         if (batch.next == batch.rows()) {

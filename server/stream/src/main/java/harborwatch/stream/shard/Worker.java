@@ -423,6 +423,9 @@ final class Worker {
         if (queue.isStrained()) {
             stepper.composer().noteOverload(queue.plan().thinning().closed());
         }
+        if (queue.putsRowsFirst(lastRecordAtMs)) {
+            stepper.composer().putOffUpkeep();
+        }
         long bornBefore = stepper.composer().tracksBorn();
         boolean takesRows = lastRecordAtMs >= rowsHeldUntilMs();
         lastRowsAtMs = takesRows ? lastRecordAtMs : lastRowsAtMs;

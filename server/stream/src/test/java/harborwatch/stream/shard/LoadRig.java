@@ -60,6 +60,9 @@ final class LoadRig {
     /** What a birth costs over the next seconds, in which it is associated and reviewed. */
     double laterRowsPerBirth;
 
+    /** What it costs to show a track for the first time, which is first tried against each neighbour. */
+    double rowsPerShowing;
+
     /** For each row, from its own time until its commit left the worker. */
     final IntArrayList committedAgesMs = new IntArrayList();
 
@@ -76,6 +79,7 @@ final class LoadRig {
     private final SenderQueues gateway;
     private long term = 1;
     private final LongOpenHashSet tracks = new LongOpenHashSet();
+    private final LongOpenHashSet shownTracks = new LongOpenHashSet();
     private long chargedUntilMs = nowMs;
 
     LoadRig(long seed) {
@@ -370,6 +374,9 @@ final class LoadRig {
             } else if (tracks.add(step.changes().id(row))) {
                 rows += ROWS_PER_BIRTH;
                 owedForBirths += laterRowsPerBirth;
+            }
+            if (step.changes().isOnScreen(row) && shownTracks.add(step.changes().id(row))) {
+                rows += rowsPerShowing;
             }
         }
         shard.nowMs += upkeepMsPerStep + Math.round(rows * MS_PER_ROW * slowness * random.nextDouble(0.7, 1.3));

@@ -64,6 +64,38 @@ class ShortOfTimeTest {
         assertThat(coast.savedLate).isLessThan(coast.saved / 100);
     }
 
+    /** All its ships are proven within one turn of the radar, and showing them at once would take the worker 3 or 4 s. */
+    @ParameterizedTest
+    @ValueSource(doubles = {60, 90})
+    void aNewCoastThatFitsItsWorkerLosesNoReportWhileItIsShown(double rowsPerShowing) {
+        rig.slowness = 0.04;
+        rig.laterRowsPerBirth = 10;
+        rig.rowsPerShowing = rowsPerShowing;
+        Feed coast = rig.feed(12_000, 0, 40).at(12_000);
+        rig.run(15_000);
+
+        assertThat(coast.refused()).isZero();
+        assertThat(coast.savedLate).isZero();
+        assertThat(coast.shown()).isGreaterThan(0.99);
+    }
+
+    @Test
+    void rowsThatComeAfterTheirDeadlineKeepNoWorkerStrained() {
+        Feed known = rig.feed(300, 0, 3).at(300);
+        rig.feed(10, 4, 1).at(10).deadline = 1;
+        rig.run(15_000);
+        Feed flood = rig.feed(300, 0, 3).at(40_000);
+        rig.run(6_000);
+        flood.at(1);
+        rig.run(30_000);
+        rig.resetCounts();
+        Feed newRadar = rig.feed(400, 10, 4).sentBy(known).at(1);
+        newRadar.send(400);
+        rig.run(3_000);
+
+        assertThat(newRadar.refused()).isZero();
+    }
+
     @Test
     void soItDoesThoughAFewFastCraftAreSoonKnown() {
         Feed coast = rig.feed(1_500, 0, 10).at(3_000);

@@ -58,6 +58,8 @@ import java.util.stream.IntStream;
 public final class Tracker implements Tracking {
     /** A step may also spend this much time's budget on refiltering trails, and again on showing tracks. */
     private static final long FOLLOW_UP_MS = 150;
+    /** Enough to show some hundred tracks. */
+    private static final long HURRIED_SHOWING_MS = 1;
 
     private static final long SNAPSHOT_MS = 5_000;
     /** Fewer are all read within a step's usual time. */
@@ -66,6 +68,7 @@ public final class Tracker implements Tracking {
     private static final int READ_AT_ONCE = 2_000;
 
     private BooleanSupplier hasTimeForReviews = () -> true;
+    private boolean isUpkeepPutOff;
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
     private final Sensors sensors = tracks.sensors;
@@ -236,8 +239,9 @@ public final class Tracker implements Tracking {
         budget.open(FOLLOW_UP_MS);
         lateReports.refilter(budget);
         census.work();
-        budget.open(FOLLOW_UP_MS);
+        budget.open(isUpkeepPutOff ? HURRIED_SHOWING_MS : FOLLOW_UP_MS);
         lifecycle.showProven(budget);
+        isUpkeepPutOff = false;
         tracks.index.followGrownTrails();
         capacity.review();
         asides.list();
@@ -256,6 +260,11 @@ public final class Tracker implements Tracking {
     @Override
     public Fleet fleet() {
         return fleet;
+    }
+
+    @Override
+    public void putOffUpkeep() {
+        isUpkeepPutOff = true;
     }
 
     @Override
@@ -317,7 +326,7 @@ public final class Tracker implements Tracking {
         wasOutageOver = clock.isOutageOver();
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);
-        if (clock.awakeMs() >= catchesUpUntilAwakeMs) {
+        if (clock.awakeMs() >= catchesUpUntilAwakeMs && !isUpkeepPutOff) {
             tracks.rota.forDue(clock.awakeMs(), this::review);
         }
     }
