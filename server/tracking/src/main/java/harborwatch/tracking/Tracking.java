@@ -74,7 +74,7 @@ public interface Tracking {
     /** More reports are coming than can be taken, so parts of each sensor's time are being skipped. */
     default void noteOverload() {}
 
-    /** The next step reviews no track, and shows only a few besides casualties. The rest stays due. */
+    /** The next step reviews only the tracks on the screen, and adds only a few besides casualties. The rest stays due. */
     default void putOffUpkeep() {}
 
     /** From now on a step leaves its further reviews to the next, once this is false. */

@@ -68,8 +68,8 @@ final class Intake {
     /** Two such steps in a row are no pause: the worker is short of CPU, and so is all that follows it on its node. */
     private static final long SLOW_STEP_MS = 250;
 
-    /** Reviews end doubles, which may last for 10 s. */
-    private static final long LONGEST_WITHOUT_REVIEWS_MS = 7_000;
+    /** A new coast's picture is completed at most so much later for the sake of its reports. */
+    private static final long LONGEST_ROWS_FIRST_MS = 7_000;
 
     private static final double CAPACITY_MEMORY_MS = 1_000;
     private static final double BEST_CAPACITY_MEMORY_MS = 15_000;
@@ -208,7 +208,7 @@ final class Intake {
      * the new tracks, which can wait, whereas a row that waits is refused.
      */
     boolean putsRowsFirst(long nowMs) {
-        return isFindingNewCoast(nowMs) && backloggedMs > PLAN_EVERY_MS && backloggedMs < LONGEST_WITHOUT_REVIEWS_MS;
+        return isFindingNewCoast(nowMs) && backloggedMs > PLAN_EVERY_MS && backloggedMs < LONGEST_ROWS_FIRST_MS;
     }
 
     private boolean isFindingNewCoast(long nowMs) {

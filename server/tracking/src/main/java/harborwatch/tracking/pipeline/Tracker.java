@@ -326,13 +326,17 @@ public final class Tracker implements Tracking {
         wasOutageOver = clock.isOutageOver();
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);
-        if (clock.awakeMs() >= catchesUpUntilAwakeMs && !isUpkeepPutOff) {
+        if (clock.awakeMs() >= catchesUpUntilAwakeMs) {
             tracks.rota.forDue(clock.awakeMs(), this::review);
         }
     }
 
     /** Returns false once the budget is used up. */
     private boolean review(IntArrayList slots) {
+        if (isUpkeepPutOff) {
+            // Reviews end doubles, so those of the tracks on the screen cannot wait.
+            slots.removeIf(slot -> !(tracks.at(slot) instanceof Track track && track.isOnScreen()));
+        }
         tracks.prefetch.forReview(slots);
         lifecycle.prepareReviews(slots);
         int work = 0;
