@@ -14,12 +14,12 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +42,14 @@ public final class ControllerClient implements Registry {
     private final StateCopy copy;
     private final IntSupplier leader;
     private final BooleanSupplier mayAsk;
+    private final RandomGenerator requestIds;
     private CompletableFuture<Boolean> maySync = CompletableFuture.completedFuture(true);
     private @Nullable CompletableFuture<Void> unsentSync;
 
     /** A request that comes while {@code mayAsk} is false fails at once, so it cannot land when the links return. */
-    public ControllerClient(Peers peers, StateCopy copy, IntSupplier leader, BooleanSupplier mayAsk) {
+    public ControllerClient(
+            Peers peers, StateCopy copy, IntSupplier leader, BooleanSupplier mayAsk, RandomGenerator requestIds) {
+        this.requestIds = requestIds;
         this.mayAsk = mayAsk;
         this.peers = peers;
         this.copy = copy;
@@ -97,7 +100,7 @@ public final class ControllerClient implements Registry {
     }
 
     private CompletableFuture<Void> ask(Request request, long giveUpAfterMs) {
-        long id = ThreadLocalRandom.current().nextLong();
+        long id = requestIds.nextLong();
         var firstSentAt = OptionalLong.of(copy.get().version());
         boolean isHarmless = request instanceof Request.Sync;
         ByteBuffer first = encode(isHarmless ? request : new Request.Once(request, id, OptionalLong.empty()));

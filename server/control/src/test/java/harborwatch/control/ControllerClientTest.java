@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +34,7 @@ final class ControllerClientTest implements Peers {
     ControllerClientTest() {
         var topology = Placer.found(List.of(new Member(1, "", "", "")), 9, new Placer.Policy(1, 5, 60_000));
         var copy = new StateCopy(ClusterState.initial(topology), this, Runnable::run);
-        client = new ControllerClient(this, copy, () -> 1, () -> true);
+        client = new ControllerClient(this, copy, () -> 1, () -> true, new Random(1));
         ControllerClient.serve(this, _ -> {
             var version = new CompletableFuture<Long>();
             asked.add(version);

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -413,7 +414,8 @@ final class ControllerTest implements ReplicatedLog, Workers {
             return CompletableFuture.failedFuture(new TimeoutException());
         });
 
-        var _ = new ControllerClient(peersOf(1), copy, () -> 1, () -> !secondAnswer.isDone()).submit(put("zone", ""));
+        var _ = new ControllerClient(peersOf(1), copy, () -> 1, () -> !secondAnswer.isDone(), new Random(1))
+                .submit(put("zone", ""));
 
         assertThat(secondAnswer)
                 .succeedsWithin(Duration.ofSeconds(30))

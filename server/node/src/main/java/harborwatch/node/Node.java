@@ -41,6 +41,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Set;
@@ -120,7 +121,7 @@ public final class Node implements Closeable {
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, level, System::currentTimeMillis, Timers::monotonicMs);
         // A node joins and catches up on the strength of its certificate, and not of a token.
-        ownRequests = new ControllerClient(peers, copy, this::controllerLeader, () -> true);
+        ownRequests = new ControllerClient(peers, copy, this::controllerLeader, () -> true, new SecureRandom());
         levelKeeper = new LevelKeeper(config.id(), level, ownRequests::submit);
         contact = new Contact(
                 gossip,
@@ -130,7 +131,8 @@ public final class Node implements Closeable {
                 Timers::monotonicMs,
                 ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
-        var controller = new ControllerClient(peers, copy, this::controllerLeader, contact::mayAskForChanges);
+        var controller = new ControllerClient(
+                peers, copy, this::controllerLeader, contact::mayAskForChanges, new SecureRandom());
         logs = startLogs(level, onFatal);
         Set<Integer> groupsOnDisk = logs.groupsOnDisk();
         boolean hasData = saved.version() > 0 || !groupsOnDisk.isEmpty();

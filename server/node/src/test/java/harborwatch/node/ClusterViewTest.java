@@ -14,6 +14,7 @@ import harborwatch.node.link.Detours;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,7 @@ final class ClusterViewTest {
                 _ -> Optional.empty(),
                 copy,
                 gossip,
-                new ControllerClient(peers, copy, () -> 1, () -> true),
+                new ControllerClient(peers, copy, () -> 1, () -> true, new Random(1)),
                 workers);
     }
 

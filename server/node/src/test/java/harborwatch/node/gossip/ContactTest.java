@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -195,7 +196,8 @@ final class ContactTest {
             asked.add(request);
             return CompletableFuture.completedFuture(0L);
         });
-        var client = new ControllerClient(apart.peers, apart.copy, leader.peers::self, apart.contact::mayAskForChanges);
+        var client = new ControllerClient(
+                apart.peers, apart.copy, leader.peers::self, apart.contact::mayAskForChanges, new Random(1));
         Supplier<CompletableFuture<Void>> issue = () -> client.update("tokens", Map.of("new", ""), Set.of());
 
         cutOff(Set.copyOf(controller.subList(0, 3)));
