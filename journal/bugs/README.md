@@ -1,6 +1,6 @@
 # Bugs
 
-There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md).
+There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../README.md#known-issues).
 
 ## Saved data
 
@@ -12,26 +12,56 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [a4-one-id-listed-twice](a4-one-id-listed-twice.md) | Two different reports under one `seq` are both saved, and listed under one id, if they are in different cells or 8 s apart | fixed |
 | [a5-lost-sector-taken-for-torn-write](a5-lost-sector-taken-for-torn-write.md) | On a cluster of one node, a sector lost from the very last write before a power cut goes unnoticed | fixed |
 | [abandoned-files-unreadable](abandoned-files-unreadable.md) | The manual's steps cannot read what a replica has kept in abandoned/ | fixed |
+| [adding-archive-deletes-history](adding-archive-deletes-history.md) | Adding an archive deleted at once what `history_hours` was keeping beyond its retention | fixed |
 | [backup-drops-newer-name](backup-drops-newer-name.md) | After a cluster had lost records, the next backup deleted the last copy of each name that had changed | fixed |
+| [backup-forgets-notes-and-zones-after-rewind](backup-forgets-notes-and-zones-after-rewind.md) | After a cluster went back to old disks, the next backup erased the last copy of zones, notes and closes | fixed |
 | [backup-shrinks-after-rewind](backup-shrinks-after-rewind.md) | After a cluster had lost records, the next backup deleted them from the backup too | fixed |
+| [backup-unrestorable-after-going-back](backup-unrestorable-after-going-back.md) | One backup before `finalize` left a folder that the earlier release could never restore | fixed |
 | [backup-with-holes](backup-with-holes.md) | A backup left out what expired while it ran, and the restored cluster claimed to have it | fixed |
+| [bearings-dropped-below-limit](bearings-dropped-below-limit.md) | `/v1/bearings` drops sensors before there are 500 | fixed |
 | [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
 | [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
+| [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, also to a webhook that was down | **open** |
+| [controller-histories-mixed](controller-histories-mixed.md) | After two starts from the same old disks, nodes could mix two histories of tokens and zones | fixed |
+| [damaged-audit-object-reads-as-true](damaged-audit-object-reads-as-true.md) | A damaged or missing object of the audit log was read as true | fixed |
+| [damaged-newer-disk-deleted](damaged-newer-disk-deleted.md) | A newer disk that came back damaged, after the others had gone back in time, had its files deleted | fixed |
+| [deeds-lost-in-unmounted-archive](deeds-lost-in-unmounted-archive.md) | Deeds were moved into an empty mount point, and were lost when the share returned | fixed |
+| [deleted-zone-returns](deleted-zone-returns.md) | A change was made twice across a short cut, and undid a later one | fixed |
+| [distress-hold-stays-behind](distress-hold-stays-behind.md) | The hold of distress stayed where the call began, so the rest of the casualty's way expired | fixed |
 | [drain-deletes-abandoned](drain-deletes-abandoned.md) | Moving a replica off a node deletes what the node had kept in abandoned/ | fixed |
+| [edit-just-after-rewind-restored-older](edit-just-after-rewind-restored-older.md) | What is edited between a start from old disks and the next backup is restored as it was before | **open** |
 | [ended-track-forgotten-at-restart](ended-track-forgotten-at-restart.md) | After a shard had lost records, a track that had ended on another shard came back if that one had restarted | fixed |
+| [expired-report-saved-after-cell-move](expired-report-saved-after-cell-move.md) | An `expired` report can still be saved if the clocks step back, and its cell moves or over ten minutes pass, while an attempt is held up | **open** |
+| [expired-report-saved-after-clock-step](expired-report-saved-after-clock-step.md) | A report that was refused for good as `expired` was saved after the clocks stepped back | fixed |
+| [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
+| [kill-loses-unsaved-deeds](kill-loses-unsaved-deeds.md) | A deed that was done while the controller was away was lost if its node was killed | fixed |
+| [large-state-skips-leap-until-finalize](large-state-skips-leap-until-finalize.md) | Until `finalize`, a cluster with over 32 MiB of state can mix two histories after a start from old disks | **open** |
+| [larger-cluster-spoils-old-archive](larger-cluster-spoils-old-archive.md) | A cluster with more shards wrote into another's archive, and made it unreadable | fixed |
+| [last-known-drops-ships-below-limit](last-known-drops-ships-below-limit.md) | `/v1/last-known` drops ships though there are fewer than 20,000 | fixed |
+| [late-position-resent-after-a-minute](late-position-resent-after-a-minute.md) | A late position that is sent again over a minute later is stored again, under the same `seq` | **open** |
+| [late-position-stored-twice](late-position-stored-twice.md) | A late position that was sent again at once was stored again, under another `seq` | fixed |
+| [line-with-two-ids](line-with-two-ids.md) | A line that gave `seq` or `sensor` twice was known by the first to a busy gateway, and saved under the last | fixed |
 | [manifest-bit-loses-observations](manifest-bit-loses-observations.md) | One flipped bit in a store's manifest loses saved observations, and nothing says so | fixed |
+| [memory-snapshot-loses-saved](memory-snapshot-loses-saved.md) | A virtual machine that is restored with its memory can lose saved reports, if the only other node that has them fails | unavoidable |
 | [mended-log-not-put-back](mended-log-not-put-back.md) | A log file that was mended in damaged/ is never put back | fixed |
 | [missing-segment-taken-for-expiry](missing-segment-taken-for-expiry.md) | A replica that had lost a segment of observations answered without it | fixed |
 | [names-kept-for-fewer-ships](names-kept-for-fewer-ships.md) | The names of only about 65,000 ships were kept, where 100,000 are promised | fixed |
+| [new-destination-erases-imo](new-destination-erases-imo.md) | Posting a ship's new destination erases its IMO number and draught | fixed |
 | [newer-disk-returns-after-rewind](newer-disk-returns-after-rewind.md) | After all of a log's disks go back in time, a newer disk that is put back stops a shard, or throws out what has been saved since | fixed |
+| [notes-erase-deeds-despite-archive](notes-erase-deeds-despite-archive.md) | An officer could erase everybody's deeds in seconds, even with a healthy archive | fixed |
+| [once-fast-clock-splices-histories](once-fast-clock-splices-histories.md) | If clocks had ever been fast at a boot, a returning disk was joined unseen to another history, and saved observations vanished | fixed |
+| [own-deeds-pushed-out-without-archive](own-deeds-pushed-out-without-archive.md) | With no working archive, a user can push their own older deeds out of the audit log | **open** |
 | [read-only-restore-cannot-resume](read-only-restore-cannot-resume.md) | An interrupted restore from a folder that it could not write to had to begin anew if a backup had run since | fixed |
+| [refusals-only-counted-on-full-disk](refusals-only-counted-on-full-disk.md) | On a nearly full disk a feed's refusals are only counted | **open** |
 | [reheard-name-not-restored](reheard-name-not-restored.md) | After a cluster had lost a ship's new name, a restore brought that back even if the old one had been posted again since | fixed |
+| [remade-shard-overwrites-first](remade-shard-overwrites-first.md) | A shard that was made again after a vouch deleted the only copy of the first | fixed |
 | [restart-ends-wait-after-old-disks](restart-ends-wait-after-old-disks.md) | If nodes that booted from old disks were restarted while a shard waited for the others, ships could stay on two shards and be misplaced | fixed |
 | [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
 | [restore-beside-backup-cannot-finish](restore-beside-backup-cannot-finish.md) | A restore that overlapped a scheduled backup failed, and could not be run again | fixed |
 | [restore-deletes-anothers-pin](restore-deletes-anothers-pin.md) | A restore that carried on could delete what another restore from the same backup still needed | fixed |
+| [restore-drops-audit-holds-last-known](restore-drops-audit-holds-last-known.md) | A backup left out the audit log, the holds and the last known positions | fixed |
 | [restore-drops-twin-segments](restore-drops-twin-segments.md) | A restore left out observations on a quiet coast, and exited with 0 | fixed |
 | [returning-disk-is-truncated](returning-disk-is-truncated.md) | A disk that returns after a vouch is cut back if it has no checkpoint in the lost stretch | fixed |
 | [returning-disk-overwritten-by-copy](returning-disk-overwritten-by-copy.md) | A disk that returns after a vouch is overwritten once the others' logs have been cut | fixed |
@@ -40,22 +70,38 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [reused-seq-in-split-cell-after-restart](reused-seq-in-split-cell-after-restart.md) | Just after a worker had restarted, a reused `seq` in a cell that two shards share could be saved twice | fixed |
 | [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | fixed |
 | [rollback-drops-names](rollback-drops-names.md) | An earlier build of 0.9.0 opened a later build's data folder, and showed none of its names | fixed |
+| [s3-default-port-breaks-signature](s3-default-port-breaks-signature.md) | With :80 or :443 in the endpoint, every request to S3 was signed wrongly | fixed |
+| [same-boot-second-before-finalize](same-boot-second-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, two boots from one snapshot whose clocks read the same second can have their histories joined | **open** |
 | [saved-name-is-dropped](saved-name-is-dropped.md) | A name was answered as saved, and never written, on a node whose copy was a moment old | fixed |
 | [saved-report-refused-after-clock-leap](saved-report-refused-after-clock-leap.md) | A report that was saved could be refused as late, if its worker changed while most clocks leapt ahead | fixed |
+| [saved-row-reported-late-by-wrong-clock](saved-row-reported-late-by-wrong-clock.md) | The Java sender reports a saved row as late if its machine's clock is off | fixed |
 | [second-vouch-splices-two-histories](second-vouch-splices-two-histories.md) | Two vouches for different disks splice two histories, and lose saved observations unseen | fixed |
+| [seq-reused-in-another-cell](seq-reused-in-another-cell.md) | If a sensor gives one `seq` to two different reports, both can be kept | **open** |
+| [shorter-retention-deletes-deeds-at-once](shorter-retention-deletes-deeds-at-once.md) | One node's shorter retention deleted the archived audit log within a minute | fixed |
+| [slow-boot-clock-loses-saved](slow-boot-clock-loses-saved.md) | After a boot with slow clocks, one returning disk threw out saved observations, or stopped a shard | fixed |
+| [smaller-cluster-drops-restored-alerts](smaller-cluster-drops-restored-alerts.md) | A restore into a cluster with fewer shards succeeded, and then deleted the closed alerts beyond 20,000 a shard | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
 | [two-nodes-under-one-id](two-nodes-under-one-id.md) | `add` in an old copy of the cluster's folder gave out a live node's id, and plain restarts then lost saved observations | fixed |
 | [unreadable-backup-file-stops-restore](unreadable-backup-file-stops-restore.md) | One unreadable file stopped a whole restore, even with `--skip-damaged` | fixed |
 | [upgrade-counts-outage-as-age](upgrade-counts-outage-as-age.md) | An upgrade from 0.6.0 counts an earlier outage as age, and can delete observations that were to be kept | fixed |
+| [watch-list-loses-entries](watch-list-loses-entries.md) | Two supervisors who add to a watch list at once lose one entry | fixed |
+| [webhook-misses-closed-alerts](webhook-misses-closed-alerts.md) | Closed alerts beyond 20,000 never reached a webhook that was down, and could miss a healthy archive | fixed |
+| [week-old-backup-restores-to-nothing](week-old-backup-restores-to-nothing.md) | A restore reported success for history that the cluster deleted at once | fixed |
+| [zone-save-undoes-colleague](zone-save-undoes-colleague.md) | Saving a zone undoes a colleague's change, or brings a deleted zone back | fixed |
 
 ## Distress
 
 | bug | what went wrong | state |
 | --- | --- | --- |
+| [acknowledge-ignores-clicks](acknowledge-ignores-clicks.md) | Acknowledge ignores clicks in silence while alerts arrive | fixed |
+| [acknowledged-distress-has-no-row](acknowledged-distress-has-no-row.md) | Behind 200 waiting alerts, an acknowledged distress call has no row | fixed |
+| [acknowledged-storm-hides-new-caller](acknowledged-storm-hides-new-caller.md) | Once a storm of calls is acknowledged, a further caller sounds nothing | fixed |
+| [ageless-cancellation-ends-later-call](ageless-cancellation-ends-later-call.md) | A cancellation with no `signal_age_ms` ends a call that is dated up to 5 s after it | fixed |
 | [air-emergency-without-fix](air-emergency-without-fix.md) | An aircraft or a drone that loses its fix and then signals an emergency is never marked | fixed |
 | [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
 | [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | fixed |
 | [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
+| [asterix-leaves-out-distress](asterix-leaves-out-distress.md) | Beyond 65,536 tracks, `asterix` may leave out one in distress | **open** |
 | [atak-cancel-after-feed-restart](atak-cancel-after-feed-restart.md) | ATAK's cancellation is lost if it names no sender and the feed has not heard its alert | fixed |
 | [atak-cancel-after-reconnect](atak-cancel-after-reconnect.md) | ATAK's cancellation is lost if it comes on another connection than its alert | fixed |
 | [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
@@ -72,8 +118,13 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [cancellation-misses-call-with-its-own-track](cancellation-misses-call-with-its-own-track.md) | A ship's cancellation does not end its call, if a wrong position gave that call a track of its own | fixed |
 | [cancellation-undone-by-other-feed](cancellation-undone-by-other-feed.md) | A saved cancellation is undone within seconds by a feed that did not hear it | fixed |
 | [cancelled-alarm-stays](cancelled-alarm-stays.md) | A cancelled alarm stays if the call's position was far off, or the ship's clock is fast | fixed |
+| [cancelled-call-leaves-no-trace](cancelled-call-leaves-no-trace.md) | A MAYDAY whose cancellation arrives first leaves no alert | fixed |
 | [cancelled-call-raised-later](cancelled-call-raised-later.md) | A call without a position outlived a cancellation that had one, and was later raised on the ship | fixed |
+| [cancelled-call-returns-after-restore](cancelled-call-returns-after-restore.md) | After a restore, a repeat of a cancelled call raises a new emergency | fixed |
 | [casualties-miscounted-after-kills-in-upgrade](casualties-miscounted-after-kills-in-upgrade.md) | A kill soon after a long outage ended silent tracks, and casualties of 0.9.0 then got no alert | fixed |
+| [close-of-merged-alert-is-lost](close-of-merged-alert-is-lost.md) | Closing an alert that has just been merged gets 200, but nothing is kept | fixed |
+| [close-swallows-delayed-fire-text](close-swallows-delayed-fire-text.md) | A delayed text or call is dropped if a later, different one of its ship has been closed | fixed |
+| [closed-call-raised-again](closed-call-raised-again.md) | A repeat of a closed call raises a new emergency once its ship has a track on another shard | fixed |
 | [console-1-merge-cancels-beacon](console-1-merge-cancels-beacon.md) | A merge into a quiet beacon cancels its alarm | fixed |
 | [console-14-search-error-stays](console-14-search-error-stays.md) | A search made in an outage leaves its error over the distress bar for good | fixed |
 | [console-2-call-lost-while-away](console-2-call-lost-while-away.md) | A single distress call is gone after 15 s, so a console that was away never shows it | fixed |
@@ -81,7 +132,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [console-4-silent-casualty-leaves-playback](console-4-silent-casualty-leaves-playback.md) | A ship that goes silent in distress leaves playback after some minutes | fixed |
 | [console-5-alarm-unnoticed](console-5-alarm-unnoticed.md) | A new alarm can be out of sight, or count as acknowledged already | fixed |
 | [console-9-year-stops-console](console-9-year-stops-console.md) | One digit too many in a year stops the whole console, with its distress bar | fixed |
+| [corrected-clock-cannot-cancel](corrected-clock-cannot-cancel.md) | A sensor whose fast clock has been corrected cannot cancel its earlier call, and is answered `over` | **open** |
 | [csv-default-status-read-as-sart](csv-default-status-read-as-sart.md) | A table that spells out the default status in the standard's words puts every ship in distress | fixed |
+| [csv-squawk-without-position-dropped](csv-squawk-without-position-dropped.md) | A table's distress is dropped if its row has no position | fixed |
 | [distress-in-backlog-refused-as-late](distress-in-backlog-refused-as-late.md) | Distress early in a long stall is refused as late, and raises no alarm | fixed |
 | [distress-invented-from-text](distress-invented-from-text.md) | A text about another ship's distress puts its sender in distress | fixed |
 | [distress-lost-in-cluster-outage](distress-lost-in-cluster-outage.md) | A call that a feed heard while the cluster was away for over 30 s never raised an alarm | fixed |
@@ -102,8 +155,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed | fixed |
 | [early-cancellation-forgotten](early-cancellation-forgotten.md) | A cancelled call can still raise an alarm if its boat had no track and the call comes after its cancellation | fixed |
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
+| [far-namesake-cancels-by-call](far-namesake-cancels-by-call.md) | A far namesake's cancellation ends a real alarm if it comes as a call or a late position | fixed |
+| [fast-clock-cancellation-ends-later-call](fast-clock-cancellation-ends-later-call.md) | If a sender's clock is fast, a repeated cancellation ends a later call | fixed |
 | [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
+| [feed-marks-far-namesake-in-distress](feed-marks-far-namesake-in-distress.md) | A DSC alert makes a feed put a calm namesake far away in distress | fixed |
+| [feed-merges-nameless-calls](feed-merges-nameless-calls.md) | In an outage, a feed drops one of two nameless casualties that are miles apart | fixed |
+| [feed-moves-cancellation-onto-casualty](feed-moves-cancellation-onto-casualty.md) | A feed moves a far namesake's cancellation onto a casualty, whose alarm ends | fixed |
 | [frozen-node-delays-call](frozen-node-delays-call.md) | A frozen node can delay a call without a position by 15 s | fixed |
+| [full-spool-drops-call-in-silence](full-spool-drops-call-in-silence.md) | On a full disk a feed's waiting call is not spooled, and a restart loses it in silence | fixed |
 | [hours-old-call-raised-as-new](hours-old-call-raised-as-new.md) | An old call or cancellation without a position counted as new, whatever its age | fixed |
 | [identified-casualty-cannot-cancel](identified-casualty-cannot-cancel.md) | Once a supervisor has corrected a casualty's identity, no cancellation ends its alarm | fixed |
 | [identify-lets-stranger-cancel](identify-lets-stranger-cancel.md) | After a supervisor has identified a ship, another craft's cancellation ends its alarm | fixed |
@@ -111,46 +170,81 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [large-body-refused-with-its-distress](large-body-refused-with-its-distress.md) | In a flood, a body of over 32 KiB gets 503 unread, and the distress in it is lost | fixed |
 | [late-beacon-raises-nothing](late-beacon-raises-nothing.md) | A beacon that reached a feed 16 minutes late raised nothing | fixed |
 | [late-distress-not-renewed](late-distress-not-renewed.md) | Of several nameless casualties in a backlog only one was raised, and BaseStation lines over 7.5 minutes old were misdated | fixed |
+| [late-feed-distress-waits-for-dead-shard](late-feed-distress-waits-for-dead-shard.md) | While one shard is down, `feed --late` passes on no distress | fixed |
+| [late-feed-falls-behind](late-feed-falls-behind.md) | `feed --late` falls ever further behind a steady stream, and distress waits in its queue | fixed |
+| [later-call-position-dropped](later-call-position-dropped.md) | A casualty's newer, sharper position is confirmed and thrown away | fixed |
+| [lost-casualty-leaves-emergencies](lost-casualty-leaves-emergencies.md) | When a silent casualty's track ends, it leaves `/v1/emergencies` and TAK's alarm is cancelled | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
 | [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
 | [mayday-correction-cancels-alarm](mayday-correction-cancels-alarm.md) | A text that corrected a MAYDAY cancelled it | fixed |
 | [mayday-dropped-by-decoders](mayday-dropped-by-decoders.md) | Some texts that begin with MAYDAY are dropped, or read as a cancellation | fixed |
+| [mayday-put-at-older-position](mayday-put-at-older-position.md) | A MAYDAY is put at the position that arrived last, and not at the newest | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
+| [mistaken-identify-keeps-distress](mistaken-identify-keeps-distress.md) | After a mistaken `identify` is put right, the distress alert stays on the wrong boat | fixed |
 | [mode-s-7700-without-adsb](mode-s-7700-without-adsb.md) | Squawk 7700 in raw Mode S is dropped if the aircraft has no ADS-B | fixed |
 | [mode-s-manual-distress-ignored](mode-s-manual-distress-ignored.md) | ADS-B version 3's distress that is set off by hand raises no alarm | fixed |
 | [more-safety-texts-misjudged](more-safety-texts-misjudged.md) | "MOB MOB MOB" raised no alarm, and "ROGER MAYDAY" raised one | fixed |
+| [nameless-call-cannot-be-cancelled](nameless-call-cannot-be-cancelled.md) | The cancellation of a call with no identity is answered `over`, and does nothing | fixed |
 | [nameless-distress-never-ends](nameless-distress-never-ends.md) | The alarm of an aircraft with no identity never ends | fixed |
 | [namesake-cancels-anothers-alarm](namesake-cancels-anothers-alarm.md) | A cancellation from a second ship with the same MMSI, some kilometres off, ends the casualty's alarm | fixed |
+| [namesake-cancels-called-casualty](namesake-cancels-called-casualty.md) | A far namesake's cancellation ends the alarm of a casualty that is known only by its call | fixed |
+| [namesake-cancels-seldom-heard-casualty](namesake-cancels-seldom-heard-casualty.md) | A far namesake's cancellation ends a real alarm if either ship has sent only one fix | fixed |
 | [namesake-cancels-through-feed](namesake-cancels-through-feed.md) | A second ship with the same MMSI ends a real alarm when a feed hears its cancellation | fixed |
+| [network-delays-undated-cancellation](network-delays-undated-cancellation.md) | A cancellation with no `time` that the network holds up can end a later call | **open** |
 | [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | fixed |
+| [new-call-missing-from-emergencies](new-call-missing-from-emergencies.md) | One sender's old calls keep every new call out of `/v1/emergencies` | fixed |
 | [new-call-stays-acknowledged](new-call-stays-acknowledged.md) | A new call comes up as acknowledged if the console missed the end of the one before | fixed |
 | [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
+| [old-cancellation-ends-restored-call](old-cancellation-ends-restored-call.md) | After a restore, a cancellation ends a call that was made after it | fixed |
 | [old-cancellation-of-one-feed-ends-new-call](old-cancellation-of-one-feed-ends-new-call.md) | One feed's old cancellation ends a newer call that another feed heard | fixed |
+| [old-shelve-undoes-unshelving](old-shelve-undoes-unshelving.md) | A shelve that waited in a paused node undoes the end of that shelving | fixed |
+| [pair-raises-closed-call-again](pair-raises-closed-call-again.md) | The second feed of a redundant pair raises a closed MAYDAY again | fixed |
+| [paused-node-cancels-newer-call](paused-node-cancels-newer-call.md) | A node that wakes from a pause dates a waiting cancellation as new, and ends a later alarm | fixed |
+| [placed-call-marks-far-namesake](placed-call-marks-far-namesake.md) | A call with a position puts a far namesake in distress | fixed |
+| [placed-call-not-listed](placed-call-not-listed.md) | A call is answered `placed`, but no list has its alert for 2 s | fixed |
 | [placed-cancellation-misses-its-call](placed-cancellation-misses-its-call.md) | An alarm can stay if its cancellation has a position and finds no track | fixed |
 | [question-read-as-distress](question-read-as-distress.md) | A question or advice about distress raised an alarm for its sender | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
 | [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
+| [recovered-call-too-young](recovered-call-too-young.md) | After a feed's restart, a cancelled call in its spool can be raised again with a doubt | **open** |
+| [rejected-alert-blocks-webhook](rejected-alert-blocks-webhook.md) | One post that a webhook always rejected held up all the alerts behind it | fixed |
 | [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | fixed |
 | [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
+| [repeated-note-dropped](repeated-note-dropped.md) | An officer's note gets 200 and is dropped if that officer has used its words before | fixed |
 | [report-does-not-cancel-listed-call](report-does-not-cancel-listed-call.md) | A `distress_cancelled` report does not end a call that is listed without a position | fixed |
+| [resend-keeps-alert-fresh](resend-keeps-alert-fresh.md) | Resends of one call keep its alert from going stale | fixed |
+| [restarted-cot-misses-cancellation](restarted-cot-misses-cancellation.md) | If distress ends while `cot` is down, the 911 alert is never cancelled | **open** |
+| [restore-makes-distress-stale-and-double](restore-makes-distress-stale-and-double.md) | A recovery of over 15 minutes makes distress stale, and gives the casualty a second alert | fixed |
+| [restore-merges-two-casualties](restore-merges-two-casualties.md) | After a restore, one casualty's alert is merged into a far namesake's | fixed |
+| [restored-distress-moves-to-namesake](restored-distress-moves-to-namesake.md) | After a restore, a casualty's emergency moves to a calm namesake far away | fixed |
 | [rounded-relay-raises-second-alarm](rounded-relay-raises-second-alarm.md) | A late relay that rounds the position of a casualty under way can raise a second alarm | fixed |
 | [safety-text-misjudged-since-fix](safety-text-misjudged-since-fix.md) | The first new rules for safety texts dropped some calls, and took some cancellations and drills for calls | fixed |
+| [safety-texts-misjudged](safety-texts-misjudged.md) | Some safety texts raise distress wrongly, and some calls are only shown as texts | **open** |
 | [saved-distress-never-shown](saved-distress-never-shown.md) | A saved distress report raises no alarm if it is late, or comes from a second receiver | fixed |
 | [second-casualty-taken-for-relay](second-casualty-taken-for-relay.md) | A second casualty with the same identity, heard by another receiver, gets no track and no alarm | fixed |
+| [shelved-text-hides-new-trouble](shelved-text-hides-new-trouble.md) | A text of new trouble sounds nothing if its ship's earlier text is shelved | fixed |
 | [silent-casualty-missing-from-playback-after-vouch](silent-casualty-missing-from-playback-after-vouch.md) | After a harmless vouch, a silent casualty or a ship at anchor is missing from playback | fixed |
 | [silent-distress-leaves-playback-api](silent-distress-leaves-playback-api.md) | Playback lacked a ship in distress that had been silent for over 10 minutes | fixed |
 | [six-console-windows-raise-no-alarm](six-console-windows-raise-no-alarm.md) | With the console open in six windows, none raises the distress bar, and all say LIVE | fixed |
+| [slow-call-after-lone-cancellation-is-inactive](slow-call-after-lone-cancellation-is-inactive.md) | A slow clock's new call leaves only an inactive alert, if it follows a cancellation whose own call never came | **open** |
+| [slow-clock-call-raises-nothing](slow-clock-call-raises-nothing.md) | A new call from a slow clock raises nothing if its stated age comes from that clock | fixed |
 | [slow-feed-call-answered-over](slow-feed-call-answered-over.md) | A new call from a feed with a slow clock is taken for one that was cancelled, and never shown | fixed |
 | [slow-feed-cannot-cancel](slow-feed-cannot-cancel.md) | An alarm can stay after a feed with a slow clock has passed on its cancellation | fixed |
+| [slow-feed-loses-call-after-restart](slow-feed-loses-call-after-restart.md) | A feed with a slow clock that restarts in an outage loses a ship's second MAYDAY | fixed |
 | [slow-feed-placed-call-hidden](slow-feed-placed-call-hidden.md) | A new call with a position raises no alarm if its feed's slow clock dates it before the ship's last cancellation | fixed |
 | [slow-source-call-hidden](slow-source-call-hidden.md) | If a source states its own times and its clock is slow, its new call can be taken for a cancelled one, and its cancellation can miss | fixed |
 | [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | fixed |
 | [squawk-lands-on-neighbouring-address](squawk-lands-on-neighbouring-address.md) | One wrong bit gave an emergency squawk to another aircraft | fixed |
 | [stalled-link-leaves-false-alarm](stalled-link-leaves-false-alarm.md) | A stalled link leaves or revives the alarm of a ship that has cancelled | fixed |
+| [tak-misses-cancellation](tak-misses-cancellation.md) | If distress ends while `cot` reconnects to TAK, the 911 alert is never cancelled | fixed |
+| [text-ends-stale-distress](text-ends-stale-distress.md) | A casualty's safety text ends its acknowledged, stale emergency | fixed |
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
 | [unplaced-call-vanishes](unplaced-call-vanishes.md) | A call with no position that nobody acknowledged vanished after 15 minutes, and left no record | fixed |
 | [unplaced-cancellation-ends-namesakes](unplaced-cancellation-ends-namesakes.md) | A cancellation without a position ends the alarm of every ship with its identity | fixed |
+| [upgrade-leaves-casualties-without-alerts](upgrade-leaves-casualties-without-alerts.md) | The upgrade from 0.9.0 drops a shard's casualties beyond 1,000, and no alert counts them | fixed |
+| [webhook-distress-waits-behind-storm](webhook-distress-waits-behind-storm.md) | A webhook got new distress only after a whole backlog of cautions | fixed |
 | [woken-node-cancels-new-call](woken-node-cancels-new-call.md) | A node that wakes from a pause applies an old cancellation as new, and ends a real alarm | fixed |
+| [zone-emergencies-hide-distress](zone-emergencies-hide-distress.md) | A zone's emergencies hide a real distress call | fixed |
 
 ## Tokens, keys and greedy clients
 
@@ -168,6 +262,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [d5-one-token-as-many-senders](d5-one-token-as-many-senders.md) | One token could take many senders' shares by changing its User-Agent | fixed |
 | [d6-later-namer-wins](d6-later-namer-wins.md) | Of two tokens that named one object within a second, the later won | fixed |
 | [data-folder-follows-umask](data-folder-follows-umask.md) | Other local users could read a data folder | fixed |
+| [deleted-webhook-goes-on](deleted-webhook-goes-on.md) | A deleted webhook was still sent its whole backlog | fixed |
+| [full-registry-refuses-revocation](full-registry-refuses-revocation.md) | Tables within their own limits filled the registry, and then no token could be revoked | fixed |
 | [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
 | [old-folder-ca-shuts-out-live-node](old-folder-ca-shuts-out-live-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that shut out a healthy member | fixed |
 | [old-folder-ca-trusts-removed-node](old-folder-ca-trusts-removed-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that trusted a removed node's key again | fixed |
@@ -191,6 +287,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 
 | bug | what went wrong | state |
 | --- | --- | --- |
+| [archive-outage-stops-ingest](archive-outage-stops-ingest.md) | On a disk that other files half filled, a long outage of the archive stopped ingest | fixed |
 | [b3-timely-report-refused-as-future](b3-timely-report-refused-as-future.md) | With two nodes up and one wrong clock, a timely report could be refused as `future` | fixed |
 | [b4-no-answer-beside-blocked-link](b4-no-answer-beside-blocked-link.md) | Rarely, a report gets no definite answer within 3 s while one node's links are blocked | fixed |
 | [c1-log-waits-for-node-it-has-left](c1-log-waits-for-node-it-has-left.md) | After a disk is lost during a move, a log can wait for a node that it has left | fixed |
@@ -201,10 +298,15 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [c6-untraced-collapses](c6-untraced-collapses.md) | Two failures of 0.5.0: a collapse at 2.7 million reports a second, and tracks that seemed to circle between shards | fixed |
 | [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service takes about 15 s to return | **open** |
 | [catch-up-sends-entries-twice](catch-up-sends-entries-twice.md) | Over a slow link, a replica's catching up can take twice as long as it should | fixed |
+| [checkpoints-fail-after-quota-clears](checkpoints-fail-after-quota-clears.md) | After a passing quota error, the controller's checkpoints kept failing | fixed |
 | [controller-frozen-after-vouch](controller-frozen-after-vouch.md) | After a vouch for old disks, no token could be issued or revoked once the third node returned | fixed |
+| [controller-stalls-on-slow-links](controller-stalls-on-slow-links.md) | On slow links, one restart left the controller stalled | fixed |
 | [corrections-refused-beside-dead-shard](corrections-refused-beside-dead-shard.md) | One shard without a majority stopped the corrections of all other shards | fixed |
+| [damaged-store-blocks-shard-after-power-cut](damaged-store-blocks-shard-after-power-cut.md) | After a power cut, one wrong bit in one store stopped a shard on all three nodes | fixed |
 | [default-heap-cannot-take-over](default-heap-cannot-take-over.md) | A takeover of large workers can run the next node out of memory | fixed |
 | [drain-hangs-on-unfit-follower](drain-hangs-on-unfit-follower.md) | A drain never ends if the leader's first follower has a nearly full disk | fixed |
+| [empty-node-never-rebuilds-on-slow-links](empty-node-never-rebuilds-on-slow-links.md) | On slow links, a node with a new disk never rebuilt | fixed |
+| [ending-noted-alerts-stops-shard](ending-noted-alerts-stops-shard.md) | Deleting a zone whose alerts have notes hangs the shard, and a restart then crashes every node in a loop | fixed |
 | [founding-stalls-if-node-1-is-wiped](founding-stalls-if-node-1-is-wiped.md) | A new cluster never started if node 1 lost its data folder in the first second | fixed |
 | [full-disk-alert-says-vouch](full-disk-alert-says-vouch.md) | A nearly full disk raises an alert that calls the disk stale and offers a vouch | fixed |
 | [full-disk-leaves-abandoned-files](full-disk-leaves-abandoned-files.md) | Each time that the disk of a lone node fills completely, it leaves another `abandoned/` folder | fixed |
@@ -214,11 +316,20 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | fixed |
 | [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | unavoidable |
 | [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | unavoidable |
+| [handoff-of-heavy-alerts-has-no-bound](handoff-of-heavy-alerts-has-no-bound.md) | Tracks that have over 32 MiB of alerts and notes between them cannot change shard in one step | **open** |
+| [late-backlog-adopts-wrong-clocks](late-backlog-adopts-wrong-clocks.md) | One late backlog made a cluster adopt the wrong clocks that it had been riding out | fixed |
 | [leader-resigns-during-catch-up](leader-resigns-during-catch-up.md) | With one node dead and another catching up over a slow link, the leader resigns again and again | fixed |
 | [leader-that-cannot-append](leader-that-cannot-append.md) | A node that loses only its large packets takes a shard, and holds it stopped | fixed |
 | [lost-shard-after-many-handoffs-holds-back-streams](lost-shard-after-many-handoffs-holds-back-streams.md) | A shard that is lost just after it gave away over 200 tracks still holds back other shards in an open stream | fixed |
+| [many-zones-crash-every-node](many-zones-crash-every-node.md) | With half the promised zones, one restart made every node crash again and again | fixed |
 | [names-jam-controller](names-jam-controller.md) | With a coast's worth of names, the feeds jammed the controller, and revoking a token failed | fixed |
+| [new-log-stalls-with-two-of-three](new-log-stalls-with-two-of-three.md) | A new shard stalled with two of three nodes up, if one was paused as it began | fixed |
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
+| [new-shard-waits-for-dead-node](new-shard-waits-for-dead-node.md) | If one node died and another restarted as shards were added, a shard never started, and reads got 503 | fixed |
+| [no-picture-without-controller](no-picture-without-controller.md) | While most of the controller's replicas are down, no node serves the picture, though most nodes may be up | unavoidable |
+| [one-shape-stops-all-reads](one-shape-stops-all-reads.md) | One request with a spiky shape stops everyone's reads on a node | fixed |
+| [one-update-under-very-many-rules](one-update-under-very-many-rules.md) | Many thousands of rules over one place can stall its shard, or fill its heap | **open** |
+| [pair-rules-stop-shard](pair-rules-stop-shard.md) | Twelve `meet` zones over a harbor hang its shard, and a restart then crashes every node in a loop | fixed |
 | [platform-assumptions](platform-assumptions.md) | A node assumed a large machine, an English locale, a `/tmp` that allows programs, a trustworthy `/dev/shm` and no suspension | fixed |
 | [readers-stall-as-a-node-returns](readers-stall-as-a-node-returns.md) | The readers that came back with a busy node drew their backlog from the leaders, and once everything stood still for 3 s | fixed |
 | [ready-behind-mtu-hole](ready-behind-mtu-hole.md) | A node that could not receive large packets said that it was ready, and answered every post with 503 | fixed |
@@ -226,12 +337,19 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [remove-hangs-beside-second-dead-node](remove-hangs-beside-second-dead-node.md) | With two of six nodes dead, removing one of them waits for ever | fixed |
 | [remove-hangs-in-four-with-one-dead](remove-hangs-in-four-with-one-dead.md) | With four nodes and one dead, `remove` or `drain` of another waits and does not say why | fixed |
 | [remove-hangs-on-cut-off-node](remove-hangs-on-cut-off-node.md) | `remove` and `drain` waited for good, and called healthy nodes down, if the node that they asked was cut off | fixed |
+| [restart-after-site-loss-stops-shards](restart-after-site-loss-stops-shards.md) | After a site was lost, a plain restart stopped half the shards, while `/readyz` said ready | fixed |
+| [resting-shard-asked-of-frozen-node](resting-shard-asked-of-frozen-node.md) | After two nodes froze, a reader could wait a second longer for a shard that has no cells | fixed |
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
+| [sensor-health-fails-in-mixed-cluster](sensor-health-fails-in-mixed-cluster.md) | While 0.10.0 ran beside a later release, sensors' health failed on every node | fixed |
+| [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | **open** |
+| [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grew from three copies to five, losing one site stopped a shard | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
 | [starved-node-keeps-its-workers](starved-node-keeps-its-workers.md) | A starved node keeps its workers if it is far away, and a healthy far node loses them | fixed |
 | [stopping-node-halts-with-70](stopping-node-halts-with-70.md) | A node that was told to stop could halt with 70, if an officer had a view open | fixed |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
+| [votes-split-as-ranks-change](votes-split-as-ranks-change.md) | After several workers were lost at once, a split vote could double a takeover | fixed |
+| [wide-collision-rule-stalls-harbor](wide-collision-rule-stalls-harbor.md) | One wide `collision` rule over a busy harbor stalls its reports, distress too, for over 4 s | fixed |
 
 ## The picture
 
@@ -244,6 +362,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a named ship's track now and then took a close neighbour's plots | fixed |
 | [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times could show a ship twice, if some of them were not heard directly | fixed |
 | [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | fixed |
+| [bearing-joins-a-track-after-takeover](bearing-joins-a-track-after-takeover.md) | After a takeover, the track that lists a bearing or a late position took a boat's plots | fixed |
 | [bearing-makes-track-at-antenna](bearing-makes-track-at-antenna.md) | A report that is only a bearing makes a live track at the antenna | fixed |
 | [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
@@ -257,6 +376,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
 | [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
 | [ended-ship-returns-while-its-owner-is-down](ended-ship-returns-while-its-owner-is-down.md) | A ship on a cell's edge that a supervisor has ended comes back as unconfirmed during a slow takeover | fixed |
+| [ended-ships-return-when-cells-move](ended-ships-return-when-cells-move.md) | Ships that a supervisor had ended came back as unconfirmed tracks when cells moved | fixed |
 | [ended-track-comes-back](ended-track-comes-back.md) | A nameless track that a supervisor ended comes back after a takeover | fixed |
 | [f1-false-aircraft-while-scans-are-skipped](f1-false-aircraft-while-scans-are-skipped.md) | In an overload, false aircraft made of clutter stay live for over 10 s | fixed |
 | [f10-rough-input](f10-rough-input.md) | In heavy rain, or with most packets lost, ships are lost and doubled more often | **open** |
@@ -290,6 +410,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [nameless-aircraft](nameless-aircraft.md) | Nameless aircraft under slow radars were found late, lost over ships, and led off by false plots | fixed |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
 | [outage-undoes-end](outage-undoes-end.md) | An outage of over 30 s undoes the end or the merge of a nameless track that has a neighbour | fixed |
+| [pair-doubles-marine-radar](pair-doubles-marine-radar.md) | A redundant pair shows a marine radar's targets twice, unless the radar's clock is right | fixed |
 | [passing-boat-hidden-as-part-of-anchored-ship](passing-boat-hidden-as-part-of-anchored-ship.md) | A boat that passes an anchored ship is taken off the screen for up to three minutes | fixed |
 | [passing-boats-drop-from-live-after-takeover](passing-boats-drop-from-live-after-takeover.md) | About 20 s after a takeover, boats that pass ships at anchor are unconfirmed for 3 to 10 s | fixed |
 | [placeholder-uid-hides-drones](placeholder-uid-hides-drones.md) | Hovering drones under one placeholder uid had one track between them | fixed |
@@ -346,14 +467,46 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
 | [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | fixed |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
+| [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
 | [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | **open** |
 
-## Reads and the console
+## Zones and rules
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [alarms-counted-under-a-caution](alarms-counted-under-a-caution.md) | In a storm of many rules, alarms are counted by an alert that is only a caution | fixed |
+| [alerts-only-counted-below-limits](alerts-only-counted-below-limits.md) | Occurrences get no alert though every stated limit has room | fixed |
+| [anchored-ship-called-dark](anchored-ship-called-dark.md) | Radar noise has ships at anchor called `dark` after 180 s, not 600 | fixed |
+| [circling-ship-never-loiters](circling-ship-never-loiters.md) | A ship that circles 350 m from one place never raises `loiter`, whose limit is 500 m | fixed |
+| [confirmed-zone-goes-unjudged](confirmed-zone-goes-unjudged.md) | After a takeover, ships cross a confirmed zone's line and raise no alert | fixed |
+| [cross-ignores-height](cross-ignores-height.md) | An airliner at 10,000 m sets off a line that ends at 100 m | fixed |
+| [crossing-lost-while-unconfirmed](crossing-lost-while-unconfirmed.md) | A crossing raises nothing if its track changes shard or worker while unconfirmed | fixed |
+| [crossing-missed-after-outage](crossing-missed-after-outage.md) | A ship that leaves a port and crosses a line during an outage raises no `cross` alert | fixed |
+| [dead-radar-alert-crowded-out](dead-radar-alert-crowded-out.md) | A dead radar's alert closes as if it had recovered, once 500 sensors with earlier names are silent | fixed |
+| [descending-aircraft-warned-late](descending-aircraft-warned-late.md) | An aircraft that descends into another gets 15 s of warning, whatever `tcpa_s` is | fixed |
+| [except-ignores-imo](except-ignores-imo.md) | `except` accepts an `imo:` identity and ignores it | fixed |
+| [exception-raises-alerts-anew](exception-raises-alerts-anew.md) | Adding one exception to a rule ends the alerts of all ships inside, and raises them anew | fixed |
+| [identify-disables-dark](identify-disables-dark.md) | `identify` on a silent ship switches its `dark` alert off for good | fixed |
+| [listed-identity-never-matches](listed-identity-never-matches.md) | A watch list or exception saves an identity that can never match | fixed |
+| [listed-ship-escapes-by-new-mmsi](listed-ship-escapes-by-new-mmsi.md) | A listed ship ends its own alert by changing its MMSI | fixed |
+| [passage-before-a-zone-was-put-raises](passage-before-a-zone-was-put-raises.md) | A ship that passed a place between two reports is called by a zone that was put after it had left | **open** |
+| [passage-before-schedule-raises](passage-before-schedule-raises.md) | A ship that passed a zone before its schedule began is called for entering it | fixed |
+| [slow-drag-alarm-goes-inactive](slow-drag-alarm-goes-inactive.md) | The alarm for a slowly dragging ship goes inactive while she drags on | fixed |
+| [slow-drag-ends-and-repeats](slow-drag-ends-and-repeats.md) | The alarm of a ship that drags at under a knot ends after a minute, and is raised again and again | fixed |
+| [track-that-ends-unconfirmed-is-not-judged](track-that-ends-unconfirmed-is-not-judged.md) | What a track does in its last unconfirmed seconds raises no alert | **open** |
+| [turning-ship-warned-late](turning-ship-warned-late.md) | `collision` warns late or never of a ship that is turning | **open** |
+| [unconfirmed-track-never-judged](unconfirmed-track-never-judged.md) | A track that stays unconfirmed is judged by no zone or watch list | fixed |
+| [zone-ids-that-are-not-kept](zone-ids-that-are-not-kept.md) | An import takes zone ids that collide, or that can never be deleted | fixed |
+| [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | A worker that cannot get a confirmed zone for two minutes judges without it | **open** |
+
+## Reads
 
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [alert-stream-repeats-after-missing-shard](alert-stream-repeats-after-missing-shard.md) | A stream of alerts that began while a shard was missing gives some versions twice | fixed |
+| [alert-stream-skips-unmarked](alert-stream-skips-unmarked.md) | The alert stream leaves out versions beside a missing shard, and does not say so | fixed |
+| [archived-alerts-hidden-after-wipe](archived-alerts-hidden-after-wipe.md) | After a shard was wiped, its closed alerts in the archive were never read | fixed |
 | [b5-read-misses-moved-cell](b5-read-misses-moved-cell.md) | With over 16 shards, a read lacked a moved cell's tracks until the node learnt of the move | fixed |
 | [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gave an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | fixed |
 | [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a silent track went to another shard, its trail could gain a point, or its last point could move | fixed |
@@ -374,25 +527,41 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [console-says-live-when-far-behind](console-says-live-when-far-behind.md) | On a slow tunnel the console falls half a minute behind, and says LIVE | fixed |
 | [console-speaks-to-programs](console-speaks-to-programs.md) | Officers got the nodes' advice to programs, and some notes and fields misled them | fixed |
 | [corrections-out-of-sight](corrections-out-of-sight.md) | New refusals and Undo buttons appeared out of sight, and the next supervisor inherited them | fixed |
+| [crowded-span-of-alerts-is-refused](crowded-span-of-alerts-is-refused.md) | The alerts of a past moment cannot be listed if over 50,000 were open then | **open** |
 | [cut-off-node-raises-wrong-alerts](cut-off-node-raises-wrong-alerts.md) | A node that was cut off raised SensorSilent for working sensors, and no alert named it | fixed |
 | [cut-playback-page-shows-other-time](cut-playback-page-shows-other-time.md) | A page of playback that was cut short gave tracks as they were after it | fixed |
 | [ended-track-leads-nowhere](ended-track-leads-nowhere.md) | An ended track's panel did not point to the ship's new track, and search did not say in words which had ended | fixed |
 | [ended-track-returns-from-old-transfer](ended-track-returns-from-old-transfer.md) | An ended track could return to views when the shard that it had left came back from an outage | fixed |
 | [export-holds-padded-area](export-holds-padded-area.md) | An export held the padded area that was loaded, and not the screen | fixed |
 | [export-misses-crossing-ship](export-misses-crossing-ship.md) | Exports and playback missed a ship that crossed the area between two reports | fixed |
+| [exports-differ-for-slow-reporters](exports-differ-for-slow-reporters.md) | Exports and incidents differ from the screen for ships that report every few minutes | **open** |
 | [follow-overrides-link](follow-overrides-link.md) | Follow stayed on when a link was pasted, and pulled the map away | fixed |
 | [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
 | [health-learns-outages](health-learns-outages.md) | Health learnt to ignore a sensor that kept failing | fixed |
+| [held-track-is-not-found](held-track-is-not-found.md) | Past retention, a held track gave 404, and search could miss its ship | fixed |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
+| [hung-archive-blocks-recent-playback](hung-archive-blocks-recent-playback.md) | While the archive hung, the reads that waited for it left no room for playback of the last minute | fixed |
+| [incident-lacks-corrections-and-notes](incident-lacks-corrections-and-notes.md) | An incident lacks corrections, notes on tracks, zones' names, and shelvings made outside the console | **open** |
+| [incident-lacks-late-positions](incident-lacks-late-positions.md) | An incident lacked the satellite positions that arrived after its period | fixed |
+| [incident-refused-by-far-alerts](incident-refused-by-far-alerts.md) | No incident could be exported for a time at which 50,000 alerts were open anywhere | fixed |
+| [kill-breaks-audit-for-the-day](kill-breaks-audit-for-the-day.md) | A node that was killed while it archived deeds left that day's audit log unreadable | fixed |
+| [last-known-is-stale](last-known-is-stale.md) | A node that had just been cut off left a confirmed position out of `/v1/last-known` | fixed |
+| [list-cursor-too-long-in-storm](list-cursor-too-long-in-storm.md) | In a storm, `/v1/alerts` gives a cursor that the stream refuses with 414 | fixed |
+| [long-silent-flight-is-missed](long-silent-flight-is-missed.md) | Playback can miss an aircraft that crossed a small area in the middle of over a minute's silence | **open** |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
+| [names-stale-on-cut-off-node](names-stale-on-cut-off-node.md) | A node that has just missed a change can show a name older than a confirmed one | **open** |
 | [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | fixed |
 | [new-stream-skips-records-in-flight](new-stream-skips-records-in-flight.md) | A stream that began without a shard never got the reports that were in flight there, though they were saved later | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
+| [no-alert-unless-first-node-fails](no-alert-unless-first-node-fails.md) | Failures of the archive raised no alert unless they were on the lowest node | fixed |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
 | [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
+| [passages-miss-fast-craft](passages-miss-fast-craft.md) | Playback and "Who was here?" missed a craft whose positions lay over 3 km from the area that it crossed | fixed |
+| [passages-miss-ships-between-reports](passages-miss-ships-between-reports.md) | "Who was here?" missed ships that did not report within the period | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
 | [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
+| [playback-forgets-old-names](playback-forgets-old-names.md) | Playback lacks a craft's name of the time once it has been renamed over twenty times since | **open** |
 | [playback-ghost-after-handoff](playback-ghost-after-handoff.md) | Playback showed a track in a box that it had left minutes before, if it had changed shard there | fixed |
 | [playback-ghosts-after-gap-in-restore](playback-ghosts-after-gap-in-restore.md) | After a restore with a gap, ships that had left the screens in it were played back as live after it | fixed |
 | [playback-ghosts-in-upgraded-restored-cluster](playback-ghosts-in-upgraded-restored-cluster.md) | A cluster that 0.6.0 had restored played the backup's ships back as shown after the backup | fixed |
@@ -404,9 +573,13 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [playback-shows-first-name-early](playback-shows-first-name-early.md) | The interface did not say that playback gives an identity its first name before that was heard | fixed |
 | [playback-shows-new-track-early](playback-shows-new-track-early.md) | Playback can show a new ship some seconds before it was on any screen, if late reports came for that time | fixed |
 | [playback-shows-new-track-late](playback-shows-new-track-late.md) | Playback lacked a new ship's first seconds, if a late report came from the minute before | fixed |
+| [player-omits-passing-ship](player-omits-passing-ship.md) | An incident's player does not draw a ship that passes between two reports | fixed |
+| [put-back-copy-doubles-counts](put-back-copy-doubles-counts.md) | After a missing object was put back, archived tracks counted every report twice | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
+| [restored-archive-claims-whole](restored-archive-claims-whole.md) | A restored cluster with an archive claimed to be whole for minutes that had expired before its backup | fixed |
 | [restored-cluster-claims-time-after-backup](restored-cluster-claims-time-after-backup.md) | A restored cluster answered for the time between its backup and the restore as for an empty sea | fixed |
 | [restored-oldest-claims-unkept-time](restored-oldest-claims-unkept-time.md) | After an upgrade from 0.4.0 and a restore, `oldest` claimed up to 35 s that lacked observations | fixed |
+| [restored-playback-dates-entries-early](restored-playback-dates-entries-early.md) | After a restore, playback shows a craft in an area during a stall, before any screen did | **open** |
 | [restored-playback-shows-ghosts](restored-playback-shows-ghosts.md) | Playback of a restored cluster showed the backup's ships as live for ten minutes after it | fixed |
 | [restored-search-misses-parts](restored-search-misses-parts.md) | After a restore, a ship that was live at the backup is not found by a part of its identity or id | fixed |
 | [restored-track-goes-back-after-clock-step](restored-track-goes-back-after-clock-step.md) | After a restore, a step back of the clock made restored tracks go back in version, and cut their trails | fixed |
@@ -419,12 +592,38 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [sensor-counts-low-after-early-handoff](sensor-counts-low-after-early-handoff.md) | A track's counts by sensor lacked the reports that it had had on another shard before it was first shown | fixed |
 | [sensor-counts-low-after-merge-into-silent-track](sensor-counts-low-after-merge-into-silent-track.md) | After a ship was merged into a silent track, the counts by sensor lacked its later reports | fixed |
 | [silent-ship-lost-after-gap-in-restore](silent-ship-lost-after-gap-in-restore.md) | After a restore with a gap, playback omitted silent ships from a time that it called whole | fixed |
+| [slow-clock-empties-playback](slow-clock-empties-playback.md) | One start with a slow clock emptied playback for good, as far back as the clock was wrong | fixed |
+| [slow-clock-leaves-false-gap](slow-clock-leaves-false-gap.md) | After a start with a slow clock, the archive claimed for good to lack observations that it had | fixed |
 | [trail-point-too-soon-at-handoff](trail-point-too-soon-at-handoff.md) | Where a track changes shard or falls silent, its trail could have two points under 2 s apart | fixed |
 | [trail-points-under-2s-apart](trail-points-under-2s-apart.md) | A trail had points under 2 s apart at the turn of each minute | fixed |
 | [trail-skips-point-at-handoff](trail-skips-point-at-handoff.md) | A trail skipped a point where its track changed shard | fixed |
 | [twice-restored-playback-shows-ghosts](twice-restored-playback-shows-ghosts.md) | After a second restore, playback showed the first backup's ships as live again | fixed |
+| [two-streams-name-different-epochs](two-streams-name-different-epochs.md) | Two update streams can name different epochs for one version of a track | **open** |
+| [unmounted-archive-reads-as-empty](unmounted-archive-reads-as-empty.md) | A node that started without its archive's mount answered that the past was empty | fixed |
 | [view-keeps-old-name](view-keeps-old-name.md) | Views kept a ship's old name until its next report | fixed |
 | [young-cursor-lost-with-replicas](young-cursor-lost-with-replicas.md) | Replacing nodes or disks in turn loses cursors that are 20 s old | fixed |
+
+## The console
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| [alert-list-opens-at-its-end](alert-list-opens-at-its-end.md) | With over 200 alerts waiting, the list opens at its last row, and jumps back there | fixed |
+| [alert-log-lacks-close-and-shelving](alert-log-lacks-close-and-shelving.md) | An alert's open log lacks a colleague's close, and shelving leaves no line | fixed |
+| [alert-names-zone-by-id](alert-names-zone-by-id.md) | An alert names its zone by an id that the console shows nowhere else | fixed |
+| [console-playback-needs-archive](console-playback-needs-archive.md) | While the archive was down, the console could not play back even the last five minutes | fixed |
+| [departed-ship-nameless-in-playback](departed-ship-nameless-in-playback.md) | A ship that left over ten minutes ago opens in playback with no name | **open** |
+| [fix-goes-with-lone-bearing](fix-goes-with-lone-bearing.md) | A fix goes when one direction finder reports again alone | fixed |
+| [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
+| [hold-shown-in-part](hold-shown-in-part.md) | Showing a hold shows a part of its area, which Export incident then saves | fixed |
+| [incident-double-click](incident-double-click.md) | A double click on Export incident says that nothing was saved, and then saves | fixed |
+| [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End is undone, a boat's note is on the other ship, or gone | **open** |
+| [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
+| [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
+| [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
+| [player-lacks-callers-words](player-lacks-callers-words.md) | An incident's player lacks the caller's words and the outages | fixed |
+| [ruler-marks-water-beside-ship](ruler-marks-water-beside-ship.md) | The ruler gives a closest approach to still water beside the ship that was clicked | fixed |
+| [track-notes-lost-by-a-click](track-notes-lost-by-a-click.md) | One click deletes a colleague's note, typing is wiped, and a note shows on a namesake | fixed |
+| [zone-form-cannot-edit](zone-form-cannot-edit.md) | A zone with a fractional radius, or a space in an exception, cannot be edited | fixed |
 
 ## Clients and feeds
 
@@ -444,34 +643,60 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [csv-hemisphere-ignored](csv-hemisphere-ignored.md) | A table's hemisphere columns are ignored, which puts ships on another continent | fixed |
 | [csv-minutes-column-ignored](csv-minutes-column-ignored.md) | A table's columns of minutes are ignored, which puts ships up to 100 km off | fixed |
 | [csv-misread-in-silence](csv-misread-in-silence.md) | Some CSV files are misplaced or misdated with no message | fixed |
+| [csv-repeated-hour-dated-late](csv-repeated-hour-dated-late.md) | When the clocks go back, a table with HHMMSS times has an hour dated an hour late | fixed |
 | [csv-rounded-time](csv-rounded-time.md) | Times that a spreadsheet rounded, as in 1.71041E+12, are taken as exact | fixed |
+| [csv-thousands-lower-aircraft](csv-thousands-lower-aircraft.md) | A height of "12,500" feet is read as 12.5 | fixed |
 | [csv-time-taken-for-a-number](csv-time-taken-for-a-number.md) | A table's HHMMSS is read as a spreadsheet's day number from 03:00 to 08:00 | fixed |
 | [cut-gzip-tracks-nothing](cut-gzip-tracks-nothing.md) | A gzip file that is cut short gives nothing | fixed |
+| [direction-finders-not-in-sensors](direction-finders-not-in-sensors.md) | Direction finders are not in the list of sensors, so a dead one is not noticed | **open** |
+| [eta-without-hour-dropped](eta-without-hour-dropped.md) | A ship's ETA is dropped if it states a day and no hour | fixed |
 | [export-hangs-on-frozen-node](export-hangs-on-frozen-node.md) | `export` and other requests hang for good if their node freezes in the middle of a reply | fixed |
 | [feed-deaf-after-receiver-reboot](feed-deaf-after-receiver-reboot.md) | After a receiver's machine reboots, its feed hears nothing for 5 minutes | fixed |
+| [feed-dies-on-disk-without-inodes](feed-dies-on-disk-without-inodes.md) | A feed exits at every report once its disk has no inodes left | fixed |
 | [feed-ignores-connections-past-256](feed-ignores-connections-past-256.md) | A listening feed never reads a sensor past its 256th connection, and says nothing | fixed |
 | [feed-start-waits-for-frozen-node](feed-start-waits-for-frozen-node.md) | A feed that starts while one node is frozen does nothing for 15 s, and its spool goes late | fixed |
+| [feed-takes-cut-off-nodes-clock](feed-takes-cut-off-nodes-clock.md) | A feed takes the fast clock of a cut-off node, and its timely reports are refused | fixed |
 | [full-spool-never-recovers](full-spool-never-recovers.md) | A feed whose spool filled its disk never forwards again | fixed |
+| [gps-tag-sticks-to-next-ship](gps-tag-sticks-to-next-ship.md) | One device's tag block dates another sender's AIS reports | fixed |
 | [gpsd-greeting-hides-nmea](gpsd-greeting-hides-nmea.md) | gpsd's greeting makes a whole NMEA log pass for JSON | fixed |
+| [late-aid-dated-now](late-aid-dated-now.md) | A feed dates every aid to navigation now, so an old position replaces a newer one | fixed |
+| [late-callsigns-dated-now](late-callsigns-dated-now.md) | A late name or callsign counts as new unless it comes from AIS or a table | **open** |
+| [late-position-with-edited-tag-dated-now](late-position-with-edited-tag-dated-now.md) | A position of hours ago is dated now if its tag block has a stale checksum | fixed |
+| [late-positions-wait-for-dead-shard](late-positions-wait-for-dead-shard.md) | While one shard is down, `feed --late` holds up all plain positions, and stores some again at each try | **open** |
+| [late-row-in-repeated-hour](late-row-in-repeated-hour.md) | `feed --late --zone` dates some rows an hour late when the clocks go back | **open** |
+| [late-voyage-replaces-new](late-voyage-replaces-new.md) | A late message puts a ship's old destination, draught and ETA on its live track | fixed |
 | [link-joined-in-mid-line-never-read](link-joined-in-mid-line-never-read.md) | A feed that joined a link in the middle of a message could read nothing from it, and said so only in passing | fixed |
 | [local-time-misdated-when-clocks-go-back](local-time-misdated-when-clocks-go-back.md) | With `--zone`, the hour that comes twice is dated an hour early | fixed |
 | [log-hour-read-as-year](log-hour-read-as-year.md) | A syslog stamp's hour is read as the year | fixed |
+| [marine-radar-backlog-dated-now](marine-radar-backlog-dated-now.md) | After a stalled link, a marine radar's oldest targets are saved as the newest | fixed |
 | [marked-reports-give-observations](marked-reports-give-observations.md) | Extrapolated CAT010 reports, and buoys and shore stations in CoT, give observations | fixed |
 | [mode-s-pushback-heading](mode-s-pushback-heading.md) | An aircraft in a pushback is tracked as if it moved nose first | fixed |
 | [mode-s-zero-longitude-frames](mode-s-zero-longitude-frames.md) | Frames of zeros from some transponders make a phantom aircraft | fixed |
 | [one-cut-line-stops-the-file](one-cut-line-stops-the-file.md) | One line that has lost its first bytes stops a whole log | fixed |
 | [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
 | [packed-time-read-as-1977](packed-time-read-as-1977.md) | A time such as 240314091510 was read as milliseconds, and so as 1977 | fixed |
+| [plotter-given-old-position-as-new](plotter-given-old-position-as-new.md) | `nmea` sends a ship's old position as a dead-reckoned one | fixed |
+| [quiet-output-refuses-plotters](quiet-output-refuses-plotters.md) | While its area is empty, an output keeps ended connections until it refuses new ones | fixed |
+| [radar-clock-doubles-ships](radar-clock-doubles-ships.md) | In a ship's log, a slow radar clock shows ships twice | fixed |
+| [radar-ignores-gps-with-own-tag](radar-ignores-gps-with-own-tag.md) | A radar's targets are dropped if its GPS has a source tag of its own | fixed |
+| [radar-unknown-bearing-read-as-real](radar-unknown-bearing-read-as-real.md) | A marine radar's bearing of 999.9 invents a target, and such a course drops a real one | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
+| [restarted-output-reuses-numbers](restarted-output-reuses-numbers.md) | A restart of `nmea` gives targets' numbers to other boats at once | **open** |
 | [saved-row-reported-muted](saved-row-reported-muted.md) | Saved reports are reported as refused, if their sensor is muted while replies are lost | fixed |
 | [sbs-hour-late-after-summer-time](sbs-hour-late-after-summer-time.md) | A BaseStation link that was quiet while the clocks went back had all later reports refused as late | fixed |
 | [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
+| [second-radars-target-dropped](second-radars-target-dropped.md) | Of two radars on one link, the second's targets are dropped as repeats | fixed |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
 | [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
+| [slow-plotter-shown-old-picture](slow-plotter-shown-old-picture.md) | A slow plotter is given a picture that is many rounds old | fixed |
 | [small-datagrams-never-read](small-datagrams-never-read.md) | A UDP source with small datagrams is never read, and nobody is told | fixed |
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
+| [spare-gps-blinds-radar](spare-gps-blinds-radar.md) | A second GPS with no fix makes a radar's targets vanish | fixed |
 | [supplier-kills-sender](supplier-kills-sender.md) | One bad answer from a token supplier stops a `Sender` for good | fixed |
 | [tables-misread-since-fix](tables-misread-since-fix.md) | A fix to tables moved times that were headed as UTC, and flipped some latitudes | fixed |
+| [tagged-marine-radar-never-read](tagged-marine-radar-never-read.md) | A marine radar whose sentences have tag blocks is not recognised | fixed |
+| [timed-radar-log-not-recognised](timed-radar-log-not-recognised.md) | A radar's log with times is not recognised | fixed |
+| [two-radars-of-one-host-mixed](two-radars-of-one-host-mixed.md) | Of two marine radars behind one address, one's targets are placed from the other's position | fixed |
 | [udp-message-split-over-datagrams](udp-message-split-over-datagrams.md) | Messages that a bridge splits over datagrams are dropped | fixed |
 | [unsent-reports-logged-as-unknown](unsent-reports-logged-as-unknown.md) | In a long outage, reports that never reached a node are reported as perhaps saved | fixed |
 
@@ -482,6 +707,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [audit-expects-todays-names-in-playback](audit-expects-todays-names-in-playback.md) | The audit failed a sound cluster, since it held playback to today's names | fixed |
 | [audit-sends-oversized-bodies](audit-sends-oversized-bodies.md) | On starved cores, the audit's sender posted its backlog as one body, and called the 413 untrue | fixed |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
+| [containment-test-at-turn-of-minute](containment-test-at-turn-of-minute.md) | A test of playback fails if the minute turns as it begins | fixed |
 | [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
 | [flaky-console-test](flaky-console-test.md) | The console's browser test can fail on a busy machine | fixed |
@@ -494,3 +720,4 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
 | [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
+| [young-archive-exports-nothing](young-archive-exports-nothing.md) | An export from an archive that was two minutes old came back empty | fixed |

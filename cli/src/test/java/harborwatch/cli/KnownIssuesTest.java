@@ -23,18 +23,22 @@ final class KnownIssuesTest {
             "# (.+)\\n\\n- State: (open|fixed|unavoidable)\\n- Kind: (\\w+)\\n- Found by: .+\\n- Test: (.+)\\n");
     private static final Pattern MARK = Pattern.compile("@KnownBug\\(\\s*(?:value\\s*=\\s*)?\"([\\w-]+)\"");
     private static final Pattern NAMED_TEST = Pattern.compile("`(\\w+Test)(?:\\.(\\w+))?`");
+    private static final Pattern CONSOLE_TEST = Pattern.compile("([\\w-]+\\.test\\.ts)`");
 
     /** The worst first. */
-    private static final ImmutableMap<String, String> KINDS = ImmutableMap.of(
-            "data", "Saved data",
-            "distress", "Distress",
-            "access", "Tokens, keys and greedy clients",
-            "stalls", "Stalls",
-            "picture", "The picture",
-            "overload", "Overload",
-            "reads", "Reads and the console",
-            "feeds", "Clients and feeds",
-            "tests", "Tests and tools");
+    private static final ImmutableMap<String, String> KINDS = ImmutableMap.<String, String>builder()
+            .put("data", "Saved data")
+            .put("distress", "Distress")
+            .put("access", "Tokens, keys and greedy clients")
+            .put("stalls", "Stalls")
+            .put("picture", "The picture")
+            .put("overload", "Overload")
+            .put("rules", "Zones and rules")
+            .put("reads", "Reads")
+            .put("console", "The console")
+            .put("feeds", "Clients and feeds")
+            .put("tests", "Tests and tools")
+            .buildOrThrow();
 
     private record Bug(String name, String title, String state, String kind, String test) {}
 
@@ -58,6 +62,9 @@ final class KnownIssuesTest {
                 testSources.merge(name, Files.readString(file), String::concat);
             }
         }
+        for (Path file : filesIn("clients/web/test", ".test.ts")) {
+            testSources.merge(file.getFileName().toString(), Files.readString(file), String::concat);
+        }
         testSources.remove("ExpectedFailureTest");
     }
 
@@ -78,21 +85,21 @@ final class KnownIssuesTest {
     }
 
     @Test
-    void thePageOfKnownIssuesIsTrue() throws IOException {
-        Function<Bug, String> open =
-                bug -> "- %s ([cause](../journal/bugs/%s.md)). Test: %s.\n".formatted(bug.title, bug.name, bug.test);
-        String unavoidable = inState("unavoidable")
-                .map(bug -> "- %s ([why](../journal/bugs/%s.md)).\n".formatted(bug.title, bug.name))
-                .collect(joining());
+    void theReadmeEndsWithTheKnownIssues() throws IOException {
+        Function<Bug, String> line = bug -> "- %s ([more](journal/bugs/%s.md)).\n".formatted(bug.title, bug.name);
+        String readme = Files.readString(ROOT.resolve("README.md"));
 
-        check("docs/known-issues.md", """
-                # Known issues
+        check("README.md", """
+                %s## Known issues
 
-                These bugs are open, the worst kinds first. A test that is named here runs with the others, and is expected to fail.
+                These bugs are open, the worst kinds first. Each link gives what is known of the cause, and names the test that shows it, if there is one.
                 %s
-                ## What cannot be fixed
+                ### What cannot be fixed
 
-                %s""".formatted(byKind(inState("open").toList(), "", open), unavoidable));
+                %s""".formatted(
+                        readme.substring(0, readme.indexOf("## Known issues")),
+                        byKind(inState("open").toList(), "###", "", line),
+                        inState("unavoidable").map(line).collect(joining())));
     }
 
     @Test
@@ -103,12 +110,16 @@ final class KnownIssuesTest {
         check("journal/bugs/README.md", """
                 # Bugs
 
-                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md).
+                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../README.md#known-issues).
                 %s""".formatted(
-                        byKind(bugs, "| bug | what went wrong | state |\n| --- | --- | --- |\n", row)));
+                        byKind(bugs, "##", "| bug | what went wrong | state |\n| --- | --- | --- |\n", row)));
     }
 
     private boolean isShown(Bug bug) {
+        var ofConsole = CONSOLE_TEST.matcher(bug.test);
+        if (ofConsole.find()) {
+            return testSources.getOrDefault(ofConsole.group(1), "").contains("test.fails");
+        }
         return NAMED_TEST.matcher(bug.test).results().anyMatch(named -> {
             String source = testSources.getOrDefault(named.group(1), "");
             // A test that is named by its class alone shows several bugs together.
@@ -125,14 +136,14 @@ final class KnownIssuesTest {
         return bugs.stream().filter(bug -> bug.state.equals(state));
     }
 
-    private static String byKind(List<Bug> listed, String tableHead, Function<Bug, String> line) {
+    private static String byKind(List<Bug> listed, String level, String tableHead, Function<Bug, String> line) {
         var text = new StringBuilder();
         KINDS.forEach((kind, heading) -> {
             String lines = listed.stream()
                     .filter(bug -> bug.kind.equals(kind))
                     .map(line)
                     .collect(joining());
-            text.append(lines.isEmpty() ? "" : "\n## " + heading + "\n\n" + tableHead + lines);
+            text.append(lines.isEmpty() ? "" : "\n" + level + " " + heading + "\n\n" + tableHead + lines);
         });
         return text.toString();
     }
