@@ -19,4 +19,4 @@ With 100 seeds for each of `MusterTest`'s worlds, the ended boat was hidden in 6
 This was not run on real processes.
 
 The boat is still shown again where [two worlds give the same reports](ship-replaced-during-outage.md), and while a shard within reach is down, since the reports that would tell are lost.
-The same goes for a shard that cannot say which ships it had: one that runs 0.10.0, or that changed its worker again before it was first asked. The order can then be given again.
+That, and a shard that cannot say which ships it had, are [an open bug](ended-boat-returns-after-outage.md).

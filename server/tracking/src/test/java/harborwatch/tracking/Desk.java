@@ -196,21 +196,23 @@ final class Desk {
 
     void failOver(long outageMs) {
         nowMs += outageMs;
-        for (int number = 0; number < trackers.size(); number++) {
-            var own = new TrackTable();
-            for (int row = 0; row < picture.rows().size(); row++) {
-                if (holders.getOrDefault(picture.rows().id(row), -1) == number) {
-                    own.put(picture.rows(), row);
-                }
-            }
-            trackers.set(number, newTracker(number));
-            watches.failOver(number, own.rows());
-            trackers.get(number)
-                    .takeOver(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
-        }
+        IntStream.range(0, trackers.size()).forEach(number -> failOverOnly(number, outageMs));
         // A shard keeps these for each new worker.
         renumbered.forEach(
                 (id, newId) -> trackers.get(holders.getOrDefault(id, 0)).noteNewId(id, newId));
+    }
+
+    void failOverOnly(int number, long outageMs) {
+        var own = new TrackTable();
+        for (int row = 0; row < picture.rows().size(); row++) {
+            if (holders.getOrDefault(picture.rows().id(row), -1) == number) {
+                own.put(picture.rows(), row);
+            }
+        }
+        trackers.set(number, newTracker(number));
+        watches.failOver(number, own.rows());
+        trackers.get(number)
+                .takeOver(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
     }
 
     /** Call it once the owners say that all of one tracker's cells are another's. */

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction.Action;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +124,47 @@ class MusterTest {
         world.desk.correct(Action.UNDO, suppressed[0], 0, null);
         world.play(4);
         assertThat(world.hidden()).isEmpty();
+    }
+
+    /** The boat's owner is late, so it is not the second shard's first worker that is asked. */
+    @Test
+    void andIsHiddenThoughANeighbourChangesItsWorkerBeforeItIsAsked() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var world = new World(seed, -90, lanes(2));
+            world.cutPower(0, 20);
+            world.desk.down = 0;
+            world.desk.failOverOnly(1, 0);
+            world.play(10);
+            world.desk.down = NONE;
+
+            world.play(30);
+
+            assertThat(world.hidden()).as("seed %d", seed).containsExactly(world.ended);
+        }
+    }
+
+    @Test
+    void thatWorkerStillKnowsOfItsOwnLostBoat() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var world = new World(seed, 180, List.of(new Boat(0, -700, 5, 0, 90), new Boat(0, -800, 5, 0, 0)));
+            world.afloat.remove(world.ended);
+            world.cutPower(0, 20);
+            world.desk.failOverOnly(1, 0);
+
+            world.play(120);
+
+            assertThat(world.hidden()).as("seed %d", seed).isEmpty();
+        }
+    }
+
+    @KnownBug("ended-boat-returns-after-outage")
+    @Test
+    void itIsHiddenWhileANeighbourIsStillDown() {
+        var world = new World(0, 90, lanes(2));
+
+        world.cutPower(1, 60);
+
+        assertThat(world.hidden()).contains(world.ended);
     }
 
     /** The other shard's boat turns north at the same speed, into water that the ended one could have reached. */

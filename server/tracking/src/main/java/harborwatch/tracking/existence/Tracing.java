@@ -29,7 +29,7 @@ public final class Tracing {
     /** A backlog can still bridge a shorter silence. None follows a downtime. */
     private static final long UNSEEN_MS = 50_000;
 
-    private static final long DOWNTIME_MS = 30_000;
+    public static final long DOWNTIME_MS = 30_000;
     public static final long DISTINCT_MS = 20_000;
     private static final double ERRORS = 3;
     private static final double AT_ANCHOR_INTERVAL_S = 60;

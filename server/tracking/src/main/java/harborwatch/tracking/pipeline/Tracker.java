@@ -22,6 +22,7 @@ import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.DoubleOdds;
 import harborwatch.tracking.existence.LateReports;
 import harborwatch.tracking.existence.Lifecycle;
+import harborwatch.tracking.existence.Tracing;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.identity.Anchors;
 import harborwatch.tracking.identity.Partings;
@@ -171,7 +172,7 @@ public final class Tracker implements Tracking {
         snapshotOutage = snapshot.outage();
         Long2ObjectMap<Patch> watched = sensors.radarPatches();
         edges.awaitGhosts();
-        tracks.losses.forgetUntil(stoppedMs);
+        tracks.losses.read(snapshot.losses(), stoppedMs);
         var codec = new RowCodec(tracks);
         clock.resume(stoppedMs, snapshot.outage());
         return row -> {
@@ -297,16 +298,21 @@ public final class Tracker implements Tracking {
     }
 
     private byte[] snapshotIfDue() {
-        if (clock.awakeMs() - snapshotAwakeMs < SNAPSHOT_MS && clock.outage().equals(snapshotOutage)) {
+        if (clock.awakeMs() - snapshotAwakeMs < SNAPSHOT_MS
+                && clock.outage().equals(snapshotOutage)
+                && !tracks.losses.mustBeWritten()) {
             return SensorSnapshot.NONE;
         }
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = clock.outage();
+        boolean mayBeAskedForLosses = snapshotOutage.lengthMs() > Tracing.DOWNTIME_MS
+                && clock.nowMs() - snapshotOutage.fromMs() < CORRECTION_MS;
         return new TrackerSnapshot(
                         snapshotOutage,
                         SensorSnapshot.write(sensors, clock.awakeMs()),
                         tracks.radarCover.write(),
-                        lifecycle.closures.write())
+                        lifecycle.closures.write(),
+                        mayBeAskedForLosses ? tracks.losses.write(snapshotOutage.fromMs()) : tracks.losses.writeNone())
                 .toBytes();
     }
 

@@ -6,10 +6,10 @@ import harborwatch.tracking.sensor.Outage;
 
 /**
  * What a tracker leaves for its successor, besides its rows: the last outage, a {@code SensorSnapshot}, its {@link
- * RadarCover}, and the areas that overload has lately closed.
+ * RadarCover}, the areas that overload has lately closed, and its {@code Losses}.
  */
-record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] closed) {
-    /** Format 1 is a {@code SensorSnapshot} alone. It serves while there is nothing else to say. Format 2 lacks the areas. */
+record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] closed, byte[] losses) {
+    /** Format 1 is a {@code SensorSnapshot} alone. It serves while there is nothing else to say. Format 2 lacks the areas. Releases up to 0.12.0 pass over the losses. */
     private static final int FORMAT = 3;
 
     byte[] toBytes() {
@@ -21,7 +21,8 @@ record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] close
                         .putLong(outage.untilMs())
                         .putBlob(sensors)
                         .putBlob(cover)
-                        .putLastBlob(closed)
+                        .putBlob(closed)
+                        .putLastBlob(losses)
                         .toBytes();
     }
 
@@ -29,7 +30,11 @@ record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] close
         var in = new ByteReader(bytes);
         return bytes.length > 0 && in.getVersion("what was learnt about sensors", FORMAT) > 1
                 ? new TrackerSnapshot(
-                        new Outage(in.getLong(), in.getLong()), in.getBlob(), in.getLastBlob(), in.getLastBlob())
-                : new TrackerSnapshot(Outage.NONE, bytes, new byte[0], new byte[0]);
+                        new Outage(in.getLong(), in.getLong()),
+                        in.getBlob(),
+                        in.getLastBlob(),
+                        in.getLastBlob(),
+                        in.getLastBlob())
+                : new TrackerSnapshot(Outage.NONE, bytes, new byte[0], new byte[0], new byte[0]);
     }
 }
