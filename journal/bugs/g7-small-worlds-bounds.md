@@ -15,3 +15,10 @@ The test still allows 2 and 3 of 40 to differ when moved or clustered, because o
 0.9.0 breaks 18 of the 300, and the bound stays at 19. Nothing was tried for the worlds that differ in a cluster.
 
 In 0.10.0 a ghost and a handoff carry [all of the memo](../memo.md). At least one of the four still differs, and they were not traced.
+
+Under 0.12.0, 7 of the first 200 differ. Four of those (27, 31, 108 and 186) agree once the plain run also steps every 50 ms, so the length of a step tips them, and not the shards.
+
+World 178 was traced. A ghost counted towards the share of ships that radars see at each renewal, and a shard's own ship only at each fix. So a shard soon thought that radars see nearly all, and doubted a ship beyond their range.
+Both now count by the fix (`BrokenWorldsTest.aShipBeyondARadarsRangeIsLiveInAClusterToo`). With equal steps, that mended two of 500 worlds and tipped another, which leaves 12. Sending a transponder's receivers with its ghost changed none.
+
+Worlds 62 and 177 shrink to two boats 30 to 40 m apart, of which one is unconfirmed.

@@ -24,3 +24,16 @@ Under 0.11.0, 10 of the first 600 differ. Eight were shrunk and read:
 | 5380 | A relay repeats a message from before the takeover, which is then taken for new. Of these, only this picture is the worse for it. |
 
 Keeping a track's last odds and all its hits in the memo changed none of the ten. Nor did writing the notes at once after a slow transponder's fix. Neither was kept.
+
+Before 0.13.0, 11 of the first 600 differed. Six changes were tried on those 600:
+
+| change | worlds mended |
+| --- | --- |
+| A track with no plot for 30 s is no longer held to the pace of the patch that it has left. A new tracker never knew that patch. **Kept.** | 5306 |
+| Hand the whole table of relayed messages to the new tracker, as the most that committing them could gain. It is 2 MB a shard. | 5380 |
+| Keep each transponder's receivers in its notes. | None |
+| Keep a sensor of which only the period is known. | None |
+| Take a sensor to have been flowing before the takeover. | None |
+| Write the memo at each fix of a slow transponder. | None |
+
+So ten are left. In 5358, a fix that comes just after the takeover is not heard on its track; why is not known.

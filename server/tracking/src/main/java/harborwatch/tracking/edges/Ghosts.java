@@ -168,10 +168,11 @@ public final class Ghosts {
             Track known = tracks.withId(rows.id(row));
             if (known == null ? tracks.ghosts() < MOST_GHOSTS : known.isGhost() && known.version <= rows.version(row)) {
                 boolean wasLive = known != null && known.isLive();
+                long heardMs = known == null ? 0 : known.transponder.heardMs;
                 Track ghost = codec.read(rows, row, clock);
 
                 haunt(ghost, neighbour, renewalMs);
-                learnFrom(ghost, wasLive);
+                learnFrom(ghost, wasLive, ghost.transponder.heardMs > heardMs);
             }
         }
         sensors.adoptRadars(in.getLastBlob());
@@ -243,7 +244,7 @@ public final class Ghosts {
         tracks.prefetch.forNeighbours(knownSlots);
     }
 
-    private void learnFrom(Track ghost, boolean wasLive) {
+    private void learnFrom(Track ghost, boolean wasLive, boolean hasNewFix) {
         if (ghost.removal != null && ghost.removal.survivorId != 0) {
             tellOfSurvivor(ghost, ghost.removal);
         }
@@ -256,7 +257,8 @@ public final class Ghosts {
             tracks.radarCover.notePlotted(ghost);
         }
         if (ghost.hasIdentity()) {
-            if (ghost.hits > 1) {
+            // A ship counts once for each fix, as one of ours does, however often its ghost is renewed.
+            if (ghost.hits > 1 && hasNewFix) {
                 tracks.radarCover.noteTransponder(ghost, tracks.detections.hasAny(ghost));
             }
             answerNamesake(ghost);

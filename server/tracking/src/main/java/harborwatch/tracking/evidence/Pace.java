@@ -11,6 +11,9 @@ import harborwatch.tracking.track.Track;
  * the count of its leaner tracks. The two fade alike in a silence.
  */
 public final class Pace {
+    /** A track that has had no plot for this long may have left its patch, and a new tracker could not find that one. */
+    public static final long KEPT_MS = 30_000;
+
     private static final double MEMORY_MS = 6_000;
     private static final long PATCH_MS = 3_000;
 
@@ -51,7 +54,7 @@ public final class Pace {
     /** How many plots it lacks, of those that its neighbours have had. */
     static double shortfall(Track track, long awakeMs) {
         Patch patch = track.patch;
-        if (patch == null) {
+        if (patch == null || awakeMs - track.plotAwakeMs >= KEPT_MS) {
             return 0;
         }
         double usual = patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.countedAwakeMs));

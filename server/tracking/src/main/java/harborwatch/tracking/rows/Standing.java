@@ -2,6 +2,7 @@ package harborwatch.tracking.rows;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.track.Conditions;
 import harborwatch.tracking.track.Fields;
@@ -18,7 +19,6 @@ import harborwatch.tracking.track.Vitals;
  */
 final class Standing implements MemoPiece {
     private static final long DOUBT_MS = 3_000;
-    private static final long PACE_MS = 30_000;
     /** A power of two, so that scaling by it is exact. */
     private static final float TICK_MS = 16;
 
@@ -65,7 +65,7 @@ final class Standing implements MemoPiece {
         track.usualGapMs = TICK_MS * fields.real(track.usualGapMs / TICK_MS, 0);
         track.lastErrorM = fields.real(track.lastErrorM, 0);
         track.plots = fields.real(track.plots, 0);
-        track.plotAwakeMs = fields.awake(track.plotAwakeMs, PACE_MS, clock.awakeMs() - PACE_MS);
+        track.plotAwakeMs = fields.awake(track.plotAwakeMs, Pace.KEPT_MS, clock.awakeMs() - Pace.KEPT_MS);
         track.contests = fields.whole(track.contests);
         track.evidence = fields.real(track.evidence, Vitals.USUAL_EVIDENCE);
         track.lastingEvidence = fields.real(track.lastingEvidence, Vitals.USUAL_EVIDENCE);
@@ -77,7 +77,7 @@ final class Standing implements MemoPiece {
         track.isLean = fields.flag(track.isLean);
         track.sensorRun = fields.whole(track.sensorRun);
         track.repeats = fields.whole(track.repeats);
-        track.countedAwakeMs = fields.awake(track.countedAwakeMs, PACE_MS, clock.awakeMs() - PACE_MS);
+        track.countedAwakeMs = fields.awake(track.countedAwakeMs, Pace.KEPT_MS, clock.awakeMs() - Pace.KEPT_MS);
         track.isBehind = fields.flag(track.isBehind);
         track.lateEvidence = fields.real(track.lateEvidence, 0);
     }

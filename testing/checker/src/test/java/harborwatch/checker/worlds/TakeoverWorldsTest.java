@@ -25,6 +25,17 @@ class TakeoverWorldsTest {
     }
 
     @Test
+    void aBoatThatHasLeftItsRadarsCoverIsLiveWithOrWithoutATakeover() {
+        Set<String> names = Set.of(
+                "craft-0", "craft-2", "radar-0", "receiver-0", "shared-identity", "short-range", "speed-changes");
+
+        assertThat(new WorldRun(Recipe.only(5_306, names), Variant.TAKEOVER)
+                        .judge()
+                        .breaches())
+                .isEmpty();
+    }
+
+    @Test
     void aWorldLooksTheSameAfterATakeover() {
         assertThat(LongStream.of(84, 113, 243, 393))
                 .noneMatch(seed ->
