@@ -1,12 +1,14 @@
 # A radar that sees no named ship, but a dark boat at the same offset from each, can be taken for biased
 
-- State: unavoidable
+- State: open
 - Kind: picture
 - Found by: variants of a test
-- Test: `MisalignedRadarTest.butAKnockIsStillFoundOverRowsThatAreAllKnown`
+- Test: `MisalignedRadarTest.norInTheRareCrowdsThatFitAShift`
 
 Take rows of ships, of which the first is named. A sound radar that sees only the second row to the last gives the same plots, within their errors, as a radar that is one row off and sees the first row to
-the last but one. Doubting every such shift would double all the ships of a radar that is really knocked. The test holds that side.
+the last but one. Doubting every such shift would double all the ships of a radar that is really knocked. `MisalignedRadarTest.butAKnockIsStillFoundOverRowsThatAreAllKnown` holds that side.
 
 Where the rows are regular, we take the radar for sound. Of 288 random crowds of this kind, 5 still moved it, by 50 m to 1.4°. Two were by a jump, and three by the slow learning of its bias, from named tracks that took their
 neighbours' plots. It has not been seen on a cluster.
+
+The ambiguity does not excuse the slow learning. Learning a bias only from uncontested plots has not been tried. Of 272 further crowds, the six in the test moved the radar, by 0.5 to 1.7°.

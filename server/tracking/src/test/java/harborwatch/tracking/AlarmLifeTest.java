@@ -8,6 +8,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -367,6 +368,28 @@ class AlarmLifeTest {
     @ValueSource(doubles = {40, 60, 90, 120})
     void soDoesThatOfAShortOne(double lengthM) {
         assertAlarmOutlastsASplit(lengthM);
+    }
+
+    @KnownBug("lifeboat-beside-casualty-has-no-track")
+    @Test
+    void aLifeboatThatKeepsCloseToItsCasualtyIsOnTheScreen() {
+        for (int seed = 0; seed < 10; seed++) {
+            desk = new Desk();
+            random = new Random(seed * 7919L);
+            desk.play(0, 160, second -> {
+                if (second % 2 == 0) {
+                    plot(2 * second, 0);
+                    desk.signal(second == 60 ? Emergency.DISTRESS : Emergency.NONE);
+                }
+                if (second % 2 == 0 && second >= 100) {
+                    plot(2 * second - 50, 0);
+                }
+            });
+
+            assertThat(desk.liveRows().size() + desk.unconfirmedRows().size())
+                    .as("seed %d", seed)
+                    .isGreaterThan(1);
+        }
     }
 
     private void assertAlarmOutlastsASplit(double lengthM) {

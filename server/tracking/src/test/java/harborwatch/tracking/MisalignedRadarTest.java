@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -147,8 +148,33 @@ final class MisalignedRadarTest {
     @ParameterizedTest(name = "{0} m apart")
     @ValueSource(ints = {50, 70, 100, 140, 200, 300})
     void norHoweverTheCrowdLies(int gapM) {
+        assertRadarIsNotMoved(gapM, IntStream.range(0, 8).toArray());
+    }
+
+    @KnownBug("radar-sees-only-the-boats-beside-named-ships")
+    @Test
+    void norInTheRareCrowdsThatFitAShift() {
+        assertRadarIsNotMoved(60, 25, 41);
+        assertRadarIsNotMoved(85, 16, 42);
+        assertRadarIsNotMoved(140, 29);
+        assertRadarIsNotMoved(200, 13);
+    }
+
+    @KnownBug("misaligned-radar-over-few-ships")
+    @Test
+    void aRadarThatIsALittleOffOverSixShipsDoublesNone() {
+        for (int seed : new int[] {63, 156, 159, 247, 360}) {
+            launch(seed, 6, 4 + seed % 3 * 4, 1 + seed % 2);
+
+            play(70, () -> sweep("radar", 1.5, true));
+
+            assertThat(longestDoubleMs).as("seed %d", seed).isLessThanOrEqualTo(10_000);
+        }
+    }
+
+    private void assertRadarIsNotMoved(int gapM, int... seeds) {
         var turned = new ArrayList<String>();
-        for (int seed = 0; seed < 8; seed++) {
+        for (int seed : seeds) {
             launch(gapM + seed, 0, 0, 1);
             int knownRows = 1 + random.nextInt(3);
             int rows = knownRows + 1 + random.nextInt(6);

@@ -7,6 +7,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -104,6 +105,18 @@ class OutageTest {
     @ParameterizedTest
     @CsvSource({"4,250,1", "9,250,3", "14,250,3", "14,350,3"})
     void aLostShipIsNotMergedWithANeighbourThatWasElsewhere(double speedMps, double apartM, int radars) {
+        assertLostShipIsNotMerged(speedMps, apartM, radars, 16);
+    }
+
+    @KnownBug("id-passes-to-neighbour-after-a-gap")
+    @Test
+    void norIsItAfterALongerOutage() {
+        assertLostShipIsNotMerged(4, 250, 1, 28);
+        assertLostShipIsNotMerged(9, 250, 3, 28);
+        assertLostShipIsNotMerged(14, 250, 3, 28);
+    }
+
+    private static void assertLostShipIsNotMerged(double speedMps, double apartM, int radars, int downS) {
         var desk = new Desk();
         var random = new SplittableRandom(1);
         desk.onlooker = step -> assertThat(IntStream.range(0, step.changes().size()))
@@ -122,8 +135,8 @@ class OutageTest {
             }
         };
         desk.play(0, 70, traffic);
-        desk.failOver(16_000);
-        desk.play(86, 200, traffic);
+        desk.failOver(1_000L * downS);
+        desk.play(70 + downS, 200, traffic);
 
         assertThat(desk.liveRows()).hasSize(1);
     }

@@ -6,6 +6,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import harborwatch.testing.KnownBug;
 import harborwatch.tracking.geometry.Measurement;
 import java.util.ArrayList;
 import java.util.Random;
@@ -286,6 +287,13 @@ class SizeTest {
         });
         assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, 90, 0) < 20);
         assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, -90, 0) < 20);
+    }
+
+    @KnownBug("hull-split-in-every-scan")
+    @Test
+    void aHullThatEveryScanSplitsIsLiveOnce() {
+        desk.play(0, 80, second -> hull(second, true));
+        assertThat(desk.liveRows()).hasSize(1);
     }
 
     @Test

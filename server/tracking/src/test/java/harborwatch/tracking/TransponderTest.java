@@ -9,6 +9,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Sources;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -466,6 +467,19 @@ class TransponderTest {
         });
 
         assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @KnownBug("fixes-false-before-any-scan")
+    @Test
+    void aShipThatOnlyALateRelayHearsIsLiveOnce() {
+        play(0, 200, 2, second -> {
+            scan(second, 8 * second, 0);
+            if (second % 10 == 0) {
+                ship(NAME, 8 * (second - 60), 0, 8, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
     }
 
     /** The boat's fixes may instead be false, and it may be the companion that has gone. No report tells which echo is left. */

@@ -2,6 +2,7 @@ package harborwatch.checker.skies;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,13 @@ class SkiesTest {
         assertThat(score.liveTwice()).isEmpty();
         assertThat(score.liveShare()).as("%s", score).isGreaterThan(0.97);
         assertThat(score.strayLiveShare()).as("%s", score).isLessThan(0.005);
+    }
+
+    @KnownBug("aircraft-over-a-coast-seldom-live")
+    @Test
+    void theyAreLiveAsLongOverACoastAsOverOpenSea() {
+        assertThat(new SkyRun(1, false, true).play(700_001, 2, THREADS).liveShare())
+                .isGreaterThan(0.97);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shrunk worlds that show bugs, open or fixed. {@code harbor-watch worlds --seed N --only NAMES --trace} plays one. */
 class BrokenWorldsTest {
@@ -263,6 +264,30 @@ class BrokenWorldsTest {
     @Test
     void aFalseTrackStaysInDoubtWhenItsFixesComeTrueAgain() {
         assertFreeOf(Symptom.TWICE, 7_730_151, "craft-2 drifting-fixes radar-0 receiver-0");
+    }
+
+    @Test
+    void aShipBeyondARadarsRangeIsLiveInAClusterToo() {
+        Recipe recipe = Recipe.only(178, Set.of("craft-1", "craft-4", "radar-0", "receiver-0", "short-range"));
+
+        assertThat(new WorldRun(recipe, Variant.CLUSTER).judge().breaches()).isEmpty();
+    }
+
+    @KnownBug("hull-split-in-most-scans")
+    @ParameterizedTest
+    @ValueSource(longs = {302, 430, 840, 903, 1903})
+    void aHullThatFourScansInFiveSplitIsLiveOnce(long seed) {
+        assertThat(new WorldRun(Recipe.of(seed), Variant.PLAIN).judge().breaches())
+                .noneMatch(breach -> breach.symptom() == Symptom.TWICE);
+    }
+
+    @KnownBug("unfed-flight-stays-live")
+    @Test
+    void aFlightUnderSlowRadarsIsLiveOnce() {
+        assertFreeOf(
+                Symptom.TWICE,
+                5_100,
+                "comes-and-goes craft-0 craft-1 craft-2 misses radar-0 radar-1 round-errors slow-link");
     }
 
     @KnownBug("g7-small-worlds-bounds")

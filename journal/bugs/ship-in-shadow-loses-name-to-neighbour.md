@@ -1,0 +1,10 @@
+# A ship that turns into a radar shadow can lose her name to the nameless boat that sailed near her
+
+- State: open
+- Kind: picture
+- Found by: an independent test of craft that meet
+- Test: `EncountersTest.aShipThatTurnsIntoAShadowLeavesHerNeighbourNameless`
+
+It shows in about half of the runs, and lasts for minutes. Once the recent scans no longer show both, the boat is merged as the ship's echo, though it is 150 m off on another course.
+
+It has [the same root](drone-over-boat-takes-its-track.md) as the other wrong merges. The methods were read, not traced, and no fix has been tried.

@@ -1,0 +1,151 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.testing.KnownBug;
+import harborwatch.tracking.Encounter.Craft;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Craft keep their own tracks and names as they meet and part. Each story returns for how many seconds one had none. */
+class EncountersTest {
+    private static final String MMSI = "mmsi:240000001";
+    private static final String DRONE = "uas:patrol";
+
+    @KnownBug("drone-over-boat-takes-its-track")
+    @Test
+    void aBoatIsShownWhileADroneFollowsIt() {
+        assertShown(sea -> droneFollowsBoat(sea, 40));
+    }
+
+    @KnownBug("drone-under-helicopter-merged")
+    @Test
+    void aDroneAndTheHelicopterAboveItAreBothShown() {
+        assertShown(sea -> droneHoversBelowHelicopter(sea, 10));
+    }
+
+    @KnownBug("boat-anchoring-near-yacht-vanishes")
+    @Test
+    void aBoatIsShownAtAnchorNearAYachtWithNoEcho() {
+        assertShown(sea -> boatAnchorsNearYacht(sea, 170));
+    }
+
+    @KnownBug("ship-in-shadow-loses-name-to-neighbour")
+    @Test
+    void aShipThatTurnsIntoAShadowLeavesHerNeighbourNameless() {
+        assertShown(sea -> shipTurnsAwayFromBoat(sea, false));
+    }
+
+    @KnownBug("boarded-ship-keeps-boats-name")
+    @Test
+    void aBoardedShipIsNamelessOnceTheBoatHasLeft() {
+        assertShown(sea -> boatVisitsShip(sea, 25));
+    }
+
+    @KnownBug("berthed-ferry-sails-on")
+    @Test
+    void aFerryIsShownAtRestByHerFirstFixAtTheOtherBerth() {
+        assertShown(sea -> ferryCrosses(sea, 180));
+    }
+
+    @KnownBug("ship-replaced-during-outage")
+    @Test
+    void aNewcomerOnTheBerthOfAShipThatLeftInAnOutageIsNotLiveUnderHerName() {
+        var sea = new Encounter(1);
+        Craft ship = sea.launch(0, 0, 0, 0).sending(MMSI, 180);
+        sea.play(200);
+
+        sea.desk.failOver(120_000);
+        ship.sending(MMSI, 0).withNoEcho();
+        sea.launch(0, 0, 0, 0);
+        sea.play(30);
+
+        assertThat(sea.desk.liveRows()).allMatch(row -> sea.desk.picture.rows().identity(row) == Identity.NONE);
+    }
+
+    @Test
+    void allAreShownIfTheyKeepWellApartOrAreReportedMore() {
+        assertShown(sea -> droneFollowsBoat(sea, 600));
+        assertShown(sea -> droneHoversBelowHelicopter(sea, 600));
+        assertShown(sea -> boatAnchorsNearYacht(sea, 500));
+        assertShown(sea -> shipTurnsAwayFromBoat(sea, true));
+        assertShown(sea -> boatVisitsShip(sea, 400));
+        assertShown(sea -> ferryCrosses(sea, 60));
+    }
+
+    private static void assertShown(ToIntFunction<Encounter> story) {
+        assertThat(IntStream.range(0, 6).map(seed -> story.applyAsInt(new Encounter(seed))))
+                .allMatch(seconds -> seconds <= 20);
+    }
+
+    private static int droneFollowsBoat(Encounter sea, double asternM) {
+        Craft boat = sea.launch(0, 0, 6, 0);
+        Craft drone = sea.launch(-900 - asternM, 0, 20, 0)
+                .sending(DRONE, 1)
+                .flying(Kind.DRONE, 120)
+                .withNoEcho();
+        sea.play(60);
+        drone.steer(6, 0, 10);
+        return sea.secondsWith(200, () -> !boat.isShown());
+    }
+
+    private static int droneHoversBelowHelicopter(Encounter sea, double asideM) {
+        Craft helicopter = sea.launch(0, 0, 0, 0)
+                .sending("icao:46b801", 1)
+                .flying(Kind.AIRCRAFT, 250)
+                .withNoEcho();
+        Craft drone = sea.launch(-645, asideM, 10, 0)
+                .sending(DRONE, 1)
+                .flying(Kind.DRONE, 80)
+                .withNoEcho();
+        sea.play(60);
+        drone.steer(0, 0, 10);
+        return sea.secondsWith(200, () -> !drone.isShown() || !helicopter.isShown());
+    }
+
+    private static int boatAnchorsNearYacht(Encounter sea, double apartM) {
+        sea.launch(0, 0, 0, 0).sending(MMSI, 180).withNoEcho();
+        Craft boat = sea.launch(apartM, -440, 0, 4);
+        sea.play(100);
+        boat.steer(0, 0, 20);
+        return sea.secondsWith(500, () -> !boat.isShown());
+    }
+
+    private static int shipTurnsAwayFromBoat(Encounter sea, boolean staysInSight) {
+        Craft ship = sea.launch(0, 0, 5, 0).sending(MMSI, 10);
+        Craft boat = sea.launch(-60, -60, 5, 0);
+        sea.play(200);
+        ship.steer(2.5, 4.3, 20);
+        sea.play(10);
+        ship.givesEcho = staysInSight;
+        return sea.secondsWith(200, () -> !boat.isShown());
+    }
+
+    private static int boatVisitsShip(Encounter sea, double abeamM) {
+        Craft ship = sea.launch(0, 0, 4, 0);
+        Craft boat = sea.launch(0, -306 - abeamM, 4, 3).sending(MMSI, 10).withNoEcho();
+        sea.play(100);
+        boat.steer(4, 0, 5);
+        sea.play(180);
+        boat.steer(1, -8, 20);
+        sea.play(60);
+        return sea.secondsWith(150, () -> !ship.isShown());
+    }
+
+    /** The radar cannot tell her from the quays. */
+    private static int ferryCrosses(Encounter sea, int intervalS) {
+        Craft ferry = sea.launch(0, 0, 0, 0).sending(MMSI, intervalS).withNoEcho();
+        sea.play(185);
+        ferry.steer(5, 0, 15);
+        ferry.givesEcho = true;
+        sea.play(90);
+        ferry.steer(0, 0, 15);
+        sea.play(10);
+        ferry.givesEcho = false;
+        sea.play(80);
+        return sea.secondsWith(150, () -> !ferry.isShownAtRest());
+    }
+}
