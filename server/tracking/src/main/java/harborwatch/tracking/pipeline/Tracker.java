@@ -341,7 +341,10 @@ public final class Tracker implements Tracking {
     private boolean review(IntArrayList slots) {
         if (isUpkeepPutOff) {
             // Reviews end doubles, so those of the tracks on the screen cannot wait.
-            slots.removeIf(slot -> !(tracks.at(slot) instanceof Track track && track.isOnScreen()));
+            slots.removeIf(slot -> {
+                Track track = tracks.at(slot);
+                return track == null || !track.isOnScreen();
+            });
         }
         tracks.prefetch.forReview(slots);
         lifecycle.prepareReviews(slots);
