@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Turns;
 import harborwatch.api.people.AuditLog;
 import harborwatch.api.people.SavedDeeds;
 import io.vertx.core.Handler;
@@ -11,15 +13,22 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class DeedsTest {
     private static final String PATH = "/v1/thing";
 
     private final FakeNode controller = new FakeNode();
+    private final BlockingQueue<Runnable> queued = new LinkedBlockingQueue<>();
+    private volatile int exportStatus = 200;
 
     @ParameterizedTest
     @ValueSource(strings = {"GET", "POST", "DELETE"})
@@ -46,6 +55,71 @@ final class DeedsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /v1/webhooks/a                 | {"URL":"https://example.org/hush","clientSecret":"hush"}
+            /v1/webhooks/a                 | {"web":{"secret":"hush"}}
+            /v1/webhooks/a?secret=hush     | {}
+            /v1/thing/a?access_token=hush  | {"client_secret":"hush"}
+            """)
+    void noSecretIsLoggedUnderAnyName(String path, String body) throws IOException {
+        try (TestServer server = start()) {
+            assertThat(server.send(server.post(path, TestServer.ADMIN, body)).body())
+                    .contains("POST /v1/")
+                    .doesNotContain("hush");
+        }
+    }
+
+    @Test
+    void theStartOfALargeChangeIsLogged() throws IOException {
+        try (TestServer server = start()) {
+            String body = " ".repeat(70_000) + "{\"id\":\"wreck\"}";
+
+            assertThat(server.send(server.request(PATH, TestServer.ADMIN).PUT(BodyPublishers.ofString(body)))
+                            .body())
+                    .contains("wreck");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "observations?from=0, 200, observations?from=0, 2",
+        "observations?from=0, 200, observations?from=0&after=x, 1",
+        "observations?from=0, 200, observations?from=1&after=x, 2",
+        "observations?from=0, 503, observations?from=0&after=x, 2",
+        "history?from=5&to=9, 200, history?from=7&to=9, 1",
+        "history?from=5&to=9, 200, history?from=1&to=9, 2",
+        "backup, 200, backup/trails-1?version=7, 1",
+        "backup, 200, backup, 2"
+    })
+    void onlyAFurtherPageOfAGrantedExportIsNoDeed(String first, int status, String second, int deeds)
+            throws IOException {
+        try (TestServer server = start()) {
+            exportStatus = status;
+            server.send(server.request("/v1/" + first, TestServer.ADMIN));
+            server.send(server.request("/v1/" + second, TestServer.ADMIN));
+
+            assertThat(controller.table("audit")).hasSize(deeds);
+        }
+    }
+
+    @Test
+    void whatWaitsItsTurnIsNotDoneOnceItsTokenIsRevoked() throws Exception {
+        try (TestServer server = start()) {
+            var issued = Replies.JSON.readTree(server.send(server.post(
+                            "/v1/tokens", TestServer.ADMIN, "{\"name\":\"leaver\",\"role\":\"supervisor\"}"))
+                    .body());
+            var reply = server.sendAsync(
+                    server.post("/v1/queued", issued.path("token").asString(), "{}"));
+            Runnable work = queued.take();
+            server.send(server.request("/v1/tokens/" + issued.path("id").asString(), TestServer.ADMIN)
+                    .DELETE());
+            work.run();
+
+            assertThat(reply.get().statusCode()).isEqualTo(401);
+        }
+    }
+
     /** Each endpoint answers with what was on record when it ran. */
     private TestServer start() throws IOException {
         Handler<RoutingContext> handler = request -> request.end(saved());
@@ -59,6 +133,20 @@ final class DeedsTest {
                     routes.get(PATH + "/:name", Access.HISTORY, handler);
                     routes.post(PATH + "/:name", Access.CORRECT, handler);
                     routes.delete(PATH + "/:name", Access.CORRECT, handler);
+                    routes.put(PATH, Access.CORRECT, 1 << 20, handler);
+                    routes.post("/v1/webhooks/:name", Access.MANAGE, handler);
+                    for (String path : List.of("/v1/observations", "/v1/history", "/v1/backup", "/v1/backup/:item")) {
+                        routes.get(
+                                path,
+                                Access.HISTORY,
+                                request -> request.response()
+                                        .setStatusCode(exportStatus)
+                                        .end());
+                    }
+                    routes.post(
+                            "/v1/queued",
+                            Access.CORRECT,
+                            request -> Replies.after(request, new Turns(queued::add), () -> "done", request::end));
                 });
     }
 

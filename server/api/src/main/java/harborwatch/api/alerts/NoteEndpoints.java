@@ -84,7 +84,10 @@ public record NoteEndpoints(
         String by = Routes.caller(request).name();
         Replies.when(
                 request,
-                trailIn(request).thenCompose(trail -> save(trail, by, text, forS)),
+                trailIn(request).thenCompose(trail -> {
+                    Routes.checkAgain(request);
+                    return save(trail, by, text, forS);
+                }),
                 note -> Replies.json(request, note));
     }
 

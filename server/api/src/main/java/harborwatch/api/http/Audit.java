@@ -12,19 +12,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Logs who asks for the past, and tells of each {@link Deed}, before it is done. Thread-safe. */
 final class Audit {
     private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
-    private static final Set<String> SECRETS = Set.of("secret", "url", "client_secret", "ca_pem", "code", "verifier");
-
-    /** Enough for the most alerts that one request can name. */
-    private static final int LONGEST = 3_000;
 
     /** An officer makes these at every click. */
     private static final Set<String> LOOKS = Set.of("/v1/tracks/:id", "/v1/search");
@@ -36,6 +29,7 @@ final class Audit {
             .<String, Boolean>build()
             .asMap();
 
+    private final LoggedExports exports = new LoggedExports();
     private volatile Function<Deed, CompletableFuture<Void>> deeds = _ -> CompletableFuture.allOf();
     private volatile InstantSource clock = InstantSource.system();
 
@@ -55,8 +49,8 @@ final class Audit {
                 doer.id(),
                 doer.name(),
                 request.remoteAddress().hostAddress(),
-                shortened(request.method() + " " + request.uri()),
-                bodyOf(context),
+                DeedText.lineOf(request),
+                DeedText.bodyOf(context),
                 null);
         CompletableFuture<Void> recorded = deeds.apply(deed);
         context.addHeadersEndHandler(_ -> {
@@ -65,6 +59,7 @@ final class Audit {
         Replies.when(context, recorded, _ -> {
             // A handler gives back what it holds when the request ends, which must still be to come.
             if (!context.response().closed()) {
+                Routes.checkAgain(context);
                 doIt.run();
             }
         });
@@ -79,37 +74,17 @@ final class Audit {
                         caller.id(),
                         Replies.JSON.writeValueAsString(caller.name()),
                         request.remoteAddress().hostAddress(),
-                        Replies.JSON.writeValueAsString(request.method() + " " + request.uri()));
+                        Replies.JSON.writeValueAsString(DeedText.lineOf(request)));
         if (!request.method().equals(HttpMethod.GET) || recent.putIfAbsent(line, true) == null) {
             LOG.info("{}", line);
         }
         String route = context.currentRoute().getPath();
-        if (Routes.isRead(context) && !LOOKS.contains(route)) {
-            // An export is one deed, however many pages or parts it has.
-            String whole = caller.id() + route + String.valueOf(request.query()).replaceAll("(^|&)after=[^&]*", "");
-            if (recent.putIfAbsent(whole, true) == null) {
-                noteDeed(context, caller, context::next);
-                return;
-            }
+        // Any other method's deed is noted once its body has come.
+        if (request.method().equals(HttpMethod.GET) && !LOOKS.contains(route) && !exports.isContinuedBy(context)) {
+            exports.addOnceGranted(context);
+            noteDeed(context, caller, context::next);
+        } else {
+            context.next();
         }
-        context.next();
-    }
-
-    private static @Nullable String bodyOf(RoutingContext context) {
-        byte[] bytes = context.get(Routes.BODY, new byte[0]);
-        try {
-            return bytes.length <= Limits.MAX_OTHER_BODY_BYTES
-                            && Replies.JSON.readTree(bytes) instanceof ObjectNode body
-                    ? shortened(body.remove(SECRETS).toString())
-                    : null;
-        } catch (JacksonException _) {
-            return null;
-        }
-    }
-
-    private static String shortened(String text) {
-        return text.codePointCount(0, text.length()) <= LONGEST
-                ? text
-                : text.substring(0, text.offsetByCodePoints(0, LONGEST)) + "…";
     }
 }

@@ -103,14 +103,20 @@ public final class Replies {
         return request.response().ended() || request.response().closed();
     }
 
-    /** As {@link #when}, for work that is done on {@code threads}. It is dropped if the client goes first. */
+    /** As {@link #when}, for work that is done on {@code threads}. It is dropped if the client goes first, or its token is revoked. */
     public static <T> void after(RoutingContext request, Turns threads, Supplier<T> work, Consumer<T> next) {
         // The queue must not keep what the work would read, which no longer counts once the client has gone.
-        var wanted = new AtomicReference<>(work);
+        var wanted = new AtomicReference<Supplier<T>>(() -> {
+            Routes.checkAgain(request);
+            return work.get();
+        });
         Supplier<T> ifWanted = () -> Objects.requireNonNull(wanted.get()).get();
         CompletableFuture<T> result = CompletableFuture.supplyAsync(ifWanted, threads.of(request));
         var _ = result.whenComplete((_, _) -> wanted.set(null));
-        whileWanted(request, result, next);
+        whileWanted(request, result, value -> {
+            Routes.checkAgain(request);
+            next.accept(value);
+        });
     }
 
     /** As {@link #when}, for a result that only this request needs. That is cancelled if the client goes first. */

@@ -35,6 +35,7 @@ public final class Routes {
     }
 
     private static final String CALLER = "caller";
+    private static final String ACCESS = "access";
     private static final String CHECK = "check";
 
     private final Router router;
@@ -177,14 +178,18 @@ public final class Routes {
         }
         return route.handler(request -> check.awaitTokens(request, access)).handler(request -> {
             Grant caller = check.authorise(request, access);
+            request.put(ACCESS, access);
             Client.of(request).onAuthorised(caller.hash(), isRead(request));
             Runnable again = () -> check.authorise(request, access);
             request.put(CALLER, caller).put(CHECK, again).next();
         });
     }
 
+    /** A search of the past is one, though its shape comes by POST. */
     static boolean isRead(RoutingContext request) {
         HttpMethod method = request.request().method();
-        return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+        return method.equals(HttpMethod.GET)
+                || method.equals(HttpMethod.HEAD)
+                || request.<Access>get(ACCESS) == Access.HISTORY;
     }
 }

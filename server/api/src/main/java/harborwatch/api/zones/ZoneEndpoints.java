@@ -169,6 +169,7 @@ public final class ZoneEndpoints implements Endpoints {
     }
 
     private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {
+        Routes.checkAgain(request);
         Params.refuseParameters(request);
         if (!editions.areAllowed()) {
             throw new ApiException(409, "zones and watch lists need the upgrade to be finalized");
