@@ -119,6 +119,7 @@ public final class WebhookSender {
 
         private long untilMs;
         private long failedMs;
+        private long rejectedMs;
 
         Delivery(String name, String setting) {
             this.name = name;
@@ -159,8 +160,10 @@ public final class WebhookSender {
                     recalling != null && recalling.state() == Future.State.SUCCESS ? recalling.join() : null;
             List<Alert> news = newsAmong(changed.alerts(), recalled == null ? List.of() : recalled.alerts);
             if (!news.isEmpty()) {
-                List<Alert> next = nextAmong(news);
-                post(next, old.lostIn(due));
+                List<Alert> next = nextAmong(news, nowMs);
+                if (next.isEmpty() || !post(next, old.lostIn(due))) {
+                    return !next.isEmpty();
+                }
                 next.forEach(alert -> sent.put(alert.id(), alert));
                 next.forEach(alert -> rejected.setCount(alert.id(), 0));
                 if (news.size() > next.size()) {
@@ -183,12 +186,14 @@ public final class WebhookSender {
             return false;
         }
 
-        /** Those that were rejected go last, and in ever smaller posts, so that one alert cannot hold up the others. */
-        private List<Alert> nextAmong(List<Alert> news) {
+        /** Those that were rejected have a turn of their own, in ever smaller posts, so they and the others cannot hold each other up. */
+        private List<Alert> nextAmong(List<Alert> news, long nowMs) {
+            boolean isRetryDue = Math.abs(nowMs - rejectedMs) >= RETRY_MS;
             int rejections = news.stream()
                     .mapToInt(alert -> rejected.count(alert.id()))
+                    .filter(count -> count > 0 && isRetryDue)
                     .min()
-                    .orElseThrow();
+                    .orElse(0);
             return news.stream()
                     .filter(alert -> rejected.count(alert.id()) == rejections)
                     .collect(Comparators.least(
@@ -218,7 +223,8 @@ public final class WebhookSender {
             }
         }
 
-        private void post(List<Alert> some, List<Period> gaps) throws IOException, InterruptedException {
+        /** False if they have been rejected once more, which is no news of the receiver. */
+        private boolean post(List<Alert> some, List<Period> gaps) throws IOException, InterruptedException {
             List<PublishedAlert> published = Lists.transform(some, json::published);
             byte[] body = Replies.JSON.writeValueAsBytes(
                     gaps.isEmpty() ? Map.of("alerts", published) : Map.of("alerts", published, "gaps", gaps));
@@ -228,10 +234,15 @@ public final class WebhookSender {
             reply.body().close();
             if (REJECTIONS.contains(reply.statusCode())) {
                 some.forEach(alert -> rejected.add(alert.id()));
+                rejectedMs = clock.millis();
+                if (rejected.count(some.getFirst().id()) > 1) {
+                    return false;
+                }
             }
             if (reply.statusCode() / 100 != 2) {
                 throw new IOException("it answered " + reply.statusCode());
             }
+            return true;
         }
     }
 }

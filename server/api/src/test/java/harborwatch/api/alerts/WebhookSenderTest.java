@@ -73,16 +73,35 @@ class WebhookSenderTest {
     void anAlertThatTheReceiverAlwaysRejectsHoldsUpNoOther() {
         rejected = "1";
         var nowMs = new AtomicLong(NOW);
-        var sender = new WebhookSender(
+        WebhookSender sender = senderAt(nowMs);
+        for (int round = 0; round < 10; round++, nowMs.addAndGet(5_000)) {
+            sender.send(true).join();
+        }
+        assertThat(received()).hasSize(449);
+    }
+
+    @Test
+    void whatWasRejectedOnceIsOfferedAgainThoughOthersAreWaiting() {
+        rejected = "1";
+        var nowMs = new AtomicLong(NOW);
+        WebhookSender sender = senderAt(nowMs);
+        sender.send(true).join();
+        assertThat(received()).hasSizeLessThan(350);
+        posts.clear();
+        rejected = "";
+        nowMs.addAndGet(5_000);
+        sender.send(true).join();
+
+        assertThat(posts.getFirst().findValuesAsString("alert")).contains("1");
+    }
+
+    private WebhookSender senderAt(AtomicLong nowMs) {
+        return new WebhookSender(
                 shards,
                 new OldAlerts(registry, Optional.empty()),
                 registry,
                 _ -> null,
                 () -> Instant.ofEpochMilli(nowMs.get()));
-        for (int round = 0; round < 10; round++, nowMs.addAndGet(5_000)) {
-            sender.send(true).join();
-        }
-        assertThat(received()).hasSize(449);
     }
 
     @Test
