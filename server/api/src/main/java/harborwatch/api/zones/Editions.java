@@ -54,8 +54,8 @@ public final class Editions implements Supplier<Edition> {
         return new Upgrade(state.get()).level() >= Levels.SECOND;
     }
 
-    /** An earlier release would give a rule another key. */
-    boolean mayKeepRuleKeys() {
+    /** An earlier release would give a rule another key, and an order another ETag. */
+    boolean mayStoreMoreThanJson() {
         return new Upgrade(state.get()).level() >= Levels.THIRD;
     }
 

@@ -24,7 +24,7 @@ record Precondition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {
     }
 
     static String tagOf(String stored) {
-        return "\"" + Hashing.farmHashFingerprint64().hashString(stored, UTF_8) + "\"";
+        return "\"" + Hashing.farmHashFingerprint64().hashString(Shelf.unstamped(stored), UTF_8) + "\"";
     }
 
     boolean isGiven() {
@@ -41,7 +41,7 @@ record Precondition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {
                 .toList();
         for (Expected one : found) {
             // A write that is sent again finds its own result.
-            if (!Objects.equals(one.value(), puts.get(one.key())) && !holdsFor(one.value())) {
+            if (!Objects.equals(contentOf(one.value()), contentOf(puts.get(one.key()))) && !holdsFor(one.value())) {
                 throw new ApiException(
                         412,
                         "%s has been %s since it was read, so nothing was saved"
@@ -49,6 +49,10 @@ record Precondition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {
             }
         }
         return found;
+    }
+
+    private static @Nullable String contentOf(@Nullable String stored) {
+        return stored == null ? null : Shelf.unstamped(stored);
     }
 
     private boolean holdsFor(@Nullable String stored) {

@@ -1,10 +1,11 @@
 package harborwatch.api.zones;
 
-import com.google.common.base.Joiner;
-import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
 import harborwatch.alerts.rules.Order;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.api.http.Replies;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationRules;
 import java.io.ByteArrayInputStream;
@@ -12,9 +13,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.DeflaterInputStream;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,13 +27,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The kinds of standing order. All are in one table of the registry, each as the JSON that was put, deflated and in base 64.
- * From level 3, a zone whose rules have kept earlier keys has those after it, each behind a space.
+ * From level 3 more follows the deflated bytes, where earlier releases pass over it: the keys that a zone's rules have kept, if any,
+ * and a {@linkplain #stamped stamp}.
  */
 enum Shelf {
     ZONES("zone/"),
     WATCH_LISTS("list/");
 
-    private static final Splitter WORDS = Splitter.on(' ');
+    private static final String STAMP = "+stamped";
+    private static final int STAMP_CHARS = STAMP.length() + 8;
 
     private final String prefix;
 
@@ -61,7 +68,7 @@ enum Shelf {
      * @param former the value whose rules may keep their keys
      */
     String pack(String id, JsonNode json, @Nullable String former) {
-        var words = new ArrayList<Object>();
+        var keys = new ByteWriter();
         if (this == WATCH_LISTS) {
             OrderJson.checkWatchList(id, json);
         } else {
@@ -70,18 +77,31 @@ enum Shelf {
             if (former != null) {
                 JsonNode before = Replies.JSON.readTree(jsonOf(former));
                 List<Long> kept = RuleKeys.after(before, ruleKeysOf(id, before, former), id, json);
-                words.addAll(kept.equals(fresh) ? List.of() : kept);
+                if (!kept.equals(fresh)) {
+                    kept.forEach(keys::putLong);
+                }
             }
         }
         byte[] text = Replies.JSON.writeValueAsBytes(((ObjectNode) json).put("id", id));
-        words.addFirst(
-                Base64.getEncoder().encodeToString(readAll(new DeflaterInputStream(new ByteArrayInputStream(text)))));
-        return Joiner.on(' ').join(words);
+        byte[] deflated = readAll(new DeflaterInputStream(new ByteArrayInputStream(text)));
+        return Base64.getEncoder().encodeToString(Bytes.concat(deflated, keys.toBytes()));
+    }
+
+    /** Makes each put's value unlike the last, so that a backup sees that an order was put again. The result is still base 64. */
+    static String stamped(String value) {
+        return value.replace('=', 'A')
+                + STAMP
+                + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+    }
+
+    static String unstamped(String value) {
+        int end = value.length() - STAMP_CHARS;
+        return value.startsWith(STAMP, end) ? value.substring(0, end) : value;
     }
 
     static byte[] jsonOf(String value) {
-        return readAll(new InflaterInputStream(new ByteArrayInputStream(
-                Base64.getDecoder().decode(WORDS.splitToList(value).getFirst()))));
+        return readAll(new InflaterInputStream(
+                new ByteArrayInputStream(Base64.getDecoder().decode(value))));
     }
 
     static Order orderOf(String key, String value) {
@@ -94,7 +114,15 @@ enum Shelf {
     }
 
     private static List<Long> ruleKeysOf(String id, JsonNode json, String value) {
-        List<Long> kept = WORDS.splitToStream(value).skip(1).map(Long::valueOf).toList();
+        byte[] bytes = Base64.getDecoder().decode(unstamped(value));
+        var kept = new ArrayList<Long>();
+        try (var inflater = new Inflater()) {
+            var _ = readAll(new InflaterInputStream(new ByteArrayInputStream(bytes), inflater));
+            var rest = new ByteReader(Arrays.copyOfRange(bytes, (int) inflater.getBytesRead(), bytes.length));
+            while (rest.remaining() >= Long.BYTES) {
+                kept.add(rest.getLong());
+            }
+        }
         return kept.isEmpty() ? RuleKeys.of(id, json) : kept;
     }
 

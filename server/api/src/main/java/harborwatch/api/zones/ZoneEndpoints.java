@@ -151,7 +151,9 @@ public final class ZoneEndpoints implements Endpoints {
         if (former == null) {
             Shelf.checkNew(id);
         }
-        return shelf.pack(id, json, editions.mayKeepRuleKeys() ? former : null);
+        return editions.mayStoreMoreThanJson()
+                ? Shelf.stamped(shelf.pack(id, json, former))
+                : shelf.pack(id, json, null);
     }
 
     private void save(RoutingContext request, Supplier<Map<String, String>> checked) {

@@ -17,12 +17,18 @@ import harborwatch.api.http.Replies;
 import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
 import harborwatch.model.Rfc3339;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +139,33 @@ final class OrderJsonTest {
     void aStarThatWouldTakeLongToCheckIsRefusedAndACircleAsDetailedIsNot() {
         assertThatThrownBy(() -> star(0.01)).hasMessageContaining("simplify");
         assertThat(star(1).shape().hasArea()).isTrue();
+    }
+
+    @Test
+    void anEarlierReleaseCanReadAZoneWhoseRulesKeptTheirKeys() throws IOException {
+        String first = packed("{'on':'enter'}", null);
+        String edited = Shelf.stamped(packed("{'on':'enter','except':['mmsi:240000999']}", first));
+
+        try (var asBefore = new InflaterInputStream(
+                new ByteArrayInputStream(Base64.getDecoder().decode(edited)))) {
+            assertThat(asBefore.readAllBytes())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("mmsi:240000999")
+                    .endsWith("}");
+        }
+        assertThat(keysIn(edited)).isEqualTo(keysIn(first));
+    }
+
+    @Test
+    void aZoneThatIsPutAgainIsANewRowWithTheSameTagAndRules() {
+        String first = Shelf.stamped(packed("{'on':'enter'}", null));
+        String again = Shelf.stamped(packed("{'on':'enter'}", first));
+
+        assertThat(again).isNotEqualTo(first);
+        assertThat(Precondition.tagOf(again)).isEqualTo(Precondition.tagOf(first));
+        assertThat(keysIn(again)).isEqualTo(keysIn(first));
+        assertThat(new Precondition(null, "*").check(Map.of("zone/z", first), Map.of("zone/z", again), Set.of()))
+                .hasSize(1);
     }
 
     private static Zone star(double innerDegrees) {
