@@ -6,4 +6,4 @@
 - Test: `EvidenceTest.aSlowDragHasOneAlertUntilTheAnchorHolds`
 
 Any speed under 0.5 m/s counted as rest. `Anchors` now measures distance over time, and ends the alarm only once the ship has surely averaged under 0.1 m/s. That takes a minute or two with good fixes, and several with rough plots.
-A boat that drifts through no longer counts as anchored. At first one stray position also restarted that minute of rest, and a planted drag was missed; now it only delays it.
+The same test for when the anchor is first down [missed real drags](swinging-ship-drags-without-alarm.md), and was undone.

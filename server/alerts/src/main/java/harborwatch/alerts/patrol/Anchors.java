@@ -7,8 +7,8 @@ import harborwatch.alerts.rules.Rulebook;
 import harborwatch.model.Hull;
 
 /**
- * The rule about dragging anchors. Rest is little distance over time, since a ship can drag more slowly than its speed is known. A hold
- * measures that from its place and {@code quietMs}, except while the anchor is down and holds.
+ * The rule about dragging anchors. An alarm ends by little distance over time, since a ship can drag more slowly than its speed is known.
+ * A raised hold measures that from its place and {@code quietMs}.
  */
 final class Anchors {
     private static final double SAILING_MPS = 2.5;
@@ -61,16 +61,12 @@ final class Anchors {
         return rule.limit(Limit.SWING_M, 2 * (CABLE_M + (hull.lengthM() == 0 ? USUAL_LENGTH_M : hull.lengthM())));
     }
 
-    /** In doubt the anchor is down, unless the ship's speed says otherwise. */
+    /** In doubt the anchor is down: for minutes on end, a ship that swings to it moves just as one that drifts. */
     private void awaitRest(Contact contact, Hold hold, Bearing bearing) {
         Pose pose = contact.pose;
-        Motion motion = motionSince(hold, pose);
-        long passedMs = pose.timeMs - hold.quietMs;
-        boolean makesWay = leastMps(pose) > Conduct.RESTING_MPS / 2;
-        // One stray position only delays it.
-        if ((motion == Motion.MOVES && (makesWay || passedMs > 2 * RESTED_MS)) || bearing.isClearlyOutside()) {
+        if (leastMps(pose) > Conduct.RESTING_MPS || bearing.isClearlyOutside()) {
             holds.drop(contact, hold, false);
-        } else if (motion == Motion.RESTS || (motion == Motion.UNSURE && passedMs >= RESTED_MS && !makesWay)) {
+        } else if (pose.timeMs - hold.quietMs >= RESTED_MS) {
             hold.isArmed = true;
             hold.anchorAt(pose);
             holds.touch(contact);

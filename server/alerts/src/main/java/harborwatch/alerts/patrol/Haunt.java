@@ -15,6 +15,9 @@ import org.locationtech.jts.geom.LineSegment;
 final class Haunt {
     private static final GeometryFactory PLANE = new GeometryFactory();
     private static final int SPOTS_A_RADIUS = 5;
+    /** Noise alone seldom puts two positions further apart. */
+    private static final int ERRORS_APART = 5;
+
     private static final long NOT_LEFT = Long.MAX_VALUE;
 
     private record Spot(int latE7, int lonE7, long leftMs) {
@@ -56,15 +59,17 @@ final class Haunt {
         return leftMs;
     }
 
-    /** Whether it has held one course since some time, and come further than a distance. */
+    /** Whether it has come further than a distance since some time, and its way does not turn back. */
     boolean isPassage(long sinceMs, double distanceM, Pose pose) {
-        List<Coordinate> way = spots.stream()
-                .filter(spot -> spot.leftMs > sinceMs)
-                .map(spot -> spot.from(pose))
-                .toList();
-        var course = new LineSegment(way.getFirst(), new Coordinate(0, 0));
-        return course.getLength() > distanceM
-                && way.stream().allMatch(spot -> course.distance(spot) < distanceM / SPOTS_A_RADIUS);
+        Spot then =
+                spots.stream().filter(spot -> spot.leftMs > sinceMs).findFirst().orElseThrow();
+        if (then.isWithin(distanceM, pose)) {
+            return false;
+        }
+        // A way that bends by up to a right angle stays in the circle that has its ends for a diameter.
+        var ends = new LineSegment(spots.getFirst().from(pose), new Coordinate(0, 0));
+        double reachM = ends.getLength() / 2 + ERRORS_APART * Math.max(1, pose.errM);
+        return spots.stream().allMatch(spot -> spot.from(pose).distance(ends.midPoint()) <= reachM);
     }
 
     void write(ByteWriter out) {

@@ -21,6 +21,8 @@ final class Transponders {
     private static final double UNDER_WAY_MPS = 3 * Conduct.RESTING_MPS;
     /** A silent ship's way is measured over stretches of this time. */
     private static final long STRETCH_MS = 60_000;
+    /** Less than a stretch, so it is over before a ship that fell silent in the zone is due. */
+    private static final long SPEED_TRUSTED_MS = 45_000;
 
     /** A radio or a passing drone names a ship once or twice, and says nothing of its transponder. */
     private static final int NAMINGS_OF_A_RECEIVER = 3;
@@ -96,17 +98,19 @@ final class Transponders {
     }
 
     /** Whether a ship that has long been silent has sailed meanwhile. One rough plot can give a ship at anchor any speed. */
-    private boolean isUnderWay(Contact contact, Rule rule, @Nullable Hold hold, Bearing bearing) {
+    private boolean isUnderWay(Contact contact, Rule rule, @Nullable Hold begun, Bearing bearing) {
         Pose pose = contact.pose;
         if (pose.heardMs == Sources.NEVER
                 || pose.timeMs - pose.heardMs < 1_000 * SILENCE_S - STRETCH_MS
                 || bearing.isClearlyOutside()) {
-            holds.drop(contact, hold, false);
+            holds.drop(contact, begun, false);
             return false;
         }
+        Hold hold = begun;
         if (hold == null) {
-            holds.measureFromHere(contact, holds.begin(contact, rule.key(), 0));
-            return false;
+            hold = holds.begin(contact, rule.key(), 0);
+            hold.doubtMs = pose.timeMs;
+            holds.measureFromHere(contact, hold);
         }
         long passedMs = Math.abs(pose.timeMs - hold.quietMs);
         double sailedM = UNDER_WAY_MPS * passedMs / 1e3;
@@ -116,7 +120,9 @@ final class Transponders {
                 holds.measureFromHere(contact, hold);
             }
         }
-        return hold.isArmed;
+        // One that arrives silent could be through the zone before its way is known.
+        return hold.isArmed
+                || (pose.timeMs - hold.doubtMs < SPEED_TRUSTED_MS && pose.speedMps() - pose.swingMps > UNDER_WAY_MPS);
     }
 
     void spoof(Contact contact, Rule rule, Bearing bearing) {

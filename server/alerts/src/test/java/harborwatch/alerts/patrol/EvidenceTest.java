@@ -50,7 +50,68 @@ final class EvidenceTest {
         assertAlerts(1, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"60,0.3", "10,0.4"})
+    void aShipThatSwingsAtAnchorAndThenDragsIsCalled(double radiusM, float mps) {
+        order(Cause.DRAG, Map.of());
+        lookout.runUntil(130, 2, second -> {
+            double turned = mps * second / radiusM;
+            ship.eastM = radiusM * Math.sin(turned);
+            ship.northM = -radiusM * Math.cos(turned);
+            ship.eastMps = (float) (mps * Math.cos(turned));
+            ship.northMps = (float) (mps * Math.sin(turned));
+        });
+        assertAlerts(0, 0);
+        ship.eastMps = 2;
+        lookout.runUntil(270, 2, _ -> ship.eastM += 4);
+        assertAlerts(1, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4,20,0", "3,1,45", "3,1,80"})
+    void aBoatThatPassesDoesNotLoiterThoughItsPlotsAreRoughOrItAltersCourse(double mps, float errM, double degrees) {
+        order(Cause.LOITER, Map.of(Limit.WITHIN_M, 100.0, Limit.AFTER_S, 60.0));
+        ship.errM = errM;
+        lookout.runUntil(300, 2, second -> {
+            double pastTurnM = mps * (second - 100);
+            double course = pastTurnM < 0 ? 0 : Math.toRadians(degrees);
+            ship.eastM = pastTurnM * Math.cos(course) + random.nextGaussian(0, errM);
+            ship.northM = pastTurnM * Math.sin(course) + random.nextGaussian(0, errM);
+        });
+        assertAlerts(0, 0);
+    }
+
     @Test
+    void aShipThatIsAlreadyDarkIsCalledInANarrowZone() {
+        lookout.order(zone(circle(25, 1e6), rule(Cause.DARK, Schedule.ALWAYS, Map.of())));
+        ship.errM = 50;
+        ship.eastMps = 10;
+        lookout.runUntil(260, 2, second -> {
+            ship.eastM = 10 * (second - 220);
+            if (second <= 10) {
+                ship.sendsAFix();
+            }
+        });
+        assertAlerts(1, 1);
+    }
+
+    @Test
+    @KnownBug("drag-alarm-outlasts-drag-of-sheering-ship")
+    void theAlarmEndsOnceTheAnchorHoldsThoughTheShipSheers() {
+        order(Cause.DRAG, Map.of());
+        lookout.runUntil(100, 2, _ -> {});
+        ship.eastMps = 2;
+        lookout.runUntil(250, 2, _ -> ship.eastM += 4);
+        ship.eastMps = 0.3f;
+        lookout.runUntil(4_000, 2, second -> {
+            ship.eastM = 300 + 60 * Math.sin((second - 250) / 200);
+            ship.northM = 60 - 60 * Math.cos((second - 250) / 200);
+        });
+        assertAlerts(1, 0);
+    }
+
+    @Test
+    @KnownBug("drifting-boat-called-dragging")
     void aBoatThatDriftsThroughHasNotAnchored() {
         order(Cause.DRAG, Map.of());
         ship.eastMps = 0.4f;
