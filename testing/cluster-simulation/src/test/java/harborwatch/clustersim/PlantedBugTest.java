@@ -33,8 +33,8 @@ class PlantedBugTest {
                     "runWithDistress"),
             new Bug(
                     "a cancellation is not remembered",
-                    "alerts/Cancellations.java",
-                    "tables.put(TableRow.onShard(keyOf(news.identity()), shard, payload));",
+                    "alerts/Endings.java",
+                    "tables.put(TableRow.onShard(keyOf(table, news.identity()), shard, payload));",
                     "",
                     "ONE_ALERT",
                     "runWithDistress"),
