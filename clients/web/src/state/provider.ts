@@ -2,7 +2,8 @@
 import { signal } from '@preact/signals';
 import { explain, request } from '../server/request';
 import { tellAny } from './ask';
-import { signIn, signInProblem, signOut, token } from './session';
+import { noteSession, resumeLeaving } from './leaving';
+import { signIn, signInProblem, token } from './session';
 
 const KEY = 'harbor-watch-sign-in';
 const TIMEOUT_MS = 20_000;
@@ -53,10 +54,14 @@ async function comeBack(answer: URLSearchParams): Promise<void> {
   location.hash = attempt.view;
   const code = answer.get('code');
   if (code === null) throw new Error(`The provider said: ${answer.get('error_description') ?? answer.get('error')}`);
-  signIn((await ask<{ token: string }>({ code, verifier: attempt.verifier, redirect_uri: PAGE })).token);
+  const session = await ask<{ token: string }>({ code, verifier: attempt.verifier, redirect_uri: PAGE });
+  const caller = await request('/v1/whoami', session.token, AbortSignal.timeout(TIMEOUT_MS));
+  noteSession(session.token, ((await caller.json()) as { name: string }).name);
+  signIn(session.token);
 }
 
 export function startSignIn(): void {
+  resumeLeaving();
   const answer = new URLSearchParams(location.search);
   if (answer.has('state')) {
     isFinishing.value = true;
@@ -68,9 +73,4 @@ export function startSignIn(): void {
   token.subscribe(() => void ask<{ url?: string }>().then(({ url }) => (providerUrl.value = url), console.warn));
   // A session outlasts seventy of these that fail.
   setInterval(() => void (token.peek() && tellAny('POST', '/v1/session').catch(console.warn)), RENEW_EVERY_MS);
-}
-
-export function leave(): void {
-  tellAny('DELETE', '/v1/session').catch(console.warn);
-  signOut();
 }

@@ -9,7 +9,7 @@ export const searchText = signal('');
 export const correctionCount = signal(0);
 
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
-export const caller = poll<{ id: string; role: string }>(() => '/v1/whoami');
+export const caller = poll<{ id: string; name: string; role: string }>(() => '/v1/whoami');
 /** A partner has the live picture of one area, and nothing else. */
 export const isPartner = computed(() => caller.value.reply?.role === 'partner');
 export const cluster = poll<Cluster>(() => '/v1/cluster', 2000);

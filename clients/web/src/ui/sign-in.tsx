@@ -1,4 +1,5 @@
 import { useRef } from 'preact/hooks';
+import { endings } from '../state/leaving';
 import { goToProvider, isFinishing, providerUrl } from '../state/provider';
 import { signIn, signInProblem } from '../state/session';
 import { Modal } from './modal';
@@ -14,6 +15,11 @@ export function SignIn() {
   return (
     <Modal title="Sign in to Harbor Watch">
       <form class="sign-in" onSubmit={submit}>
+        {endings.value.length > 0 && (
+          <p role="status">
+            The cluster has not yet confirmed the sign-out. Keep this tab open, and it will go on trying.
+          </p>
+        )}
         {url && (
           <button type="button" class="primary" onClick={() => void goToProvider(url)}>
             Sign in at {new URL(url).hostname}

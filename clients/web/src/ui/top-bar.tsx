@@ -2,8 +2,8 @@ import { useSignal } from '@preact/signals';
 import { clockText } from '../geo/units';
 import icon from '../icon.svg';
 import { fragment } from '../state/address';
-import { leave } from '../state/provider';
-import { cluster, isPartner } from '../state/remote';
+import { leave } from '../state/leaving';
+import { caller, cluster, isPartner } from '../state/remote';
 import { PAGES } from '../state/settings';
 import { change, helpOpen, page, paletteName, ruler, settings, status } from '../state/store';
 import { areasOpen } from './areas';
@@ -45,6 +45,7 @@ export function TopBar() {
         Keys
       </button>
       <OtherRelease />
+      <bdi class="officer">{caller.value.reply?.name}</bdi>
       <button onClick={leave}>Sign out</button>
       <LinkState />
     </header>

@@ -1,6 +1,6 @@
 /** Sign-in at a real provider, and a partner's area, on three nodes. */
 import { setTimeout as delay } from 'node:timers/promises';
-import type { Page } from 'playwright-core';
+import type { BrowserContext, Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import { NODES } from '../rig/cluster';
 import { click, Desk, LAPTOP, levelOf, soon, textOf } from '../rig/desk';
@@ -22,8 +22,10 @@ const send = (token: string, path: string, method = 'GET', body?: object, signal
 const statusOf = (token: string, path: string, method?: string, body?: object) => async () =>
   (await send(token, path, method, body)).status;
 
-async function signInAs(name: string, node = 1): Promise<Page> {
-  const page = await (await desk.profile(LAPTOP)).newPage();
+async function signInAs(name: string, node = 1, profile?: BrowserContext): Promise<Page> {
+  const page = await (profile ?? (await desk.profile(LAPTOP))).newPage();
+  // The provider has another form for someone whom it remembers.
+  await page.context().clearCookies();
   page.setDefaultTimeout(90_000);
   await page.goto(`${desk.cluster.url(node)}/#at=39,23,12`);
   await click(page, 'Sign in at 127.0.0.1');
@@ -65,6 +67,46 @@ test("a person's groups give a role and sectors, and signing out ends the sessio
   }
   await click(page, 'Sign out');
   await soon(statusOf(token, '/v1/tracks')).toBe(401);
+});
+
+async function onWatch(node = 1, profile?: BrowserContext): Promise<Page> {
+  const page = await signInAs('relief', node, profile);
+  await soon(levelOf(page)).toBe('live');
+  return page;
+}
+
+test('a sign-out that cannot reach the cluster says so, and is made later, also after a reload', async () => {
+  const page = await onWatch();
+  const token = await tokenOf(page);
+  await page.route('**/v1/session', (route) => route.abort());
+  await click(page, 'Sign out');
+  await page.reload();
+
+  await soon(textOf(page, '.sign-in')).toContain('not yet confirmed the sign-out');
+  expect(await statusOf(token, '/v1/tracks')()).toBe(200);
+  await page.unrouteAll();
+  await soon(statusOf(token, '/v1/tracks')).toBe(401);
+  await soon(textOf(page, '.sign-in')).not.toContain('not yet confirmed');
+});
+
+test("a page names its person, and signing out ends that browser's other tabs but no other browser", async () => {
+  const page = await onWatch();
+  const otherTab = await tokenOf(await onWatch(1, page.context()));
+  const elsewhere = await onWatch();
+  await click(page, 'Sign out');
+
+  await soon(statusOf(otherTab, '/v1/tracks')).toBe(401);
+  expect(await statusOf(await tokenOf(elsewhere), '/v1/tracks')()).toBe(200);
+  await soon(textOf(elsewhere, '.top .officer')).toBe('relief');
+});
+
+test.fails("so it does a tab that has another node's page", async () => {
+  const page = await onWatch();
+  const [own, otherTab] = [await tokenOf(page), await tokenOf(await onWatch(3, page.context()))];
+  await click(page, 'Sign out');
+  await soon(statusOf(own, '/v1/tracks')).toBe(401);
+
+  await expect.poll(statusOf(otherTab, '/v1/tracks'), { timeout: 3000 }).toBe(401);
 });
 
 test('a partner gets nothing from outside its area, from any endpoint', async () => {
