@@ -6,6 +6,7 @@ tests:
   - interval: 30s
     input_series:
       - {series: 'up{job="harbor-watch"}', values: 1x30 0x40}
+      - {series: 'harborwatch_sessions_unchecked', values: 0x30 1x40}
       - {series: 'harborwatch_controller_leader', values: 1x30 0x40}
       - {series: 'harborwatch_node_up{node="2"}', values: 1x30 0x40}
       - {series: 'harborwatch_node_waiting{node="2"}', values: 0x30 1x40}
@@ -58,6 +59,7 @@ tests:
           - {labels: '{alertname="WorkersFlap"}', value: 1}
           - {labels: '{alertname="NodeDown"}', value: 1}
           - {labels: '{alertname="ControllerDown"}', value: 1}
+          - {labels: '{alertname="SessionsUnchecked"}', value: 1}
           - {labels: '{alertname="ClusterUnreachable"}', value: 1}
           - {labels: '{alertname="DiskLow"}', value: 1}
           - {labels: '{alertname="HistoryShort"}', value: 1}

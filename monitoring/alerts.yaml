@@ -146,6 +146,13 @@ groups:
         annotations:
           summary: The controller has no leader. Cells cannot move and tokens cannot change. The picture is live if most nodes are up.
           action: Bring a majority of its replicas back. `harbor-watch status` names them.
+      - alert: SessionsUnchecked
+        expr: min(harborwatch_sessions_unchecked) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The sign-in provider gives no usable answer, so a person whom it has disabled stays signed in.
+          action: Find `sessions-unchecked` in a node's log. For `invalid_client`, put the provider's setting again with the right secret.
       - alert: ClusterUnreachable
         expr: absent(up{job="harbor-watch"} == 1)
         for: 1m

@@ -36,6 +36,7 @@ import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.people.AuditLog;
 import harborwatch.api.people.SavedDeeds;
+import harborwatch.api.people.SessionReview;
 import harborwatch.api.people.Sessions;
 import harborwatch.api.people.SignInEndpoints;
 import harborwatch.api.picture.CorrectionEndpoint;
@@ -57,6 +58,7 @@ import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.history.Archiver;
+import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
@@ -91,7 +93,7 @@ final class HttpFront implements AutoCloseable {
     private final ClusterView cluster;
     private final FoundingToken foundingToken;
     private final Tokens tokens;
-    private final Sessions sessions;
+    private final SessionReview sessionReview;
     private final AuditLog auditLog;
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
@@ -123,7 +125,8 @@ final class HttpFront implements AutoCloseable {
         tokens = new Tokens(foundingToken, contact, clock);
         BooleanSupplier isFinalized = data.rules()::areAllowed;
 
-        sessions = new Sessions(cluster.controller(), tokens, clock);
+        var sessions = new Sessions(cluster.controller(), tokens, clock);
+        sessionReview = new SessionReview(sessions, tokens, clock, metrics);
         var ledger = new SensorLedger(limits.sensors(), clock);
         Supplier<List<Integer>> nodeIds =
                 () -> List.copyOf(cluster.topology().members().keySet());
@@ -248,9 +251,11 @@ final class HttpFront implements AutoCloseable {
         vertx.setPeriodic(WebhookSender.SEND_EVERY_MS, _ -> {
             var _ = webhooks.send(lowerNodesUp() == 0);
         });
-        vertx.setPeriodic(Sessions.REVIEW_EVERY_MS, _ -> {
-            if (lowerNodesUp() == 0) {
-                var _ = sessions.review();
+        vertx.setPeriodic(SessionReview.EVERY_MS, _ -> {
+            long rank = lowerNodesUp();
+            // A node of 0.12.0 makes no claims, so it must not be helped.
+            if (rank == 0 || cluster.upgrade().level() >= Levels.THIRD) {
+                var _ = sessionReview.run(rank);
             }
         });
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> archive.review(lowerNodesUp() == 0));
@@ -292,6 +297,7 @@ final class HttpFront implements AutoCloseable {
     @Override
     public void close() {
         Optional.ofNullable(server).ifPresent(ApiServer::shedClients);
+        sessionReview.close();
         archive.close();
         vertx.close().await();
     }

@@ -2,13 +2,17 @@ package harborwatch.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
 import harborwatch.control.topology.Topology;
+import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +61,18 @@ final class StateKeeperTest {
         keeper.save(resumed);
         assertThat(saved().version()).isEqualTo(resumed.version());
         assertThat(saved().tables()).isEqualTo(own.tables());
+    }
+
+    @Test
+    @KnownBug("vouch-revives-tokens")
+    void aSignOutThatARewoundControllerLacksIsGivenToItAgain() {
+        var session = new Grant("session", "officer", Role.OFFICER, List.of(), 1, 2, Bbox.WORLD, List.of(), true);
+        ClusterState signedIn = edited(ISSUED, Tables.TOKENS, session.hash(), session.encode());
+        ClusterState signedOut = signedIn.after(
+                new Entry(signedIn.version(), new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of(session.hash()))));
+        var resumed = new ClusterState(1L << 40, signedIn.topology(), signedIn.tables());
+        assertThat(new StateKeeper(file, signedOut, () -> 0).revocationsMissingFrom(resumed))
+                .isNotEmpty();
     }
 
     private ClusterState saved() throws IOException {

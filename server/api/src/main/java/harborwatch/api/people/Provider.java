@@ -15,8 +15,6 @@ import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationRequest;
 import com.nimbusds.oauth2.sdk.ErrorObject;
-import com.nimbusds.oauth2.sdk.GeneralException;
-import com.nimbusds.oauth2.sdk.OAuth2Error;
 import com.nimbusds.oauth2.sdk.ParseException;
 import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.ResponseType;
@@ -33,11 +31,14 @@ import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
+import com.nimbusds.oauth2.sdk.token.AccessToken;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.oauth2.sdk.util.tls.TLSUtils;
 import com.nimbusds.openid.connect.sdk.Nonce;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
-import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
+import com.nimbusds.openid.connect.sdk.UserInfoRequest;
+import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
+import com.nimbusds.openid.connect.sdk.claims.UserInfo;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderConfigurationRequest;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
@@ -55,6 +56,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -62,14 +64,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Talks to an OpenID Connect provider. Its calls block, and throw {@link IOException} if they get no sound answer. Thread-safe. */
 final class Provider {
+    /** Long, since the answer may hold the only refresh token that still works. */
+    static final int REFRESH_TIMEOUT_MS = 60_000;
+
+    /** The errors that are about the person, and not about this client or the provider. */
+    private static final Set<String> REFUSALS = Set.of(
+            "invalid_grant",
+            "access_denied",
+            "interaction_required",
+            "login_required",
+            "consent_required",
+            "account_selection_required");
+
+    private static final Set<Integer> UNAVAILABLE = Set.of(429, 502, 503, 504);
     private static final int TIMEOUT_MS = 5_000;
     private static final int MOST_BYTES_OF_KEYS = 256 << 10;
 
     /** @param groups only those that have a role */
     record Person(String subject, String name, List<String> groups) {}
 
-    /** When it refreshes, a provider may leave out either. */
-    record Word(@Nullable Person person, @Nullable String refreshToken) {}
+    /** A yes that has yet to be verified. When it refreshes, a provider may give only the access token. */
+    record Word(
+            AccessToken accessToken,
+            @Nullable JWT idToken,
+            @Nullable String refreshToken,
+            @Nullable Nonce nonce) {}
+
+    /** The provider cannot be reached, or takes no requests. */
+    static final class Silence extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Silence(IOException cause) {
+            super(cause);
+        }
+    }
 
     private final ProviderSetting setting;
     private final ClientID client;
@@ -102,7 +130,8 @@ final class Provider {
         checkPrivate(setting.issuer());
         HTTPResponse reply = send(
                 new OIDCProviderConfigurationRequest(new Issuer(setting.issuer())).toHTTPRequest(),
-                socketsFor(setting));
+                socketsFor(setting),
+                TIMEOUT_MS);
         if (!reply.indicatesSuccess()) {
             throw new IOException("its description has status " + reply.getStatusCode());
         }
@@ -129,8 +158,12 @@ final class Provider {
         var request = new AuthorizationRequest.Builder(ResponseType.CODE, client)
                 .scope(scope)
                 .endpointURI(metadata.getAuthorizationEndpointURI());
-        // A desk's browser is shared, so the last officer's cookie must not do. Offline access needs the consent.
-        return request.customParameter("prompt", scope.contains("offline_access") ? "login consent" : "login")
+        // A desk's browser is shared, so the last officer's cookie must not do. Offline access needs the consent, and
+        // not
+        // every provider takes two prompts. A max_age of 0 stands for the prompt to log in: OpenID Connect Core,
+        // 3.1.2.1.
+        return request.customParameter("prompt", scope.contains("offline_access") ? "consent" : "login")
+                .customParameter("max_age", "0")
                 .build()
                 .toURI();
     }
@@ -140,12 +173,13 @@ final class Provider {
         var proof = new CodeVerifier(verifier);
         return ask(
                 new AuthorizationCodeGrant(new AuthorizationCode(code), page, proof),
-                new Nonce(CodeChallenge.compute(CodeChallengeMethod.S256, proof).getValue()));
+                new Nonce(CodeChallenge.compute(CodeChallengeMethod.S256, proof).getValue()),
+                TIMEOUT_MS);
     }
 
     /** Empty if the provider no longer vouches for the person. */
     Optional<Word> refresh(String refreshToken) throws IOException {
-        return ask(new RefreshTokenGrant(new RefreshToken(refreshToken)), null);
+        return ask(new RefreshTokenGrant(new RefreshToken(refreshToken)), null, REFRESH_TIMEOUT_MS);
     }
 
     void revoke(String refreshToken) throws IOException {
@@ -155,40 +189,71 @@ final class Provider {
             var request = credentials == null
                     ? new TokenRevocationRequest(address, client, token)
                     : new TokenRevocationRequest(address, credentials, token);
-            send(request.toHTTPRequest(), sockets);
+            send(request.toHTTPRequest(), sockets, TIMEOUT_MS);
         }
     }
 
-    private Optional<Word> ask(AuthorizationGrant grant, @Nullable Nonce nonce) throws IOException {
+    /** By the ID token, or else by the provider's user info. */
+    Person personIn(Word word) throws IOException {
+        try {
+            JWT idToken = word.idToken();
+            return personWith(
+                    idToken == null ? userInfo(word.accessToken()) : validator.validate(idToken, word.nonce()));
+        } catch (ParseException | BadJOSEException | JOSEException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private UserInfo userInfo(AccessToken token) throws IOException, ParseException {
+        URI address = metadata.getUserInfoEndpointURI();
+        if (address == null) {
+            throw new IOException("the provider gives neither an ID token nor user info, so groups cannot be checked");
+        }
+        checkPrivate(address.toString());
+        HTTPResponse reply = send(new UserInfoRequest(address, token).toHTTPRequest(), sockets, TIMEOUT_MS);
+        reply.ensureStatusCode(HTTPResponse.SC_OK);
+        return UserInfo.parse(reply.getBody());
+    }
+
+    private HTTPResponse reach(TokenRequest request, int timeoutMs) throws Silence {
+        try {
+            HTTPResponse reply = send(request.toHTTPRequest(), sockets, timeoutMs);
+            if (UNAVAILABLE.contains(reply.getStatusCode())) {
+                throw new IOException("status " + reply.getStatusCode());
+            }
+            return reply;
+        } catch (IOException e) {
+            throw new Silence(e);
+        }
+    }
+
+    private Optional<Word> ask(AuthorizationGrant grant, @Nullable Nonce nonce, int timeoutMs) throws IOException {
         URI address = metadata.getTokenEndpointURI();
         var request = credentials == null
                 ? new TokenRequest.Builder(address, client, grant)
                 : new TokenRequest.Builder(address, credentials, grant);
         try {
-            TokenResponse reply =
-                    OIDCTokenResponseParser.parse(send(request.build().toHTTPRequest(), sockets));
+            TokenResponse reply = OIDCTokenResponseParser.parse(reach(request.build(), timeoutMs));
             if (!reply.indicatesSuccess()) {
                 ErrorObject error = reply.toErrorResponse().getErrorObject();
-                if (OAuth2Error.INVALID_GRANT.equals(error)) {
+                if (error.getHTTPStatusCode() < HTTPResponse.SC_SERVER_ERROR
+                        && REFUSALS.contains(String.valueOf(error.getCode()))) {
                     return Optional.empty();
                 }
                 throw new IOException("status %d, %s: %s"
                         .formatted(error.getHTTPStatusCode(), error.getCode(), error.getDescription()));
             }
             OIDCTokens tokens = reply.toSuccessResponse().getTokens().toOIDCTokens();
-            JWT idToken = tokens.getIDToken();
+            RefreshToken next = tokens.getRefreshToken();
             return Optional.of(new Word(
-                    idToken == null ? null : personIn(validator.validate(idToken, nonce)),
-                    tokens.getRefreshToken() == null
-                            ? null
-                            : tokens.getRefreshToken().getValue()));
-        } catch (GeneralException | BadJOSEException | JOSEException e) {
+                    tokens.getAccessToken(), tokens.getIDToken(), next == null ? null : next.getValue(), nonce));
+        } catch (ParseException e) {
             throw new IOException(e.getMessage(), e);
         }
     }
 
-    private Person personIn(IDTokenClaimsSet claims) {
-        String subject = claims.getSubject().getValue();
+    private Person personWith(ClaimsSet claims) {
+        String subject = claims.getStringClaim("sub");
         Object groups = claims.getClaim(setting.groupsClaim());
         Collection<?> memberships = groups instanceof Collection<?> several ? several : Collections.singleton(groups);
         return new Person(
@@ -200,9 +265,9 @@ final class Provider {
                         .toList());
     }
 
-    private static HTTPResponse send(HTTPRequest request, SSLSocketFactory sockets) throws IOException {
+    private static HTTPResponse send(HTTPRequest request, SSLSocketFactory sockets, int timeoutMs) throws IOException {
         request.setConnectTimeout(TIMEOUT_MS);
-        request.setReadTimeout(TIMEOUT_MS);
+        request.setReadTimeout(timeoutMs);
         request.setFollowRedirects(false);
         request.setSSLSocketFactory(sockets);
         return request.send();

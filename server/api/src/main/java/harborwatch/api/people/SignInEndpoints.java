@@ -14,7 +14,6 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,9 +21,6 @@ import tools.jackson.databind.JsonNode;
 /** Sign-in through OpenID Connect, with a code and PKCE. The page holds the verifier, so any node can finish a sign-in, with no cookie. */
 public final class SignInEndpoints implements Endpoints {
     private static final String PROVIDER = "/v1/sign-in/provider";
-
-    /** Anyone may ask, and each costs the provider a request. */
-    private static final int SIGN_INS_AT_ONCE = 64;
 
     private record Offer(@Nullable URI url) {}
 
@@ -63,7 +59,7 @@ public final class SignInEndpoints implements Endpoints {
 
     private final Sessions sessions;
     private final BooleanSupplier isAllowed;
-    private final Semaphore signIns = new Semaphore(SIGN_INS_AT_ONCE);
+    private final SignInRoom signIns = new SignInRoom();
 
     /** {@code isAllowed} is whether all nodes can read a session's token. */
     public SignInEndpoints(Sessions sessions, BooleanSupplier isAllowed) {
@@ -117,12 +113,13 @@ public final class SignInEndpoints implements Endpoints {
                     400,
                     "this needs the provider's code, the verifier of 43 to 128 characters, and the page's redirect_uri");
         }
-        if (!signIns.tryAcquire()) {
+        String from = request.request().remoteAddress().hostAddress();
+        if (!signIns.tryToEnter(from)) {
             throw new ApiException(429, "too many are signing in at once");
         }
         CompletableFuture<Sessions.Opened> opened = CompletableFuture.completedFuture(page)
                 .thenCompose(address -> sessions.open(code, verifier, URI.create(address)))
-                .whenComplete((_, _) -> signIns.release());
+                .whenComplete((_, _) -> signIns.leave(from));
         Replies.when(
                 request,
                 opened,

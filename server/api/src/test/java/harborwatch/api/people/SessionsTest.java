@@ -22,6 +22,8 @@ import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.model.Bbox;
+import harborwatch.testing.KnownBug;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,6 +32,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +45,8 @@ final class SessionsTest {
     // The example of RFC 7636.
     private static final String VERIFIER = "dBjftJeZ4CVP-mB92K27uhbUJU1p1r_wW1gFWFOEjXk";
     private static final String CHALLENGE = "E9Melhoa2OwvFrEMTJguCHaoeK1t8URWbuGJSstw-cM";
+    private static final long MINUTE_MS = 60_000;
+    private static final String REFUSAL = "{'error':'invalid_grant'}";
     private static final long HOUR_MS = 3_600_000;
 
     private final RSAKey key = new RSAKeyGenerator(2048).generate();
@@ -51,6 +58,14 @@ final class SessionsTest {
     private final InstantSource clock = () -> Instant.ofEpochMilli(nowMs.get());
     private final Tokens tokens = new Tokens(new FoundingToken(1, Tokens.hash("admin"), true, node), node, clock);
     private final Sessions sessions = new Sessions(node, tokens, clock);
+    private final SessionReview review = newNode();
+    private final AtomicInteger refreshes = new AtomicInteger();
+    private final AtomicInteger rotations = new AtomicInteger();
+    private final AtomicInteger revocations = new AtomicInteger();
+    private final CompletableFuture<Void> asked = new CompletableFuture<>();
+    private volatile CompletableFuture<Void> mayAnswer = CompletableFuture.allOf();
+    private volatile boolean rotates;
+    private volatile String userInfo = "";
     private volatile int status = 200;
     private volatile String answer = "";
 
@@ -60,16 +75,20 @@ final class SessionsTest {
     void start() throws JOSEException {
         provider.createContext("/", exchange -> {
             String path = exchange.getRequestURI().getPath();
+            String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             String body = switch (path) {
-                case "/token" -> answer;
+                case "/token" -> form.contains("refresh_token") ? refresh(form) : answer;
+                case "/user" -> userInfo;
+                case "/revoke" -> String.valueOf(revocations.incrementAndGet());
                 case "/keys" -> new JWKSet(key).toString();
                 default ->
                     ("{'issuer':'@','authorization_endpoint':'@/page','token_endpoint':'@/token','jwks_uri':'@/keys',"
+                                    + "'userinfo_endpoint':'@/user','revocation_endpoint':'@/revoke',"
                                     + "'subject_types_supported':['public']}")
                             .replace("@", issuer);
             };
             exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(path.equals("/token") ? status : 200, 0);
+            exchange.sendResponseHeaders(body.equals(REFUSAL) ? 400 : path.equals("/token") ? status : 200, 0);
             exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
             exchange.close();
         });
@@ -80,6 +99,7 @@ final class SessionsTest {
 
     @AfterEach
     void stop() {
+        mayAnswer.complete(null);
         provider.stop(0);
     }
 
@@ -104,7 +124,7 @@ final class SessionsTest {
         String hash = signIn();
         answer = "{'error':'temporarily_unavailable'}";
         status = 503;
-        for (long hours = 0; hours < Sessions.UNVOUCHED_MS / HOUR_MS; hours++) {
+        for (long hours = 0; hours < SessionReview.UNVOUCHED_MS / HOUR_MS; hours++) {
             pass(HOUR_MS);
             sessions.renew(grantOf(hash)).join();
         }
@@ -169,13 +189,199 @@ final class SessionsTest {
         assertThatThrownBy(() -> name(issuer + "/other", "console")).hasMessageContaining("it calls itself " + issuer);
     }
 
+    @Test
+    void anotherNodeTakesUpWhatTheFirstCouldNotAsk() {
+        String hash = signIn();
+        status = 502;
+        pass(MINUTE_MS);
+        answer = REFUSAL;
+        SessionReview second = newNode();
+        second.run(1).join();
+        assertThat(tokens.isValid(hash)).as("before its turn").isTrue();
+        nowMs.addAndGet(2_000);
+        second.run(1).join();
+        assertThat(tokens.isValid(hash)).isFalse();
+    }
+
+    @Test
+    void everyRefusalOfThePersonEndsTheSession() throws JOSEException {
+        for (String error : List.of("interaction_required", "access_denied", "login_required", "consent_required")) {
+            answerWith(signed(claims("north"), key));
+            String hash = signIn();
+            answer = "{'error':'%s'}".formatted(error);
+            status = 400;
+            pass(MINUTE_MS);
+            assertThat(tokens.isValid(hash)).as(error).isFalse();
+            assertThatThrownBy(this::signIn).hasMessageContaining("did not accept");
+        }
+    }
+
+    @Test
+    void aWrongSecretEndsNothingAndIsCounted() throws JOSEException {
+        String hash = signIn();
+        answer = "{'error':'invalid_client'}";
+        status = 401;
+        pass(2 * MINUTE_MS);
+        assertThat(review.unchecked()).isOne();
+        answerWith(signed(claims("north"), key));
+        assertGoesOn(hash);
+    }
+
+    @Test
+    void withoutAnIdTokenGroupsComeFromUserInfo() {
+        String hash = signIn();
+        answer = "{'token_type':'Bearer','access_token':'a'}";
+        userInfo = "{'sub':'7','groups':['south']}";
+        pass(MINUTE_MS);
+        assertThat(grantOf(hash).sectors()).containsExactly("South");
+        userInfo = "{'sub':'7'}";
+        pass(MINUTE_MS);
+        assertThat(tokens.isValid(hash)).isFalse();
+    }
+
+    @Test
+    void aSlowAnswerIsAwaited() {
+        String hash = signIn();
+        CompletableFuture<Void> round = beginSlowRefresh();
+        mayAnswer.completeOnTimeout(null, 6, TimeUnit.SECONDS).join();
+        round.join();
+        assertGoesOn(hash);
+    }
+
+    @Test
+    void aSilentProviderIsAskedAboutOneSessionAtATime() {
+        signIn();
+        signIn();
+        status = 504;
+        pass(MINUTE_MS);
+        refreshes.set(0);
+        pass(MINUTE_MS);
+        pass(SessionReview.REST_MS - 1);
+        assertThat(refreshes).hasValue(1);
+    }
+
+    @Test
+    void aNewRefreshTokenIsKeptThoughItsIdTokenCannotBeVerified() throws JOSEException {
+        String hash = signIn();
+        rotates = true;
+        answerWith(signed(claims("chiefs"), new RSAKeyGenerator(2048).generate()));
+        pass(2 * MINUTE_MS);
+        assertThat(grantOf(hash).role()).isEqualTo(Role.OFFICER);
+        assertThat(review.unchecked()).isOne();
+        answerWith(signed(claims("north"), key));
+        assertGoesOn(hash);
+    }
+
+    @Test
+    void noNodeSendsATokenThatAnotherIsUsing() {
+        String hash = signIn();
+        CompletableFuture<Void> first = beginSlowRefresh();
+        CompletableFuture<Void> second = newNode().run(0);
+        second.copy().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
+        mayAnswer.complete(null);
+        CompletableFuture.allOf(first, second).join();
+        assertThat(refreshes).hasValue(1);
+        assertGoesOn(hash);
+    }
+
+    @Test
+    void aNodeThatStopsSavesTheAnswersOnTheirWay() {
+        String hash = signIn();
+        CompletableFuture<Void> round = beginSlowRefresh();
+        var _ = mayAnswer.completeOnTimeout(null, 300, TimeUnit.MILLISECONDS);
+        review.close();
+        assertThat(round).isDone();
+        assertGoesOn(hash);
+    }
+
+    @Test
+    @KnownBug("lost-refresh-ends-session")
+    void aSessionOutlivesAnAnswerThatIsLost() {
+        String hash = signIn();
+        rotates = true;
+        status = 504;
+        pass(MINUTE_MS);
+        status = 200;
+        assertGoesOn(hash);
+    }
+
+    @Test
+    void onlyAPersonsLastSessionIsRevokedAtTheProvider() {
+        String first = signIn();
+        String last = signIn();
+        sessions.end(grantOf(first), "signed out").join();
+        pass(MINUTE_MS);
+        assertThat(node.table(Session.TABLE)).containsOnlyKeys(last);
+        assertThat(revocations).hasValue(0);
+        sessions.end(grantOf(last), "signed out").join();
+        pass(MINUTE_MS);
+        assertThat(revocations).hasValue(1);
+    }
+
+    @Test
+    void aNewListOfGroupsIsHeldAgainstTheProvidersWordOrElseTheLastKnown() throws JOSEException {
+        answerWith(signed(claims("north", "coast"), key));
+        String hash = signIn();
+        name(issuer, "console", List.of(new Group("coast", Role.OFFICER, Bbox.WORLD, List.of())));
+        assertGoesOn(hash);
+
+        name(issuer, "console");
+        status = 503;
+        pass(2 * MINUTE_MS);
+        assertThat(tokens.isValid(hash)).isFalse();
+    }
+
+    @Test
+    void theSignInPageAsksForAFreshLoginWithOnePrompt() {
+        assertThat(sessions.provider().orElseThrow().signInPage())
+                .hasParameter("prompt", "consent")
+                .hasParameter("max_age", "0");
+    }
+
+    private SessionReview newNode() {
+        return new SessionReview(sessions, tokens, clock, new PrometheusRegistry());
+    }
+
+    private void assertGoesOn(String hash) {
+        nowMs.addAndGet(2 * MINUTE_MS);
+        newNode().run(0).join();
+        assertThat(tokens.isValid(hash)).isTrue();
+        assertThat(review.unchecked()).isZero();
+    }
+
+    /** Returns once the provider has spent the token. */
+    private CompletableFuture<Void> beginSlowRefresh() {
+        rotates = true;
+        mayAnswer = new CompletableFuture<>();
+        nowMs.addAndGet(MINUTE_MS);
+        CompletableFuture<Void> round = review.run(0);
+        asked.orTimeout(1, TimeUnit.MINUTES).join();
+        return round;
+    }
+
+    private String refresh(String form) {
+        refreshes.incrementAndGet();
+        if (!form.contains("refresh_token=r" + rotations.get())) {
+            return REFUSAL;
+        }
+        String reply = rotates ? answer.replace("'r0'", "'r" + rotations.incrementAndGet() + "'") : answer;
+        asked.complete(null);
+        mayAnswer.join();
+        return reply;
+    }
+
     private void name(String address, String client) {
         List<Group> groups = List.of(
                 new Group("north", Role.OFFICER, Bbox.WORLD, List.of("North")),
                 new Group("south", Role.OFFICER, Bbox.WORLD, List.of("South")),
                 new Group("chiefs", Role.SUPERVISOR, Bbox.WORLD, List.of()),
                 new Group("customs", Role.PARTNER, Bbox.ofDegrees(1, 1, 2, 2), List.of()));
-        sessions.setProvider(new ProviderSetting(address, client, "secret", null, "openid", "groups", 60, groups, ""))
+        name(address, client, groups);
+    }
+
+    private void name(String address, String client, List<Group> groups) {
+        sessions.setProvider(new ProviderSetting(
+                        address, client, "secret", null, "offline_access", "groups", 60, groups, ""))
                 .join();
     }
 
@@ -192,7 +398,7 @@ final class SessionsTest {
 
     private void pass(long ms) {
         nowMs.addAndGet(ms);
-        sessions.review().join();
+        review.run(0).join();
     }
 
     private JWTClaimsSet.Builder claims(String... groups) {
@@ -215,6 +421,6 @@ final class SessionsTest {
 
     private void answerWith(String idToken) {
         status = 200;
-        answer = "{'token_type':'Bearer','access_token':'a','refresh_token':'r','id_token':'%s'}".formatted(idToken);
+        answer = "{'token_type':'Bearer','access_token':'a','refresh_token':'r0','id_token':'%s'}".formatted(idToken);
     }
 }
