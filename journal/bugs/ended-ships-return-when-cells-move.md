@@ -15,3 +15,5 @@ Of 99 ended ships on the edges of cells, up to 26 returned, some for minutes. A 
 The last three alone, which were the first guess, left three in four of the test's runs wrong: a lone fix is shown as unconfirmed at its first review, before any answer can have come.
 
 The cost is that short wait, and one search of the index for each track that is first shown as unconfirmed.
+
+From seed 913001, the scores are those of 0.12.0: 27 of 500 `worlds` broken; 98.33% live in 20 `skies`; and in ten runs of `real-coast` with 2,000 objects, 99.52% live and no long double.

@@ -12,3 +12,5 @@ The test's small world has such a track, unfed for 14 s, though its radars are s
 `Suspicion` looks for a flight's rival only within 500 m, whatever the errors, and `Lifecycle.isPastFinding` waits for two scans.
 
 The other ten were [named aircraft](radar-track-live-beside-named-flight.md), [long ships](long-ship-live-at-antenna-and-middle.md) and [a boat](named-boat-live-twice.md).
+
+Sky 913008 also has a flight live twice for over 10 s, at 287 s.
