@@ -6,4 +6,4 @@
 - Test: `OrderJsonTest.aZoneThatIsPutAgainIsANewRowWithTheSameTagAndRules`
 
 A backup lets a lost row go once the cluster's value changes, and the same zone gave the same value. From level 3 each put of a zone or list ends in a random stamp, which its `ETag` leaves out.
-No release had this bug.
+A sector has one too (`SectorRowTest`). No release had this bug.

@@ -54,6 +54,7 @@ final class EvidenceTest {
     @CsvSource({"60,0.3", "10,0.4"})
     void aShipThatSwingsAtAnchorAndThenDragsIsCalled(double radiusM, float mps) {
         order(Cause.DRAG, Map.of());
+        ship.errM = 1;
         lookout.runUntil(130, 2, second -> {
             double turned = mps * second / radiusM;
             ship.eastM = radiusM * Math.sin(turned);

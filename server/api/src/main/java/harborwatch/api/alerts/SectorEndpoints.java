@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,13 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
         if (registry.table(TABLE).size() >= MOST && !registry.table(TABLE).containsKey(name)) {
             throw new ApiException(409, "there are " + MOST + " sectors already");
         }
-        listAfter(request, "drawn", registry.update(TABLE, Map.of(name, corners.toString()), Set.of()));
+        listAfter(request, "drawn", registry.update(TABLE, Map.of(name, rowOf(corners)), Set.of()));
+    }
+
+    /** Each row is unlike the last, so that a backup sees that a sector was drawn again. Every release passes over white space. */
+    static String rowOf(JsonNode corners) {
+        String stamp = Integer.toBinaryString(ThreadLocalRandom.current().nextInt());
+        return corners + stamp.replace('0', ' ').replace('1', '\t');
     }
 
     private void delete(RoutingContext request) {
