@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads zones and watch lists. A {@link FormatException} says what is wrong with one. */
@@ -46,10 +47,19 @@ public final class OrderJson {
 
     /** For one that is entered. It also puts the JSON's identities into their form. */
     public static Zone zone(String id, JsonNode json) {
+        return zone(id, json, MissingNode.getInstance());
+    }
+
+    /** Exceptions that the former zone has stay as they are, so that an old slip bars no change. */
+    static Zone zone(String id, JsonNode json, JsonNode former) {
+        var stored = new HashSet<String>();
+        former.at("/properties/rules").forEach(rule -> rule.path("except").forEach(one -> stored.add(one.asString())));
         for (Fields rule : new Fields(id, json).object("properties").objects("rules", MOST_RULES)) {
             List<String> except = rule.texts("except", MOST_IDENTITIES, LONGEST_IDENTITY);
             for (int i = 0; i < except.size(); i++) {
-                ((ArrayNode) rule.json().get("except")).set(i, ListedIdentities.ofException(except.get(i), rule));
+                if (!stored.contains(except.get(i))) {
+                    ((ArrayNode) rule.json().get("except")).set(i, ListedIdentities.ofException(except.get(i), rule));
+                }
             }
         }
         Zone zone = storedZone(id, json, RuleKeys.of(id, json));
@@ -78,12 +88,22 @@ public final class OrderJson {
         return new Zone(id, shape, List.copyOf(rules));
     }
 
-    /** Checks one that is entered, and puts its identities into their form. */
-    static void checkWatchList(String id, JsonNode json) {
-        var listed = new HashSet<String>();
+    /** Checks one that is entered, and puts its identities into their form, except those that the former list has. */
+    static void checkWatchList(String id, JsonNode json, JsonNode former) {
+        var stored = new HashSet<JsonNode>();
+        former.path("entries").forEach(entry -> stored.add(entry.path("identity")));
+        var listed = new HashSet<Long>();
+        var added = new ArrayList<Fields>();
         for (Fields entry : new Fields(id, json).objects("entries", MOST_IDENTITIES)) {
+            if (stored.remove(entry.json().path("identity"))) {
+                listed.add(ListedIdentities.keyOf(entry.text("identity", LONGEST_IDENTITY)));
+            } else {
+                added.add(entry);
+            }
+        }
+        for (Fields entry : added) {
             String identity = ListedIdentities.ofEntry(entry.text("identity", LONGEST_IDENTITY), entry);
-            if (!listed.add(identity)) {
+            if (!listed.add(ListedIdentities.keyOf(identity))) {
                 throw entry.wrong("identity", "listed only once");
             }
             ((ObjectNode) entry.json()).put("identity", identity);

@@ -65,17 +65,18 @@ enum Shelf {
     /**
      * The value to store. It throws unless the order is valid.
      *
-     * @param former the value whose rules may keep their keys
+     * @param former the value that it replaces
      */
-    String pack(String id, JsonNode json, @Nullable String former) {
+    String pack(String id, JsonNode json, @Nullable String former, boolean mayKeepKeys) {
+        JsonNode before = former == null ? Replies.JSON.missingNode() : Replies.JSON.readTree(jsonOf(former));
         var keys = new ByteWriter();
         if (this == WATCH_LISTS) {
-            OrderJson.checkWatchList(id, json);
+            OrderJson.checkWatchList(id, json, before);
         } else {
-            List<Long> fresh =
-                    OrderJson.zone(id, json).rules().stream().map(Rule::key).toList();
-            if (former != null) {
-                JsonNode before = Replies.JSON.readTree(jsonOf(former));
+            List<Long> fresh = OrderJson.zone(id, json, before).rules().stream()
+                    .map(Rule::key)
+                    .toList();
+            if (former != null && mayKeepKeys) {
                 List<Long> kept = RuleKeys.after(before, ruleKeysOf(id, before, former), id, json);
                 if (!kept.equals(fresh)) {
                     kept.forEach(keys::putLong);

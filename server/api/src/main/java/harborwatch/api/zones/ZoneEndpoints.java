@@ -151,9 +151,9 @@ public final class ZoneEndpoints implements Endpoints {
         if (former == null) {
             Shelf.checkNew(id);
         }
-        return editions.mayStoreMoreThanJson()
-                ? Shelf.stamped(shelf.pack(id, json, former))
-                : shelf.pack(id, json, null);
+        boolean mayStoreMore = editions.mayStoreMoreThanJson();
+        String value = shelf.pack(id, json, former, mayStoreMore);
+        return mayStoreMore ? Shelf.stamped(value) : value;
     }
 
     private void save(RoutingContext request, Supplier<Map<String, String>> checked) {

@@ -78,6 +78,22 @@ final class OrderJsonTest {
     }
 
     @Test
+    void slipsThatAreAlreadyStoredBarNoChangeButNewOnesDo() {
+        String list = "{'entries':[%s{'identity':'mmsi:24'},{'identity':'icao:4CA123'},{'identity':'ICAO:4ca123'}]}";
+        JsonNode former = json(list.formatted(""));
+        JsonNode longer = json(list.formatted("{'identity':'240000777'},"));
+        OrderJson.checkWatchList("w", longer, former);
+        assertThat(longer).isEqualTo(json(list.formatted("{'identity':'mmsi:240000777'},")));
+        for (String wrong : List.of("{'identity':'mmsi:25'},", "{'identity':'icao:4ca123'},")) {
+            assertThatThrownBy(() -> OrderJson.checkWatchList("w", json(list.formatted(wrong)), former))
+                    .isInstanceOf(FormatException.class);
+        }
+
+        JsonNode zone = feature("Polygon", SQUARE, "{'rules':[{'on':'enter','except':['mmsi:24']}]}");
+        assertThat(OrderJson.zone("z", zone, zone.deepCopy()).rules()).hasSize(1);
+    }
+
+    @Test
     void aRuleKeepsItsKeyHoweverItIsSpeltAndTwoEqualOnesDiffer() {
         List<Rule> before = zone("Polygon", SQUARE, "{'rules':[{'on':'dwell','after_s':5,'kinds':['drone','vessel']}]}")
                 .rules();
@@ -100,7 +116,8 @@ final class OrderJsonTest {
         "UAS: Ab1, uas:Ab1"
     })
     void aTypedIdentityIsStoredAndMatchedInItsOneForm(String typed, String form) {
-        String value = Shelf.WATCH_LISTS.pack("w", json("{'entries':[{'identity':'%s'}]}".formatted(typed)), null);
+        String value =
+                Shelf.WATCH_LISTS.pack("w", json("{'entries':[{'identity':'%s'}]}".formatted(typed)), null, true);
 
         assertThat(Shelf.jsonOf(value)).asString(StandardCharsets.UTF_8).contains('"' + form + '"');
         assertThat(((WatchList) Shelf.orderOf("list/w", value)).byIdentity())
@@ -177,7 +194,7 @@ final class OrderJsonTest {
     }
 
     private static String packed(String rules, @Nullable String former) {
-        return Shelf.ZONES.pack("z", feature("Polygon", SQUARE, "{'rules':[" + rules + "]}"), former);
+        return Shelf.ZONES.pack("z", feature("Polygon", SQUARE, "{'rules':[" + rules + "]}"), former, true);
     }
 
     private static List<Long> keysIn(String value) {
