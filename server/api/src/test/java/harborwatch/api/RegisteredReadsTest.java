@@ -17,7 +17,10 @@ final class RegisteredReadsTest {
     void aListHasWhatAnotherNodeHasJustConfirmed() throws IOException {
         var node = new FakeNode();
         try (var server = new TestServer(
-                node, "127.0.0.1", TestServer.ROOMY, new SectorEndpoints(node, InstantSource.system()))) {
+                node,
+                "127.0.0.1",
+                TestServer.ROOMY,
+                new SectorEndpoints(node, TestServer.tokensOf(node), InstantSource.system()))) {
             node.unheard.put(SectorEndpoints.TABLE, Map.of("North", "[[0,0],[0,1],[1,1]]"));
 
             assertThat(server.send(server.request("/v1/sectors", TestServer.ADMIN))

@@ -68,7 +68,7 @@ final class TestServer implements AutoCloseable {
 
     TestServer(FakeNode node, String host, Limits limits, Endpoints... more) throws IOException {
         this.node = node;
-        var tokens = new Tokens(Tokens.hash(ADMIN), node, node);
+        Tokens tokens = tokensOf(node);
         IngestEndpoints.Workers recorded = (sender, batch, _, _, deadline) -> {
             lastDeadline = deadline;
             senders.add(sender);
@@ -100,6 +100,10 @@ final class TestServer implements AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    static Tokens tokensOf(FakeNode node) {
+        return new Tokens(Tokens.hash(ADMIN), node, node);
     }
 
     HttpRequest.Builder request(String path, String token) {

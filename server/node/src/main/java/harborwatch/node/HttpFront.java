@@ -206,7 +206,7 @@ final class HttpFront implements AutoCloseable {
                 new IncidentEndpoint(
                         data.history(), data.alerts(), oldAlerts, data.names(), cluster.controller(), clock),
                 new PassageEndpoint(data.history(), data.names()),
-                new SectorEndpoints(cluster.controller(), clock),
+                new SectorEndpoints(cluster.controller(), tokens, clock),
                 new NoteEndpoints(
                         cluster.controller(),
                         track -> data.history().trail(track, OptionalLong.empty(), OptionalLong.empty()),

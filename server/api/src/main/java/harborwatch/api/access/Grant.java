@@ -55,6 +55,10 @@ public record Grant(
 
     /** Names the token in lists and logs, and is of no use as a credential. */
     public String id() {
+        return idOf(hash);
+    }
+
+    static String idOf(String hash) {
         return hash.substring(0, ID_LENGTH);
     }
 

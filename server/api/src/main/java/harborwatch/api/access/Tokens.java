@@ -123,6 +123,14 @@ public final class Tokens {
         return everIssued().filter(grant -> grant.id().equals(id)).findAny();
     }
 
+    /** By id, those that have not ended, expired or been revoked. Consoles ask often, so no others are decoded. */
+    public Map<String, Grant> workingAmong(Set<String> ids) {
+        return hashes().filter(hash -> ids.contains(Grant.idOf(hash)))
+                .flatMap(hash -> Stream.ofNullable(withHash(hash)))
+                .filter(grant -> !hasExpired(grant))
+                .collect(Collectors.toMap(Grant::id, grant -> grant, (first, _) -> first));
+    }
+
     /** Oldest first, with those that have expired. */
     public List<Grant> all() {
         return everIssued().filter(grant -> !isRevoked(grant.hash())).toList();
@@ -224,10 +232,13 @@ public final class Tokens {
                 new Expected(REVOKED_FOUNDING_TOKENS, hash, null));
     }
 
-    private Stream<Grant> everIssued() {
+    private Stream<String> hashes() {
         return Stream.concat(Stream.of(founding.hash()), registry.table(TOKENS).keySet().stream())
-                .distinct()
-                .flatMap(hash -> Stream.ofNullable(issued(hash)))
+                .distinct();
+    }
+
+    private Stream<Grant> everIssued() {
+        return hashes().flatMap(hash -> Stream.ofNullable(issued(hash)))
                 .sorted(Comparator.comparingLong(Grant::issuedAt));
     }
 

@@ -2,6 +2,7 @@ package harborwatch.api.alerts;
 
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
+import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -10,19 +11,21 @@ import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /** The parts of the coast that officers hold. Consoles sound an alert for the holder of its sector. */
-public record SectorEndpoints(Registry registry, InstantSource clock) implements Endpoints {
+public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource clock) implements Endpoints {
     /** By name, the corners as JSON. */
     public static final String TABLE = "sectors";
 
@@ -45,14 +48,26 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
     }
 
     private void list(RoutingContext request) {
+        Map<String, Holder> holders = holders();
         List<Sector> all = new TreeMap<>(registry.table(TABLE))
                 .entrySet().stream()
                         .map(row -> new Sector(
-                                row.getKey(),
-                                Replies.JSON.readTree(row.getValue()),
-                                holderIn(registry.table(HOLDERS).get(row.getKey()))))
+                                row.getKey(), Replies.JSON.readTree(row.getValue()), holders.get(row.getKey())))
                         .toList();
         Replies.json(request, Map.of("sectors", all));
+    }
+
+    /** By sector, those who could still take it. They are judged when read, since a token can lapse with no write. */
+    private Map<String, Holder> holders() {
+        var holders = new HashMap<String, Holder>();
+        registry.table(HOLDERS).forEach((sector, row) -> holders.put(sector, holderIn(row)));
+        Map<String, Grant> grants =
+                tokens.workingAmong(holders.values().stream().map(Holder::token).collect(Collectors.toSet()));
+        holders.entrySet().removeIf(held -> {
+            Grant grant = grants.get(held.getValue().token);
+            return grant == null || !grant.mayHold(held.getKey());
+        });
+        return holders;
     }
 
     private void draw(RoutingContext request) {
@@ -108,8 +123,7 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
     /** One who has been relieved meanwhile must not take it from the relief. */
     private CompletableFuture<Void> leave(String name, Grant caller) {
         String row = registry.table(HOLDERS).get(name);
-        Holder holder = holderIn(row);
-        return holder == null || !holder.token.equals(caller.id())
+        return row == null || !holderIn(row).token.equals(caller.id())
                 ? CompletableFuture.allOf()
                 : registry.update(HOLDERS, Map.of(), Set.of(name), List.of(new Registry.Expected(HOLDERS, name, row)));
     }
@@ -125,8 +139,8 @@ public record SectorEndpoints(Registry registry, InstantSource clock) implements
         });
     }
 
-    private static @Nullable Holder holderIn(@Nullable String row) {
-        return row == null ? null : Replies.JSON.readValue(row, Holder.class);
+    private static Holder holderIn(String row) {
+        return Replies.JSON.readValue(row, Holder.class);
     }
 
     private static boolean isPlace(JsonNode corner) {

@@ -1,0 +1,89 @@
+package harborwatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
+import harborwatch.api.access.Tokens;
+import harborwatch.api.alerts.SectorEndpoints;
+import harborwatch.model.Bbox;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class SectorHoldersTest {
+    private static final String OFFICER = Tokens.mint();
+
+    private final FakeNode node = new FakeNode();
+    private final Tokens tokens = TestServer.tokensOf(node);
+    private final TestServer server = new TestServer(
+            node, "127.0.0.1", TestServer.ROOMY, new SectorEndpoints(node, tokens, InstantSource.system()));
+    private final Grant holder = sessionFor("North");
+
+    SectorHoldersTest() throws IOException {}
+
+    @BeforeEach
+    void takeNorth() {
+        tokens.add(holder).join();
+        server.send(server.post("/v1/sectors/North", TestServer.ADMIN, "{\"corners\":[[0,0],[0,1],[1,1]]}"));
+        server.send(server.post("/v1/sectors/North/holder", OFFICER, "{\"action\":\"take\"}"));
+        assertThat(sectors()).contains("held", holder.id());
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void signingOutFreesTheSector() {
+        tokens.endSession(holder.hash()).join();
+        assertFree();
+    }
+
+    @Test
+    void soDoesARevocation() {
+        tokens.revoke(holder).join();
+        assertFree();
+    }
+
+    @Test
+    void soDoesExpiry() {
+        tokens.replace(holder, holder.until(2)).join();
+        assertFree();
+    }
+
+    @Test
+    void soDoesLosingItsGroupButNotGainingAnother() {
+        Grant both = sessionFor("North", "South");
+        tokens.replace(holder, both).join();
+        assertThat(sectors()).contains(holder.id());
+
+        tokens.replace(both, sessionFor("South")).join();
+        assertFree();
+    }
+
+    private void assertFree() {
+        assertThat(sectors()).contains("North").doesNotContain("held");
+    }
+
+    private String sectors() {
+        return server.send(server.request("/v1/sectors", TestServer.ADMIN)).body();
+    }
+
+    private static Grant sessionFor(String... sectors) {
+        return new Grant(
+                Tokens.hash(OFFICER),
+                "relief",
+                Role.OFFICER,
+                List.of(),
+                1,
+                Grant.NEVER,
+                Bbox.WORLD,
+                List.of(sectors),
+                true);
+    }
+}
