@@ -133,7 +133,11 @@ class ObservationLinesTest {
     }
 
     private static String with(String fields) {
-        return PLAIN.replace("}", "," + fields + "}");
+        // These two may not be given twice.
+        String rest = fields.startsWith("\"seq\":")
+                ? PLAIN.replace("\"seq\":1,", "")
+                : fields.startsWith("\"sensor\":") ? PLAIN.replace("\"sensor\":\"r\",", "") : PLAIN;
+        return rest.replace("}", "," + fields + "}");
     }
 
     private void read(String text, int pieceBytes) {
