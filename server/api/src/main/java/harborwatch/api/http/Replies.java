@@ -105,16 +105,18 @@ public final class Replies {
 
     /** As {@link #when}, for work that is done on {@code threads}. It is dropped if the client goes first, or its token is revoked. */
     public static <T> void after(RoutingContext request, Turns threads, Supplier<T> work, Consumer<T> next) {
+        // A stream's outlet waits while the node's tokens are in doubt, and is cut by a revocation.
+        Runnable check = request.response().headWritten() ? () -> {} : () -> Routes.checkAgain(request);
         // The queue must not keep what the work would read, which no longer counts once the client has gone.
         var wanted = new AtomicReference<Supplier<T>>(() -> {
-            Routes.checkAgain(request);
+            check.run();
             return work.get();
         });
         Supplier<T> ifWanted = () -> Objects.requireNonNull(wanted.get()).get();
         CompletableFuture<T> result = CompletableFuture.supplyAsync(ifWanted, threads.of(request));
         var _ = result.whenComplete((_, _) -> wanted.set(null));
         whileWanted(request, result, value -> {
-            Routes.checkAgain(request);
+            check.run();
             next.accept(value);
         });
     }
