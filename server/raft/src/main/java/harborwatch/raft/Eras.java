@@ -60,7 +60,9 @@ public final class Eras {
      */
     static long draw(long term, LogEnd end, long epochMs, RandomGenerator random) {
         boolean isEmpty = end.equals(LogEnd.EMPTY);
-        boolean keepsToTheClock = !isEmpty && at(epochMs + CLOCK_SLACK_MS) > Math.max(of(term), at(epochMs));
+        // A draw from era 0 stays far behind the clock. One from a later era could pass it, which 0.12.0 cannot bear.
+        boolean keepsToTheClock =
+                (!isEmpty || of(term) > 0) && at(epochMs + CLOCK_SLACK_MS) > Math.max(of(term), at(epochMs));
         long spread = Math.max(1, (ERAS_OF_15_DIGITS - of(term)) / SHARES);
         long least = keepsToTheClock ? at(epochMs) : of(term) + random.nextLong(spread);
         long last = of(end.term());
