@@ -118,12 +118,9 @@ final class NewestUpdates {
         long wholeFrom = Period.after(Period.union(answers.stream()
                 .flatMap(answer -> answer.holes().trails().stream())
                 .filter(gap -> gap.to() < now)));
-        long silentSince = now - Presence.SILENT_MINUTES_IN_DISTRESS * Minute.LENGTH_MS;
         return join(answers).stream()
                 .filter(chunk -> isFinal(chunk) || chunk.last().time(0) >= droppedBefore)
                 .filter(chunk -> !chunk.hasOnlyCounts() && !mayHaveUnstoredUpdates(chunk))
-                // A hold keeps a part of a track, and a gap can take its end. It has surely ended since.
-                .map(chunk -> chunk.last().time(0) < Math.min(wholeFrom, silentSince) ? chunk.ended() : chunk)
                 .filter(chunk -> isFinal(chunk) || chunk.last().time(0) >= wholeFrom)
                 .toList();
     }

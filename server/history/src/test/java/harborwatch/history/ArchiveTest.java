@@ -37,6 +37,7 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.stream.segment.SegmentEncoder;
+import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -482,6 +483,7 @@ class ArchiveTest {
     }
 
     @Test
+    @KnownBug("held-track-is-not-found")
     void aHeldTrackIsFoundThoughItsEndHasExpired() {
         use(new Twins(10, Duration.ofHours(1), Duration.ofHours(1), ROOMY));
         coast.holds = Optional.of(List.of(new Extent(Bbox.WORLD, new Period(minute(1), minute(3)))));

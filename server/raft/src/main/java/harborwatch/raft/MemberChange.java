@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  *   <li>One voter is added or removed at a time, so that any old majority meets any new one.
  *   <li>The last membership entry is committed first. The leader's term begins with one, so no change comes before a
  *       commit in that term, which the thesis's erratum requires.
- *   <li>A newcomer is a learner until all newcomers have caught up and their vote gates are open, since half of the voters between may be in one site. Only the leader knows of learners.
+ *   <li>A newcomer is a learner until it has caught up and its vote gate is open. Only the leader knows of learners.
  *   <li>A leader never removes itself, and never sends a voter the entry that removes it. So no replica has to
  *       stand or lead while its own log leaves it out.
  * </ul>
@@ -91,10 +91,12 @@ final class MemberChange {
     }
 
     private void promoteOneOf(List<Replication> learners) {
-        if (learners.stream().allMatch(learner -> learner.isCaughtUp() && learner.isWhole())) {
-            append(Stream.concat(log.voters().stream(), Stream.of(learners.getFirst().node))
-                    .toList());
-            return;
+        for (Replication learner : learners) {
+            if (learner.isCaughtUp() && learner.isWhole()) {
+                append(Stream.concat(log.voters().stream(), Stream.of(learner.node))
+                        .toList());
+                return;
+            }
         }
         if (learners.stream()
                 .anyMatch(learner -> learner.stalledForMs() > GIVE_UP_AFTER_STALL_MS

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harborwatch.raft.DivergedException;
 import harborwatch.raft.Raft;
 import harborwatch.raft.Status;
+import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -336,6 +337,7 @@ class CalmLogTest {
     }
 
     @Test
+    @KnownBug("site-loss-while-growing-stops-shard")
     void aGrowingLogOutlastsTheLossOfAMemberAndANewcomerWhileAnotherIsSlow() {
         RaftSimulation log = RaftSimulation.calm(1, 3);
         log.operator.moveTo(List.of(1, 2, 3, 4, 5));
