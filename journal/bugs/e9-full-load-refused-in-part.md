@@ -1,4 +1,4 @@
-# With a storm, 200 officers and a killed node, some timely reports are refused: 0.6% on quiet cores, and 4% on a full machine
+# On nodes of two cores, `faults whole-brief` leaves 1.4 to 3.4% of timely reports unsaved, where it allows 1%
 
 - State: open
 - Kind: overload
@@ -14,3 +14,5 @@ Those cores seemed much slower than usual. No fix was tried, and the model's cau
 
 **The model now passes** (`ShortOfTimeTest.aTakeoverAsAStormBeginsCostsNoReport`), and refuses nothing with six seeds. The successor had begun to refuse while its queue was already draining. A new worker now goes by how fast its wait grows,
 and its slow start opens quickly when few tracks are born. The real case was not run again.
+
+**The real case is now [traced, and mended in part](../cost-of-0.13.0.md).** Most refusals come in the first ten seconds, and not at the kill.

@@ -1,0 +1,8 @@
+# A new cluster under a heavy load refuses part of its first seconds
+
+- State: open
+- Kind: overload
+- Found by: a review of the records
+- Test: none yet
+
+At 400,000 reports a second, 0.11.0 refused 1.7 to 4.7% of its first minute. [Taking reports first](../cost-of-0.13.0.md) should help, but was not run at that rate. Nor was a new coast of 9,000 on one core, which was 71 to 74% shown after 6 s.

@@ -1,0 +1,8 @@
+# A boot with a slow clock before `finalize` can leave 0.12.0 unable to tell two histories apart, if the cluster then goes back
+
+- State: open
+- Kind: data
+- Found by: an independent test of the logs' fixes
+- Test: none yet
+
+With a clock over a minute behind the log's era, a replica draws an era up to 28 days ahead. This comes from reading.
