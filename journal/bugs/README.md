@@ -54,6 +54,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [newer-disk-returns-after-rewind](newer-disk-returns-after-rewind.md) | After all of a log's disks go back in time, a newer disk that is put back stops a shard, or throws out what has been saved since | fixed |
 | [notes-erase-deeds-despite-archive](notes-erase-deeds-despite-archive.md) | An officer could erase everybody's deeds in seconds, even with a healthy archive | fixed |
 | [old-release-restores-unreadable-zone](old-release-restores-unreadable-zone.md) | 0.12.0 restores a newer backup, but cannot read a zone whose exceptions were edited | fixed |
+| [old-release-shrinks-distress-hold](old-release-shrinks-distress-hold.md) | Going back to 0.12.0 shrinks a hold of distress to the place of the call | **open** |
 | [once-fast-clock-splices-histories](once-fast-clock-splices-histories.md) | If clocks had ever been fast at a boot, a returning disk was joined unseen to another history, and saved observations vanished | fixed |
 | [own-deeds-pushed-out-without-archive](own-deeds-pushed-out-without-archive.md) | With no working archive, a user can push their own older deeds out of the audit log | **open** |
 | [read-only-restore-cannot-resume](read-only-restore-cannot-resume.md) | An interrupted restore from a folder that it could not write to had to begin anew if a backup had run since | fixed |
@@ -80,7 +81,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [saved-row-reported-late-by-wrong-clock](saved-row-reported-late-by-wrong-clock.md) | The Java sender reports a saved row as late if its machine's clock is off | fixed |
 | [second-vouch-splices-two-histories](second-vouch-splices-two-histories.md) | Two vouches for different disks splice two histories, and lose saved observations unseen | fixed |
 | [seq-reused-in-another-cell](seq-reused-in-another-cell.md) | If a sensor gives one `seq` to two different reports, both can be kept | **open** |
+| [shard-added-mid-upgrade-splices-histories](shard-added-mid-upgrade-splices-histories.md) | A shard that is added during an upgrade can lose saved observations after going back to 0.12.0 and to old disks | fixed |
 | [shorter-retention-deletes-deeds-at-once](shorter-retention-deletes-deeds-at-once.md) | One node's shorter retention deleted the archived audit log within a minute | fixed |
+| [slow-boot-before-going-back](slow-boot-before-going-back.md) | A boot with a slow clock before `finalize` can leave 0.12.0 unable to tell two histories apart, if the cluster then goes back | **open** |
 | [slow-boot-clock-loses-saved](slow-boot-clock-loses-saved.md) | After a boot with slow clocks, one returning disk threw out saved observations, or stopped a shard | fixed |
 | [smaller-cluster-drops-restored-alerts](smaller-cluster-drops-restored-alerts.md) | A restore into a cluster with fewer shards succeeded, and then deleted the closed alerts beyond 20,000 a shard | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
@@ -254,6 +257,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 
 | bug | what went wrong | state |
 | --- | --- | --- |
+| [blocked-person-stays](blocked-person-stays.md) | A person whom the provider blocks with `interaction_required` stays signed in | fixed |
 | [colliding-sensor-names](colliding-sensor-names.md) | Sensor names with one hash code stalled the cluster for other senders, also after they had stopped | fixed |
 | [controller-rewound-within-its-era](controller-rewound-within-its-era.md) | After the controller's disks go back in time, a returning node honours a revoked token, or makes the cluster lose new tokens and names | fixed |
 | [cot-readers-exhaust-heap](cot-readers-exhaust-heap.md) | Slow readers of /v1/cot or of OGC pages ended a node with OutOfMemoryError | fixed |
@@ -267,14 +271,21 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [d6-later-namer-wins](d6-later-namer-wins.md) | Of two tokens that named one object within a second, the later won | fixed |
 | [data-folder-follows-umask](data-folder-follows-umask.md) | Other local users could read a data folder | fixed |
 | [deleted-webhook-goes-on](deleted-webhook-goes-on.md) | A deleted webhook was still sent its whole backlog | fixed |
+| [entra-refuses-prompt](entra-refuses-prompt.md) | Nobody can sign in through a provider that takes only one `prompt` | fixed |
 | [export-missing-from-audit](export-missing-from-audit.md) | An export is missing from the audit log, or shown as refused, after a like request | fixed |
+| [failed-key-fetch-ends-sessions](failed-key-fetch-ends-sessions.md) | One failed fetch of the provider's keys signs everyone out, if refresh tokens rotate | fixed |
 | [failed-sign-out-looks-done](failed-sign-out-looks-done.md) | A sign-out that did not reach the cluster looks done, and the session lives on | fixed |
 | [full-registry-refuses-revocation](full-registry-refuses-revocation.md) | Tables within their own limits filled the registry, and then no token could be revoked | fixed |
+| [groups-unchecked-without-id-token](groups-unchecked-without-id-token.md) | Groups are never checked again if the provider refreshes without an ID token | fixed |
 | [handshakes-take-unbounded-cpu](handshakes-take-unbounded-cpu.md) | TLS handshakes from a client with no token can take any amount of CPU | **open** |
 | [large-change-has-no-body](large-change-has-no-body.md) | The audit log does not say what a change of over 64 KiB changed | fixed |
 | [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
+| [lost-refresh-ends-session](lost-refresh-ends-session.md) | A person is signed out if the answer to a refresh is lost, and refresh tokens rotate | **open** |
+| [new-group-list-ends-sessions](new-group-list-ends-sessions.md) | Giving a role to another group signs out those who are in both | fixed |
+| [node-fault-ends-sessions](node-fault-ends-sessions.md) | Stopping or pausing the first node signs out officers on others, if refresh tokens rotate | fixed |
 | [old-folder-ca-shuts-out-live-node](old-folder-ca-shuts-out-live-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that shut out a healthy member | fixed |
 | [old-folder-ca-trusts-removed-node](old-folder-ca-trusts-removed-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that trusted a removed node's key again | fixed |
+| [one-node-without-provider](one-node-without-provider.md) | If the first node alone cannot reach the provider, disabled people stay signed in | fixed |
 | [other-nodes-tab-stays-signed-in](other-nodes-tab-stays-signed-in.md) | Signing out leaves a tab signed in if it has another node's page | **open** |
 | [other-tabs-stay-signed-in](other-tabs-stay-signed-in.md) | Signing out leaves the person's other tabs signed in, and no page says whose name it acts under | fixed |
 | [passages-make-a-deed-a-page](passages-make-a-deed-a-page.md) | Each page of a search for passages is a deed of its own | **open** |
@@ -286,18 +297,22 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [revoked-token-saves-reports](revoked-token-saves-reports.md) | A revoked token could raise an emergency through a connection that it had opened before | fixed |
 | [revoked-token-served-from-queue](revoked-token-served-from-queue.md) | A revoked token's waiting requests still read tracks and write zones | fixed |
 | [secret-in-audit-log](secret-in-audit-log.md) | A secret under a misspelt key, or in a query, goes into the audit log | fixed |
-| [sector-held-without-right](sector-held-without-right.md) | A sector stays with an officer who has signed out or lost the right, so its alarms sound late or nowhere | **open** |
+| [sector-held-without-right](sector-held-without-right.md) | An officer who has signed out, is disabled or has lost a sector's group still holds the sector | fixed |
 | [sign-in-returns-to-dead-node](sign-in-returns-to-dead-node.md) | After the page's own node has died, signing in returns to that node and fails | **open** |
+| [sign-out-ends-other-sessions](sign-out-ends-other-sessions.md) | With Keycloak, signing out also ends the person's other sessions | fixed |
+| [slow-provider-ends-sessions](slow-provider-ends-sessions.md) | A provider that is slow for a moment signs everyone out, if its refresh tokens rotate | fixed |
 | [small-faults-of-input](small-faults-of-input.md) | Names that were not UTF-8 were saved altered, and some odd requests got 500 or an empty error | fixed |
 | [stale-node-brings-removed-one-back](stale-node-brings-removed-one-back.md) | A cut-off node that serves in a minority can put a removed node back on a sender's list | fixed |
 | [stalled-downloads-hang-node](stalled-downloads-hang-node.md) | Clients with no token could hang or end a node by not reading the console's script | fixed |
 | [stalled-uploads-shut-out-others](stalled-uploads-shut-out-others.md) | One sender's stalled uploads made an idle node refuse every other sender | fixed |
 | [stock-java-trusts-removed-node](stock-java-trusts-removed-node.md) | A Java program with the JDK's own trust manager accepts a removed node's key under the new `ca.pem` | **open** |
+| [strangers-block-sign-in](strangers-block-sign-in.md) | A client without a token keeps people from signing in | fixed |
 | [tiny-chunks-exhaust-heap](tiny-chunks-exhaust-heap.md) | An upload in tiny chunks took a hundred times the memory that was counted for it | fixed |
 | [token-expiry-by-one-clock](token-expiry-by-one-clock.md) | One wrong clock of three kept expired tokens alive, and spoilt new ones | fixed |
 | [token-restore-revives-forgotten-revocation](token-restore-revives-forgotten-revocation.md) | `token restore` brought back a token that the same cluster had revoked under 0.6.0 | fixed |
 | [unknown-key-issues-unlimited-token](unknown-key-issues-unlimited-token.md) | A request for a token with a key that it did not know, such as `bbox`, got an unlimited token | fixed |
-| [vouch-revives-revoked-tokens](vouch-revives-revoked-tokens.md) | A vouch for old disks brings back tokens that were revoked since | **open** |
+| [vouch-revives-tokens](vouch-revives-tokens.md) | A vouch for old disks can revive revoked tokens and ended sessions | **open** |
+| [wrong-secret-passes-unnoticed](wrong-secret-passes-unnoticed.md) | A wrong client secret passes unnoticed, while disabled people stay signed in | fixed |
 
 ## Stalls
 
@@ -358,11 +373,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
 | [sensor-health-fails-in-mixed-cluster](sensor-health-fails-in-mixed-cluster.md) | While 0.10.0 ran beside a later release, sensors' health failed on every node | fixed |
 | [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | **open** |
-| [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grew from three copies to five, losing one site stopped a shard | fixed |
+| [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | **open** |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
 | [starved-node-keeps-its-workers](starved-node-keeps-its-workers.md) | A starved node keeps its workers if it is far away, and a healthy far node loses them | fixed |
 | [stopping-node-halts-with-70](stopping-node-halts-with-70.md) | A node that was told to stop could halt with 70, if an officer had a view open | fixed |
+| [two-running-histories-stall-unexplained](two-running-histories-stall-unexplained.md) | If a vouched-away node wakes while another is down, logs stay leaderless, `status` gives no reason and a vouch does nothing | **open** |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
 | [votes-split-as-ranks-change](votes-split-as-ranks-change.md) | After several workers were lost at once, a split vote could double a takeover | fixed |
 | [wide-collision-rule-stalls-harbor](wide-collision-rule-stalls-harbor.md) | One wide `collision` rule over a busy harbor stalls its reports, distress too, for over 4 s | fixed |
@@ -497,15 +513,25 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | fixed |
-| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With a storm, 200 officers and a killed node, some timely reports are refused: 0.6% on quiet cores, and 4% on a full machine | **open** |
+| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | On nodes of two cores, `faults whole-brief` leaves 1.4 to 3.4% of timely reports unsaved, where it allows 1% | **open** |
+| [expired-rows-keep-worker-overloaded](expired-rows-keep-worker-overloaded.md) | Two expired rows a second keep an idle worker strained, so it refuses another sender's new objects | fixed |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 | [flood-beyond-what-nodes-receive](flood-beyond-what-nodes-receive.md) | When a plain flood brings more bytes than the nodes can receive, requests time out, distress in them goes unconfirmed, and what is saved is late | **open** |
 | [flood-mark-outlasts-flush](flood-mark-outlasts-flush.md) | On a very busy machine, a sender stays refused after its flush has ended | fixed |
 | [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
 | [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | fixed |
+| [late-on-separate-machines](late-on-separate-machines.md) | On separate machines, a storm can take accepted reports over 3 s | **open** |
+| [loaded-handover-is-late](loaded-handover-is-late.md) | Handing over a loaded worker on starved cores delays accepted reports by 3 to 4 s | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
+| [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | **open** |
+| [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | **open** |
+| [new-cluster-refuses-first-seconds](new-cluster-refuses-first-seconds.md) | A new cluster under a heavy load refuses part of its first seconds | **open** |
+| [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
+| [site-loss-refuses-reports](site-loss-refuses-reports.md) | Losing a site at the national peak refuses 21 to 36% of reports | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
+| [spare-shards-are-late](spare-shards-are-late.md) | With spare shards, an overload delays accepted reports by 4 s | **open** |
+| [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | **open** |
 | [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | **open** |
 
 ## Zones and rules
@@ -530,6 +556,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [identify-disables-dark](identify-disables-dark.md) | `identify` on a silent ship switches its `dark` alert off for good | fixed |
 | [listed-identity-never-matches](listed-identity-never-matches.md) | A watch list or exception saves an identity that can never match | fixed |
 | [listed-ship-escapes-by-new-mmsi](listed-ship-escapes-by-new-mmsi.md) | A listed ship ends its own alert by changing its MMSI | fixed |
+| [old-list-cannot-be-changed](old-list-cannot-be-changed.md) | After an upgrade, a watch list with old typing slips can no longer be changed | fixed |
 | [passage-before-a-zone-was-put-raises](passage-before-a-zone-was-put-raises.md) | A ship that passed a place between two reports is called by a zone that was put after it had left | **open** |
 | [passage-before-schedule-raises](passage-before-schedule-raises.md) | A ship that passed a zone before its schedule began is called for entering it | fixed |
 | [passing-boat-called-loitering](passing-boat-called-loitering.md) | A boat that passes under a noisy radar, or alters course, is called for loitering | fixed |
@@ -539,6 +566,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [track-that-ends-unconfirmed-is-not-judged](track-that-ends-unconfirmed-is-not-judged.md) | What a track does in its last unconfirmed seconds raises no alert | **open** |
 | [turning-ship-warned-late](turning-ship-warned-late.md) | `collision` warns late or never of a ship that is turning | **open** |
 | [unconfirmed-track-never-judged](unconfirmed-track-never-judged.md) | A track that stays unconfirmed is judged by no zone or watch list | fixed |
+| [zone-benchmark-does-not-finish](zone-benchmark-does-not-finish.md) | With 10,000 zones over a whole coast, the rules may be far slower than in 0.12.0 | **open** |
 | [zone-ids-that-are-not-kept](zone-ids-that-are-not-kept.md) | An import takes zone ids that collide, or that can never be deleted | fixed |
 | [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | A worker that cannot get a confirmed zone for two minutes judges without it | **open** |
 
@@ -580,7 +608,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [follow-overrides-link](follow-overrides-link.md) | Follow stayed on when a link was pasted, and pulled the map away | fixed |
 | [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
 | [health-learns-outages](health-learns-outages.md) | Health learnt to ignore a sensor that kept failing | fixed |
-| [held-track-is-not-found](held-track-is-not-found.md) | Past retention, a held track gave 404, and search could miss its ship | fixed |
+| [held-track-is-not-found](held-track-is-not-found.md) | Past retention, a held track gives 404, and search can miss its ship | **open** |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
 | [hung-archive-blocks-recent-playback](hung-archive-blocks-recent-playback.md) | While the archive hung, the reads that waited for it left no room for playback of the last minute | fixed |
 | [incident-lacks-corrections-and-notes](incident-lacks-corrections-and-notes.md) | An incident lacks corrections, notes on tracks, zones' names, and shelvings made outside the console | **open** |
@@ -599,6 +627,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
 | [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
+| [passages-miss-a-few-craft](passages-miss-a-few-craft.md) | *Who was here?* and playback miss a craft in about one random query in 800 | **open** |
 | [passages-miss-fast-craft](passages-miss-fast-craft.md) | Playback and "Who was here?" missed a craft whose positions lay over 3 km from the area that it crossed | fixed |
 | [passages-miss-ships-between-reports](passages-miss-ships-between-reports.md) | "Who was here?" missed ships that did not report within the period | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
@@ -660,6 +689,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [hold-shown-in-part](hold-shown-in-part.md) | Showing a hold shows a part of its area, which Export incident then saves | fixed |
 | [incident-double-click](incident-double-click.md) | A double click on Export incident says that nothing was saved, and then saves | fixed |
 | [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End is undone, a boat's note is on the other ship, or gone | **open** |
+| [old-node-ignores-if-match](old-node-ignores-if-match.md) | During an upgrade, a node of 0.12.0 saves a zone despite a stale `If-Match` | **open** |
 | [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
 | [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
@@ -694,6 +724,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [direction-finders-not-in-sensors](direction-finders-not-in-sensors.md) | Direction finders are not in the list of sensors, so a dead one is not noticed | **open** |
 | [eta-without-hour-dropped](eta-without-hour-dropped.md) | A ship's ETA is dropped if it states a day and no hour | fixed |
 | [export-hangs-on-frozen-node](export-hangs-on-frozen-node.md) | `export` and other requests hang for good if their node freezes in the middle of a reply | fixed |
+| [fast-feed-gives-up-early](fast-feed-gives-up-early.md) | A feed on a fast clock stops retrying `overload` too early | **open** |
 | [feed-deaf-after-receiver-reboot](feed-deaf-after-receiver-reboot.md) | After a receiver's machine reboots, its feed hears nothing for 5 minutes | fixed |
 | [feed-dies-on-disk-without-inodes](feed-dies-on-disk-without-inodes.md) | A feed exits at every report once its disk has no inodes left | fixed |
 | [feed-ignores-connections-past-256](feed-ignores-connections-past-256.md) | A listening feed never reads a sensor past its 256th connection, and says nothing | fixed |
@@ -704,6 +735,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [gpsd-greeting-hides-nmea](gpsd-greeting-hides-nmea.md) | gpsd's greeting makes a whole NMEA log pass for JSON | fixed |
 | [late-aid-dated-now](late-aid-dated-now.md) | A feed dates every aid to navigation now, so an old position replaces a newer one | fixed |
 | [late-callsigns-dated-now](late-callsigns-dated-now.md) | A late name or callsign counts as new unless it comes from AIS or a table | **open** |
+| [late-feed-queue-has-no-bound](late-feed-queue-has-no-bound.md) | In an outage, the queue of `feed --late` grows without bound | **open** |
 | [late-position-with-edited-tag-dated-now](late-position-with-edited-tag-dated-now.md) | A position of hours ago is dated now if its tag block has a stale checksum | fixed |
 | [late-positions-wait-for-dead-shard](late-positions-wait-for-dead-shard.md) | While one shard is down, `feed --late` holds up all plain positions, and stores some again at each try | **open** |
 | [late-row-in-repeated-hour](late-row-in-repeated-hour.md) | `feed --late --zone` dates some rows an hour late when the clocks go back | **open** |
@@ -715,6 +747,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [marked-reports-give-observations](marked-reports-give-observations.md) | Extrapolated CAT010 reports, and buoys and shore stations in CoT, give observations | fixed |
 | [mode-s-pushback-heading](mode-s-pushback-heading.md) | An aircraft in a pushback is tracked as if it moved nose first | fixed |
 | [mode-s-zero-longitude-frames](mode-s-zero-longitude-frames.md) | Frames of zeros from some transponders make a phantom aircraft | fixed |
+| [nmea-hides-missing-shard](nmea-hides-missing-shard.md) | The NMEA output leaves out a missing shard's tracks with no sign | **open** |
 | [one-cut-line-stops-the-file](one-cut-line-stops-the-file.md) | One line that has lost its first bytes stops a whole log | fixed |
 | [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
 | [packed-time-read-as-1977](packed-time-read-as-1977.md) | A time such as 240314091510 was read as milliseconds, and so as 1977 | fixed |
@@ -750,6 +783,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [audit-expects-todays-names-in-playback](audit-expects-todays-names-in-playback.md) | The audit failed a sound cluster, since it held playback to today's names | fixed |
 | [audit-sends-oversized-bodies](audit-sends-oversized-bodies.md) | On starved cores, the audit's sender posted its backlog as one body, and called the 413 untrue | fixed |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
+| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excuse lateness and refusals, and five tests of open bugs pass either way | **open** |
 | [containment-test-at-turn-of-minute](containment-test-at-turn-of-minute.md) | A test of playback fails if the minute turns as it begins | fixed |
 | [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
@@ -763,4 +797,5 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
 | [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
+| [tests-narrowed-by-fixes](tests-narrowed-by-fixes.md) | Some tests of distress, logs and the archive became less strict as their bugs were fixed | **open** |
 | [young-archive-exports-nothing](young-archive-exports-nothing.md) | An export from an archive that was two minutes old came back empty | fixed |

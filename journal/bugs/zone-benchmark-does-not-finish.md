@@ -5,4 +5,6 @@
 - Found by: a timing of the fixes
 - Test: none yet
 
-In three runs of three, `zones.ZoneCost 1` did not finish its first round of zones before it was stopped after 108 s. 0.12.0 finished one or two, at 1.8 to 2.2 µs an update. It has not been traced, so the fault may be the benchmark's.
+In three runs of three, `zones.ZoneCost 1` did not finish its first round of zones before it was stopped after 108 s. 0.12.0 finished one or two, at 1.8 to 2.2 µs an update. Its set-up takes about half of that time.
+
+Samples of its stack show it in `Docket.catchUp`, so the rules' new budget is putting updates off at this load. How late their alerts then come was not measured.
