@@ -1,6 +1,6 @@
 # A ferry that crosses and berths between two fixes is shown under way until the next
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent test of craft that meet
 - Test: `EncountersTest.aFerryIsShownAtRestByHerFirstFixAtTheOtherBerth`

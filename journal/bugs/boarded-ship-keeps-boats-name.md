@@ -1,6 +1,6 @@
 # A nameless ship sails on under the name of the boat that boarded it
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent test of craft that meet
 - Test: `EncountersTest.aBoardedShipIsNamelessOnceTheBoatHasLeft`

@@ -1,6 +1,6 @@
 # A nameless boat vanishes when it anchors near a yacht that sends AIS and gives no echo
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent test of craft that meet
 - Test: `EncountersTest.aBoatIsShownAtAnchorNearAYachtWithNoEcho`

@@ -1,6 +1,6 @@
 # A drone that follows a nameless boat takes it off the screen, and then leaves its own name on it
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent test of craft that meet
 - Test: `EncountersTest.aBoatIsShownWhileADroneFollowsIt`

@@ -1,6 +1,6 @@
 # A drone that hovers 170 m below a helicopter is merged with it
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent test of craft that meet
 - Test: `EncountersTest.aDroneAndTheHelicopterAboveItAreBothShown`

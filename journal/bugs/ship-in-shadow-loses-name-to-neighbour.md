@@ -1,6 +1,6 @@
 # A ship that turns into a radar shadow can lose her name to the nameless boat that sailed near her
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent test of craft that meet
 - Test: `EncountersTest.aShipThatTurnsIntoAShadowLeavesHerNeighbourNameless`

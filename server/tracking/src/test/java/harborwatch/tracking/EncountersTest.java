@@ -15,37 +15,31 @@ class EncountersTest {
     private static final String MMSI = "mmsi:240000001";
     private static final String DRONE = "uas:patrol";
 
-    @KnownBug("drone-over-boat-takes-its-track")
     @Test
     void aBoatIsShownWhileADroneFollowsIt() {
         assertShown(sea -> droneFollowsBoat(sea, 40));
     }
 
-    @KnownBug("drone-under-helicopter-merged")
     @Test
     void aDroneAndTheHelicopterAboveItAreBothShown() {
         assertShown(sea -> droneHoversBelowHelicopter(sea, 10));
     }
 
-    @KnownBug("boat-anchoring-near-yacht-vanishes")
     @Test
     void aBoatIsShownAtAnchorNearAYachtWithNoEcho() {
         assertShown(sea -> boatAnchorsNearYacht(sea, 170));
     }
 
-    @KnownBug("ship-in-shadow-loses-name-to-neighbour")
     @Test
     void aShipThatTurnsIntoAShadowLeavesHerNeighbourNameless() {
         assertShown(sea -> shipTurnsAwayFromBoat(sea, false));
     }
 
-    @KnownBug("boarded-ship-keeps-boats-name")
     @Test
     void aBoardedShipIsNamelessOnceTheBoatHasLeft() {
         assertShown(sea -> boatVisitsShip(sea, 25));
     }
 
-    @KnownBug("berthed-ferry-sails-on")
     @Test
     void aFerryIsShownAtRestByHerFirstFixAtTheOtherBerth() {
         assertShown(sea -> ferryCrosses(sea, 180));

@@ -7,6 +7,7 @@ import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.TrackIndex;
 import harborwatch.tracking.state.Tracks;
@@ -22,6 +23,9 @@ final class Bids {
     private static final int MOST_ON_ONE_SPOT = 48;
 
     private static final int MOST_EDGES = 8;
+
+    /** A craft that has given no echo gets only a plot that would else begin a track. */
+    private static final double LAST_RESORT_MARGIN = 0.1;
     /** A plot is searched for further off only if no track that is at ease lies this near. */
     private static final double NEAR_SIGMAS = 3.2;
     /** A plot that fits worse than this may be a false one, beside the track's own. */
@@ -145,10 +149,21 @@ final class Bids {
         assignment.addRow(hasFlight ? StrayCosts.withoutFlight(plot, newTrackCost) : newTrackCost);
         for (int i = 0; i < count; i++) {
             boolean isBelow = hasFlight && mayLieBelow(nearest[i], plot);
-            assignment.addEdge(
-                    columns.numberOf(nearest[i]),
-                    isBelow ? Math.max(nearestCosts[i], plot.chanceCost()) : nearestCosts[i]);
+            double cost = isBelow ? Math.max(nearestCosts[i], plot.chanceCost()) : nearestCosts[i];
+            if (count > 1 && leavesItToANeighbour(nearest[i], count)) {
+                cost = Math.max(cost, newTrackCost - LAST_RESORT_MARGIN);
+            }
+            assignment.addEdge(columns.numberOf(nearest[i]), cost);
         }
+    }
+
+    private boolean leavesItToANeighbour(Track track, int count) {
+        for (int i = 0; i < count && track.hasIdentity() && !track.acquaintances.isEmpty(); i++) {
+            if (Encounters.leavesPlotsTo(track, nearest[i])) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** True for a ship that a rough plot's sensor has not been seeing, so that the plot may be of an aircraft above it. */

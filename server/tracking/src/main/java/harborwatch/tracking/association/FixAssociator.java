@@ -18,6 +18,7 @@ import harborwatch.tracking.identity.Partings;
 import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.identity.Stations;
 import harborwatch.tracking.pairs.Antennas;
+import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Steadiness;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
@@ -25,6 +26,7 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Contest;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Dissent;
+import harborwatch.tracking.track.Sight;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 import harborwatch.tracking.update.Updater;
@@ -357,6 +359,7 @@ public final class FixAssociator {
                     || Identities.excludes(track, fix)
                     || (track.transponder.isParted && isOffItsEcho(track, fix))
                     || isRoughStray(track, fix)
+                    || (bestSoFar != null && Encounters.wereApart(bestSoFar, track))
                     || mayBeBystander(track, fix)) {
                 continue;
             }
@@ -393,7 +396,19 @@ public final class FixAssociator {
                 && track.identity == fix.identity
                 && isSharp(fix)
                 && track.believesVelocities()
-                && Identities.contradict(track.transponder.fix, Course.of(fix, track));
+                && Identities.contradict(track.transponder.fix, Course.of(fix, track))
+                && !wasFollowedTo(track, fix, track.transponder.fix);
+    }
+
+    /** True if scans have followed a ship from the berth of its last fix, for most of the way to this one. */
+    private static boolean wasFollowedTo(Track track, Report fix, Course last) {
+        Sight plot = track.sight;
+        Course next = Course.of(fix, track);
+        return last.speedMps() < Tuning.AT_REST_MPS
+                && plot.timeMs > last.timeMs()
+                && plot.holdsAt(plot.timeMs)
+                && next.distanceTo(plot.timeMs, plot.latE7, plot.lonE7)
+                        < Tuning.OFF_COURSE_SHARE * last.distanceTo(plot.timeMs, plot.latE7, plot.lonE7);
     }
 
     /** True if an object could have got from its track to a fix, by any manoeuvre. */

@@ -8,6 +8,7 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.track.Acquaintance;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
@@ -61,6 +62,9 @@ public final class Identities {
 
     /** Barometric and satellite heights of one aircraft differ by less than this. */
     private static final double SAME_HEIGHT_M = 200;
+
+    /** A drone's own transponder seldom calls it an aircraft, so those two must agree better. */
+    private static final double DRONES_HEIGHT_M = 100;
 
     private static final double SAME_VELOCITY_MPS = 5;
 
@@ -198,6 +202,7 @@ public final class Identities {
     public static boolean areAliases(Track track, Track other) {
         return track.hasIdentity()
                 && other.hasIdentity()
+                && !Acquaintance.sends(track.identity, other)
                 && canCarryBoth(track, other.identity, other.identityText, other.kind, other.altM)
                 && movesAt(track, other.eastMps, other.northMps);
     }
@@ -206,10 +211,16 @@ public final class Identities {
     private static boolean canCarryBoth(Track track, long identity, @Nullable String text, Kind kind, float altM) {
         return flies(track.kind, track.identity)
                 && flies(kind, identity)
-                && !(Math.abs(track.altM - altM) > SAME_HEIGHT_M)
+                && !Acquaintance.sends(identity, track)
+                && !(Math.abs(track.altM - altM)
+                        > (areDroneAndAircraft(track.kind, kind) ? DRONES_HEIGHT_M : SAME_HEIGHT_M))
                 && ((track.identityText == null && text == null)
                         ? track.identity >> Integer.SIZE != identity >> Integer.SIZE
                         : !scheme(track.identity, track.identityText).equals(scheme(identity, text)));
+    }
+
+    private static boolean areDroneAndAircraft(Kind kind, Kind other) {
+        return kind != other && kind != Kind.UNKNOWN && other != Kind.UNKNOWN;
     }
 
     private static boolean flies(Kind kind, long identity) {

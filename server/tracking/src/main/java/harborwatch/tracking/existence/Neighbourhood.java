@@ -7,6 +7,7 @@ import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
@@ -114,7 +115,10 @@ final class Neighbourhood {
     }
 
     private static boolean mayShareAnObject(Track track, Track other) {
-        if (other.isBeacon() || Casualties.areApart(track, other) || Pair.cross(track, other)) {
+        if (other.isBeacon()
+                || Casualties.areApart(track, other)
+                || Pair.cross(track, other)
+                || Encounters.wereApart(track, other)) {
             return false;
         }
         if (!track.isFlying()) {

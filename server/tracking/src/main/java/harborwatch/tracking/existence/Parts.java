@@ -15,6 +15,7 @@ import harborwatch.tracking.pairs.Aliases;
 import harborwatch.tracking.pairs.Antennas;
 import harborwatch.tracking.pairs.Echoes;
 import harborwatch.tracking.pairs.Echoes.Match;
+import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Room;
 import harborwatch.tracking.rows.Changes;
@@ -151,7 +152,11 @@ final class Parts {
     }
 
     private boolean join(Track echo, Track ship) {
-        if (!ship.isOnScreen() || !mayJoin(ship) || !mayJoin(echo) || !echoes.standsFor(echo, ship)) {
+        if (!ship.isOnScreen()
+                || !mayJoin(ship)
+                || !mayJoin(echo)
+                || Encounters.wereApart(ship, echo)
+                || !echoes.standsFor(echo, ship)) {
             return false;
         }
         unite(echo, ship);
@@ -221,7 +226,7 @@ final class Parts {
 
     private Match test(Track track, Track peer) {
         Track whole = peer == track || track.isInDistress() || track.label != null ? null : wholeOf(peer);
-        if (whole == null || whole == track || !yields(track, whole)) {
+        if (whole == null || whole == track || !yields(track, whole) || Encounters.wereApart(whole, track)) {
             return Match.NONE;
         }
         return track.hasIdentity() ? matchAlias(track, peer, whole, 1) : echoes.test(track, peer, whole);

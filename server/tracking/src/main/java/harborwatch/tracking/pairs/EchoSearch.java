@@ -194,7 +194,10 @@ public final class EchoSearch {
         IntArrayList slots = around(Course.of(flight), 0);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            if (other != null && other.isLive() && aliases.isAlias(flight, other, 1)) {
+            if (other != null
+                    && other.isLive()
+                    && !Encounters.wereApart(flight, other)
+                    && aliases.isAlias(flight, other, 1)) {
                 return other;
             }
         }
@@ -217,7 +220,8 @@ public final class EchoSearch {
                 && hasSeenOnly(track, ship)
                 && (eitherMoves(track, ship) || liesClearOf(track, ship))
                 && track.birthMs > lastTrueMs(ship) - LONGEST_OVERLAP_MS
-                && !track.differsInNatureFrom(ship);
+                && !track.differsInNatureFrom(ship)
+                && !Encounters.wereApart(ship, track);
     }
 
     /** How near a track's past comes to the echo's. The ship's last plots may be false, so its trail before them counts too. */

@@ -107,6 +107,7 @@ public final class Pair {
                 || track.isFarCoarserThan(other)
                 || other.isFarCoarserThan(track)
                 || wereTwoBeforeAnOutage(track, other)
+                || Encounters.wereApart(track, other)
                 || cross(track, other)
                 || overflies(track, other)
                 || overflies(other, track)

@@ -27,6 +27,7 @@ import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.identity.Anchors;
 import harborwatch.tracking.identity.Partings;
 import harborwatch.tracking.identity.Rivalry;
+import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Steadiness;
 import harborwatch.tracking.rows.Budget;
 import harborwatch.tracking.rows.Changes;
@@ -76,6 +77,7 @@ public final class Tracker implements Tracking {
     private final ScanQueue queue = new ScanQueue(sensors, clock);
     private final Vigilance vigilance = new Vigilance(tracks, sensors, clock);
     private final Census census = new Census(tracks, clock);
+    private final Encounters encounters = new Encounters(tracks);
     private final Changes changes;
     private final OwnFleet fleet;
     private final Asides asides;
@@ -373,6 +375,10 @@ public final class Tracker implements Tracking {
         }
         lateReports.review(track);
         anchors.review(track);
+        if (encounters.isDue(track) && !edges.awaitsGhostsNear(track) && encounters.review(track)) {
+            track.memoIsDue();
+            changes.touch(track);
+        }
         partings.review(track);
         rivalry.review(track);
         if (tracks.holds(track)) {

@@ -309,6 +309,7 @@ public final class Changes {
             tracks.index.follow(holder);
         }
         holder.wake = null;
+        holder.acquaintances = List.of();
         holder.vouchedUntilAwakeMs = 0;
         holder.condition = Condition.NONE;
         holder.distressMs = 0;
@@ -329,6 +330,7 @@ public final class Changes {
         }
         to.transponder.carryOn(from.transponder);
         to.outline = from.outline;
+        to.acquaintances = to.acquaintances.isEmpty() ? from.acquaintances : to.acquaintances;
         to.wake = to.wake == null ? from.wake : to.wake;
         to.statedVelocity = from.statedVelocity;
         to.memoIsDue();

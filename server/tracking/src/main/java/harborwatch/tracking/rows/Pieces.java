@@ -4,6 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Acquaintance;
 import harborwatch.tracking.track.MemoPiece;
 import harborwatch.tracking.track.Rounds;
 import harborwatch.tracking.track.Sight;
@@ -43,7 +44,8 @@ final class Pieces {
                 .with(80, new SplitNotes())
                 .with(81, new RelayNotes(tracks.relays.nameless))
                 .with(82, new MusterNotes())
-                .with(85, new Rounds.Notes());
+                .with(85, new Rounds.Notes())
+                .with(90, new Acquaintance.Notes());
     }
 
     private Pieces with(int tag, MemoPiece piece) {

@@ -1,5 +1,7 @@
 package harborwatch.tracking.track;
 
+import java.util.List;
+
 /** The part of a {@link Track} by which reviews show, doubt and merge it. */
 public abstract sealed class Doubts extends Fitting permits Custody {
     public static final float ALONE_M = 1_000;
@@ -47,6 +49,11 @@ public abstract sealed class Doubts extends Fitting permits Custody {
 
     /** Until when it is taken to lie among too many others to be long; see {@code Room}. */
     public long crowdedUntilAwakeMs;
+
+    /** The neighbours that it has been seen apart from, and when it next looks for such; see {@code Encounters}. */
+    public List<Acquaintance> acquaintances = List.of();
+
+    public long looksAboutAwakeMs;
 
     Doubts(int slot) {
         super(slot);

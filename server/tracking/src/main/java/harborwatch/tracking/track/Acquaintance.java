@@ -1,0 +1,53 @@
+package harborwatch.tracking.track;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A neighbour that a named track has been seen apart from; see {@code Encounters}.
+ *
+ * @param identity the neighbour's, if it has one
+ * @param cameFromElsewhere false if all that told the two apart is that scans gave each a plot
+ */
+public record Acquaintance(long id, long identity, boolean cameFromElsewhere) {
+    /** What one track remembers of another. */
+    public static @Nullable Acquaintance of(Track named, Track other) {
+        for (int i = 0; i < named.acquaintances.size(); i++) {
+            Acquaintance known = named.acquaintances.get(i);
+            if (known.id == other.id && known.identity == other.identity) {
+                return known;
+            }
+        }
+        return null;
+    }
+
+    /** True if an identity is known to be sent by another craft than a track's. */
+    public static boolean sends(long identity, Track named) {
+        return !named.acquaintances.isEmpty()
+                && identity != Identity.NONE
+                && named.acquaintances.stream().anyMatch(known -> known.identity == identity);
+    }
+
+    public static final class Notes implements MemoPiece {
+        @Override
+        public void write(Track track, ByteWriter out) {
+            for (int i = 0; i < track.acquaintances.size(); i++) {
+                Acquaintance known = track.acquaintances.get(i);
+                out.putLong(known.id).putLong(known.identity).putByte(known.cameFromElsewhere ? 1 : 0);
+            }
+        }
+
+        @Override
+        public void read(Track track, ByteReader in) {
+            var all = new ArrayList<Acquaintance>();
+            while (in.remaining() > 0) {
+                all.add(new Acquaintance(in.getLong(), in.getLong(), in.getByte() != 0));
+            }
+            track.acquaintances = List.copyOf(all);
+        }
+    }
+}
