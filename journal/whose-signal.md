@@ -19,10 +19,10 @@ While a wild fix's track lasts, it makes a cancellation with no position ambiguo
 A cancellation and the end of an alert are both an `Ending`, which every shard keeps. The second kind says what was shown, and by which
 sensors. So a repeat raises nothing anywhere, and a cancelled call that nobody saw leaves an inactive alert.
 
-One sensor's signals are ordered by its own clock, unchanged. Between sensors, no signal counts as made after its arrival.
+There are two orders: a sensor's own clock, unchanged, and the cluster's, in which no signal counts as made after its arrival. Where they disagree, the clock may have been put back, so a call sounds and a cancellation is `ambiguous`.
 
 Costs: a late relay and a slow clock's new call can be the same bytes, so a sensor that never brought the old call raises a warning.
-A sensor whose clock goes back [cannot cancel](bugs/corrected-clock-cannot-cancel.md) the call that it dated ahead. The active alerts follow from the set of signals, but the number of
+The active alerts follow from the set of signals, but the number of
 inactive ones does not: two calls that arrive before the cancellation between them stay one alert.
 
 ## Restores

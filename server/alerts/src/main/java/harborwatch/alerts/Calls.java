@@ -105,7 +105,7 @@ final class Calls {
             raised.alert.priority = priority;
             if (doubt != null) {
                 raised.alert.doubt = signal.sensor()
-                        + " dates this call before a cancellation or a close. It is a new call if that clock is slow.";
+                        + " dates this call before a cancellation or a close. It is a new call if that clock is slow or was put back.";
                 // What has been weighed here must not end it when it comes again.
                 raised.saidMs = Math.max(raised.saidMs, doubt.madeMs());
             }

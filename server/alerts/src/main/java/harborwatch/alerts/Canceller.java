@@ -1,7 +1,9 @@
 package harborwatch.alerts;
 
+import harborwatch.alerts.Ending.Order;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
@@ -9,11 +11,17 @@ import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Makes alerts inactive when their callers cancel, on whichever shard they are, and tells every shard what has ended. */
 final class Canceller {
     /** An alert may be on its way between shards for this long. */
     private static final long CROSSING_MS = 60_000;
+
+    /** The longest that a network is taken to hold a request. */
+    private static final long IN_TRANSIT_MS = 120_000;
 
     private final Cases cases;
     private final Callers callers;
@@ -45,7 +53,8 @@ final class Canceller {
     }
 
     /** For one that a gateway brings. */
-    Result hear(Signal signal, Fleet fleet, long nowMs) {
+    Result hear(Hear hear, Fleet fleet, long nowMs) {
+        Signal signal = hear.signal();
         List<Sighting> senders = callers.of(signal.sighting(), fleet);
         if (senders.size() > 1) {
             return Result.AMBIGUOUS;
@@ -56,8 +65,40 @@ final class Canceller {
                 .findAny()
                 .map(Sighting::unhurried)
                 .orElse(signal.sighting());
-        announce(Ending.of(signal, sender, nowMs), fleet, nowMs);
-        return Result.OVER;
+        Ending ending = Ending.of(signal, sender, nowMs);
+        List<Case> alarms = concernedBy(ending).stream()
+                .filter(one -> one.stands() && isOfCraftOf(ending, one, fleet, nowMs))
+                .toList();
+        if (hear.isUndated() && alarms.stream().anyMatch(one -> mayBeALateCopy(ending, one, fleet, nowMs))) {
+            alarms.forEach(one -> noteUnsure(ending, one, nowMs));
+            return Result.AMBIGUOUS;
+        }
+        announce(ending, fleet, nowMs);
+        Ending first = endings.of(ending.identity()).stream()
+                .filter(ending::repeats)
+                .findAny()
+                .orElse(ending);
+        return alarms.stream().anyMatch(one -> one.stands() && first.orderTo(one) == Order.UNKNOWN)
+                ? Result.AMBIGUOUS
+                : Result.OVER;
+    }
+
+    /** A sender that gets no answer sends again, and the first attempt may then arrive last. */
+    private boolean mayBeALateCopy(Ending undated, Case called, Fleet fleet, long nowMs) {
+        return cancellationsOf(undated.identity(), called, fleet, nowMs)
+                .anyMatch(
+                        one -> one.sensor().equals(undated.sensor()) && Math.abs(nowMs - one.madeMs()) < IN_TRANSIT_MS);
+    }
+
+    private Stream<Ending> cancellationsOf(long identity, Case called, Fleet fleet, long nowMs) {
+        return endings.of(identity).stream()
+                .filter(one -> one.shown() == null && isOfCraftOf(one, called, fleet, nowMs));
+    }
+
+    private Set<Case> concernedBy(Ending cancellation) {
+        var concerned = new LinkedHashSet<>(cases.onTrack(cancellation.craft().track()));
+        concerned.addAll(cases.answeringTo(cancellation.identity()));
+        return concerned;
     }
 
     /** For a case that has been cancelled or closed. */
@@ -77,9 +118,7 @@ final class Canceller {
             return false;
         }
         if (ending.shown() == null) {
-            var concerned = new LinkedHashSet<>(cases.onTrack(ending.craft().track()));
-            concerned.addAll(cases.answeringTo(ending.identity()));
-            concerned.forEach(one -> apply(ending, one, fleet, nowMs));
+            concernedBy(ending).forEach(one -> apply(ending, one, fleet, nowMs));
         }
         return true;
     }
@@ -94,19 +133,40 @@ final class Canceller {
     }
 
     private void apply(Ending cancellation, Case called, Fleet fleet, long nowMs) {
-        if (!called.isOpen() || called.cancelledMs != 0) {
+        if (!called.isOpen() || called.cancelledMs != 0 || !isOfCraftOf(cancellation, called, fleet, nowMs)) {
             return;
         }
+        called.putBefore(cancellation.saidMs(), nowMs);
+        Order order = cancellation.orderTo(called);
+        if (order == Order.AFTER || isCancelledByEveryWitness(cancellation, called, fleet, nowMs)) {
+            cancel(called, cancellation, fleet, nowMs);
+        } else if (order == Order.UNKNOWN) {
+            noteUnsure(cancellation, called, nowMs);
+        }
+    }
+
+    /** Then no two clocks need be compared. */
+    private boolean isCancelledByEveryWitness(Ending last, Case called, Fleet fleet, long nowMs) {
+        Set<String> cancellers = Stream.concat(Stream.of(last), cancellationsOf(last.identity(), called, fleet, nowMs))
+                .filter(one -> one.followsOwnCallsIn(called))
+                .map(Ending::sensor)
+                .collect(Collectors.toSet());
+        return called.witnesses.sensors().contains(last.sensor()) && cancellers.containsAll(called.witnesses.sensors());
+    }
+
+    private void noteUnsure(Ending cancellation, Case called, long nowMs) {
+        if (called.notes.remark(
+                cancellation.sensor() + " heard a cancellation, which may be older than this call.", nowMs)) {
+            cases.touch(called);
+        }
+    }
+
+    private static boolean isOfCraftOf(Ending cancellation, Case called, Fleet fleet, long nowMs) {
         // After a long time, a namesake's place would be within reach.
         boolean isLongPast = called.isGivenUp() || nowMs - cancellation.heardMs() > CROSSING_MS;
         Sighting sender =
                 isLongPast ? cancellation.craft().at(called.trace.last(fleet).timeMs()) : cancellation.craft();
-        if (called.trace.fits(sender, fleet)) {
-            called.putBefore(cancellation.saidMs(), nowMs);
-            if (cancellation.follows(called)) {
-                cancel(called, cancellation, fleet, nowMs);
-            }
-        }
+        return called.trace.fits(sender, fleet);
     }
 
     void cancel(Case called, Ending cancellation, Fleet fleet, long nowMs) {

@@ -8,6 +8,7 @@ import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ record Ending(
     /** A sender whose time is this close to the cluster's has a good clock. */
     private static final long PROMPT_MS = 2_000;
 
+    /** A time that is ahead of its arrival by more than this is a fast clock's. */
+    private static final long FAST_MS = 500;
+
+    /** A fast clock's old cancellation seems on time only if its delay equals the clock's error. Beyond this, that is no chance. */
+    private static final long PLAINLY_FAST_MS = 60_000;
+
     /** Two feeds that hear one message date it within this time of each other. */
     private static final long COPIES_MS = 3_000;
 
@@ -42,7 +49,19 @@ record Ending(
     private static final int SHOWN = SAID + 2;
 
     /** What an alert showed before it ended. */
-    record Shown(boolean isCall, Gist gist, Witnesses witnesses) {}
+    record Shown(boolean isCall, Gist gist, Witnesses witnesses) {
+        void write(ByteWriter out) {
+            gist.write(out.putByte(isCall ? 1 : 0));
+            witnesses.write(out);
+        }
+    }
+
+    /** When a cancellation was made, beside a case's last call. */
+    enum Order {
+        BEFORE,
+        UNKNOWN,
+        AFTER
+    }
 
     static Ending of(Signal cancellation, Sighting sender, long nowMs) {
         return new Ending(
@@ -60,10 +79,26 @@ record Ending(
         return shown == null && identity != Identity.NONE;
     }
 
-    /** Of a call and a cancellation that were made at one moment, the call counts. */
-    boolean follows(Case called) {
-        return !called.witnesses.haveOneFrom(sensor, saidMs)
-                && (madeMs > called.saidMs || called.witnesses.areOnly(sensor));
+    /** Its sensor's clock and the cluster's must agree. Of a call and a cancellation of one moment, the call counts. */
+    Order orderTo(Case called) {
+        if (madeMs <= called.saidMs) {
+            return Order.BEFORE;
+        }
+        boolean wasCorrected =
+                isOnTime(saidMs, heardMs) && called.witnesses.haveOneFrom(sensor, saidMs + PLAINLY_FAST_MS);
+        return wasCorrected || !called.witnesses.haveOneFrom(sensor, saidMs) ? Order.AFTER : Order.UNKNOWN;
+    }
+
+    /** By its sensor's clock, however wrong, unless that has been put right since. */
+    boolean followsOwnCallsIn(Case called) {
+        boolean wasCorrected = !isOnTime(saidMs, madeMs)
+                && heardMs < called.saidMs
+                && !called.witnesses.haveOneFrom(sensor, called.saidMs + FAST_MS);
+        return !wasCorrected && !called.witnesses.haveOneFrom(sensor, saidMs);
+    }
+
+    private static boolean isOnTime(long saidMs, long arrivalMs) {
+        return saidMs <= arrivalMs + FAST_MS && arrivalMs < saidMs + PROMPT_MS;
     }
 
     /** Whether a signal of its craft is dated before it. A close covers only what its officer could see. */
@@ -88,16 +123,18 @@ record Ending(
         return shown != null && shown.gist.includes(call);
     }
 
-    /** False if a signal that it covers may be a new one from a slow clock. */
+    /** False if a signal that it covers may be a new one, from a clock that is slow or has been put back. */
     boolean isSurelyAfter(Signal call, long nowMs) {
+        if (isOnTime(call.saidMs(), call.latestMs()) && call.madeMs() > (sensor.isEmpty() ? heardMs : madeMs)) {
+            return shown != null && shown.witnesses.mayHaveBrought(call);
+        }
         if (call.sensor().equals(sensor) || nowMs < call.saidMs() + PROMPT_MS) {
             return true;
         }
-        // A stated age may come from that slow clock too, so it is trusted only for a call that will still be shown.
-        return shown == null
-                ? call.latestMs() < Math.max(madeMs, call.saidMs() + PROMPT_MS)
-                : shown.witnesses.haveBrought(call, nowMs)
-                        || shown.witnesses.latestMs(call, nowMs) < Math.max(heardMs, call.saidMs() + PROMPT_MS);
+        // A stated age proves nothing, since it may come from that slow clock too.
+        return shown != null
+                && (shown.witnesses.haveBrought(call, nowMs)
+                        || shown.witnesses.latestMs(call, nowMs) < Math.max(heardMs, call.saidMs() + PROMPT_MS));
     }
 
     boolean repeats(Ending other) {
@@ -105,13 +142,12 @@ record Ending(
                 craft.place() == null || other.craft.place() == null || craft.match(other.craft) == Sighting.Match.SAME;
         return saidMs == other.saidMs
                 && sensor.equals(other.sensor)
-                && showsACall() == other.showsACall()
-                && (shown == null) == (other.shown == null)
-                && isOneCraft;
+                && isOneCraft
+                && Arrays.equals(shownBytes(), other.shownBytes());
     }
 
-    private boolean showsACall() {
-        return shown != null && shown.isCall;
+    private byte[] shownBytes() {
+        return shown == null ? new byte[0] : ByteWriter.bytesOf(shown::write);
     }
 
     void write(ByteWriter out) {
@@ -125,10 +161,7 @@ record Ending(
         sections.putSection(SAID, body -> body.putLong(saidMs));
         sections.putSection(CRAFT, craft::write);
         if (shown != null) {
-            sections.putSection(SHOWN, body -> {
-                shown.gist.write(body.putByte(shown.isCall ? 1 : 0));
-                shown.witnesses.write(body);
-            });
+            sections.putSection(SHOWN, shown::write);
         }
         out.putBlob(sections.toBytes());
     }

@@ -1,19 +1,44 @@
 package harborwatch.alerts;
 
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Ordering;
+import com.google.common.collect.Sets;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.alert.Signal;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /** The sensors that have brought a case's calls, and what those show of each one's clock. */
 final class Witnesses {
     private static final int MOST = 8;
 
-    /** @param leastLagMs its clock is no slower than this */
-    private record Witness(long saidMs, long leastLagMs) {
+    private static final int MOST_DATES = 8;
+
+    /**
+     * @param dates of its last call, and of some before that if its clock is fast, since their repeats may seem to be on time
+     * @param leastLagMs its clock is no slower than this
+     */
+    private record Witness(ImmutableSortedSet<Long> dates, long leastLagMs) {
+        Witness(long saidMs, long leastLagMs) {
+            this(ImmutableSortedSet.of(saidMs), leastLagMs);
+        }
+
+        long saidMs() {
+            return dates.last();
+        }
+
         Witness and(Witness other) {
-            return new Witness(Math.max(saidMs, other.saidMs), Math.min(leastLagMs, other.leastLagMs));
+            long lagMs = Math.min(leastLagMs, other.leastLagMs);
+            List<Long> newest =
+                    Ordering.<Long>natural().greatestOf(Sets.union(dates, other.dates), lagMs == 0 ? MOST_DATES : 1);
+            return new Witness(ImmutableSortedSet.copyOf(newest), lagMs);
+        }
+
+        boolean mayHave(long saidMs) {
+            return dates.contains(saidMs) || (saidMs < dates.first() && (leastLagMs > 0 || dates.size() == MOST_DATES));
         }
     }
 
@@ -35,8 +60,8 @@ final class Witnesses {
     boolean haveBrought(Signal call, long nowMs) {
         Witness witness = bySensor.get(call.sensor());
         return witness != null
-                && witness.saidMs >= call.saidMs()
-                && Case.isAhead(witness.saidMs, nowMs) == Case.isAhead(call.saidMs(), nowMs);
+                && witness.saidMs() >= call.saidMs()
+                && Case.isAhead(witness.saidMs(), nowMs) == Case.isAhead(call.saidMs(), nowMs);
     }
 
     /** The latest that a call can have been made, by the cluster's clock, whatever age it states. */
@@ -48,16 +73,22 @@ final class Witnesses {
     /** True if the sensor has brought a call that it dates at this time of its own, or later. */
     boolean haveOneFrom(String sensor, long saidMs) {
         Witness witness = bySensor.get(sensor);
-        return witness != null && witness.saidMs >= saidMs;
+        return witness != null && witness.saidMs() >= saidMs;
     }
 
-    boolean areOnly(String sensor) {
-        return bySensor.size() == 1 && bySensor.containsKey(sensor);
+    /** False if its sensor has surely not brought this very call. */
+    boolean mayHaveBrought(Signal call) {
+        Witness witness = bySensor.get(call.sensor());
+        return witness != null && witness.mayHave(call.saidMs());
+    }
+
+    Set<String> sensors() {
+        return bySensor.keySet();
     }
 
     void write(ByteWriter out) {
-        bySensor.forEach((sensor, witness) ->
-                out.putString(sensor).putLong(witness.saidMs).putSignedVarint(witness.leastLagMs));
+        bySensor.forEach((sensor, witness) -> witness.dates.forEach(
+                saidMs -> out.putString(sensor).putLong(saidMs).putSignedVarint(witness.leastLagMs)));
     }
 
     void read(ByteReader in) {

@@ -17,7 +17,6 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -191,18 +190,142 @@ final class DistressSignalsTest {
     }
 
     @Test
-    @KnownBug("corrected-clock-cannot-cancel")
-    void aClockThatWasFastCancelsItsCallOnceItIsCorrectedOrIsToldThatItHasNot() {
-        say(CALL, "dsc", 60 * MINUTE_MS);
+    void aClockThatWasFastCancelsItsCallOnceItIsCorrected() {
+        Hear call = word(CALL, "dsc", SHIP, null, 60 * MINUTE_MS);
+        coast.tell(0, call);
         coast.pass(MINUTE_MS);
 
-        Result result = say(CANCELLATION, "dsc", 0);
+        assertThat(say(CANCELLATION, "dsc", 0)).isEqualTo(Result.OVER);
+        assertThat(say(CALL, "dsc", call.signal().saidMs() - coast.nowMs)).isEqualTo(Result.OVER);
+        assertThat(coast.only().isActive()).isFalse();
+    }
 
-        assertThat(result).isEqualTo(coast.only().isActive() ? Result.AMBIGUOUS : Result.OVER);
+    /** If the clock is still fast, it was made 5 s before the call, and has been 8 s on its way. */
+    @Test
+    void aCancellationThatMayBeOlderThanItsSensorsCallEndsNothingAndSaysSo() {
+        say(CALL, "dsc", 8_000);
+        coast.pass(3_000);
+        long cancelledMs = coast.nowMs;
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(say(CANCELLATION, "dsc", cancelledMs - coast.nowMs)).isEqualTo(Result.AMBIGUOUS);
+            coast.pass(5_000);
+        }
+
+        assertThat(coast.only().isActive()).isTrue();
+        assertThat(coast.only().notes())
+                .singleElement()
+                .matches(note -> note.text().contains("cancellation"));
+        assertThat(say(CANCELLATION, "dsc", 0)).isEqualTo(Result.OVER);
+        assertThat(coast.active()).isEmpty();
     }
 
     @Test
-    @KnownBug("slow-call-after-lone-cancellation-is-inactive")
+    void aClockThatWasSecondsFastHidesNoCallOnceItIsCorrected() {
+        say(CALL, "dsc", 8_000);
+        say(CANCELLATION, "dsc", 8_000);
+        coast.pass(1_000);
+
+        assertThat(say(CALL, "dsc", 0)).isEqualTo(Result.LISTED);
+        assertThat(coast.active()).map(Alert::priority).containsExactly(Priority.EMERGENCY);
+    }
+
+    @Test
+    void aFastClocksRepeatsRaiseNothingThoughTheySeemToBeOnTime() {
+        long firstMs = coast.nowMs + 4_000;
+        say(CALL, "dsc", 4_000);
+        say(CALL, "dsc", 4_000);
+        say(CANCELLATION, "dsc", 4_000);
+
+        while (coast.nowMs < firstMs + 3_000) {
+            assertThat(say(CALL, "dsc", firstMs - coast.nowMs)).isEqualTo(Result.OVER);
+        }
+    }
+
+    @Test
+    void aCancellationThatWasDatedAheadEndsNoLaterCallWhenItsShipChangesShard() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        say(CANCELLATION, "dsc", 60 * MINUTE_MS);
+        coast.pass(5_000);
+        say(CALL, "dsc", 0);
+        coast.pass(3_000);
+
+        ship.crossesTo(2);
+        coast.pass(1_000);
+
+        assertThat(coast.only().isActive()).isTrue();
+    }
+
+    @Test
+    void aLateCopyOfAnUndatedCancellationEndsNoNewCall() {
+        say(CALL, "dsc", 0);
+        assertThat(cancelWithNoTime()).isEqualTo(Result.OVER);
+        assertThat(cancelWithNoTime()).isEqualTo(Result.OVER);
+        coast.pass(4_000);
+        say(CALL, "dsc", 0);
+
+        assertThat(cancelWithNoTime()).isEqualTo(Result.AMBIGUOUS);
+        assertThat(coast.active())
+                .singleElement()
+                .matches(alert -> alert.notes().size() == 1);
+
+        coast.pass(2 * MINUTE_MS);
+        assertThat(cancelWithNoTime()).isEqualTo(Result.OVER);
+        assertThat(coast.alerts.values()).hasSize(2).noneMatch(alert -> alert.isActive() || alert.isClosed());
+    }
+
+    @Test
+    void aDoubtEndsOnceEachOfItsSensorsHasBroughtTheCancellation() {
+        long cancelledMs = coast.nowMs;
+        say(CANCELLATION, "dsc", 0);
+        List<String> relays = List.of("north", "south");
+        relays.forEach(relay -> say(CALL, relay, cancelledMs - MINUTE_MS - coast.nowMs));
+
+        for (String relay : relays) {
+            assertThat(coast.active()).hasSize(1);
+            say(CANCELLATION, relay, cancelledMs - coast.nowMs);
+        }
+
+        assertThat(coast.active()).isEmpty();
+    }
+
+    @Test
+    void everyShardLearnsOfTwoClosesWhoseCallsHaveOneTime() {
+        var overboard = new Hear(
+                new Signal(CALL, Emergency.MAN_OVERBOARD, "dsc", SHIP, coast.nowMs, coast.nowMs, null, null), "feed");
+        for (Hear call : List.of(word(CALL, "dsc", SHIP, null, 0), overboard)) {
+            coast.tell(0, call);
+            act(Action.CLOSE, coast.active().getFirst());
+        }
+        coast.pass(1_000);
+
+        assertThat(coast.tell(1, overboard).result()).isEqualTo(Result.OVER);
+    }
+
+    @Test
+    void aNamelessCallStaysClosedAfterManyOthers() {
+        long firstMs = coast.nowMs;
+        for (int caller = 0; caller < 40; caller++) {
+            sayAt(CALL, null, Coast.north(5_000 * caller), 0);
+            act(Action.CLOSE, coast.active().getFirst());
+        }
+
+        sayAt(CALL, null, Coast.north(0), firstMs - coast.nowMs);
+
+        assertThat(coast.active()).isEmpty();
+    }
+
+    @Test
+    void twoNamelessCallersAreOneOnlyWithinTheirCombinedError() {
+        for (int northM : new int[] {0, 1_200}) {
+            Place place = Coast.north(northM);
+            sayAt(CALL, null, new Place(place.latE7(), place.lonE7(), 200), 0);
+        }
+
+        assertThat(coast.active()).hasSize(2);
+    }
+
+    @Test
     void aSlowClocksCallIsActiveAfterACancellationWhoseCallNeverCame() {
         say(CANCELLATION, "dsc", 0);
         coast.pass(10_000);
@@ -335,6 +458,11 @@ final class DistressSignalsTest {
 
     private Result say(Signal.Type type, String sensor, long fromNowMs) {
         return coast.tell(0, word(type, sensor, SHIP, null, fromNowMs)).result();
+    }
+
+    private Result cancelWithNoTime() {
+        return coast.tell(0, new Hear(word(CANCELLATION, "dsc", SHIP, null, 0).signal(), "feed", true))
+                .result();
     }
 
     private void sayAt(Signal.Type type, @Nullable String identity, Place place, long fromNowMs) {

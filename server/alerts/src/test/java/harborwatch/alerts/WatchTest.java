@@ -26,7 +26,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -310,7 +312,7 @@ final class WatchTest {
         coast.ship(1, SHIP, 0).cancels("dsc");
         coast.pass(20 * MINUTE_MS);
 
-        assertThat(coast.tell(2, call("other", 21 * MINUTE_MS)).result()).isEqualTo(Result.OVER);
+        assertThat(coast.tell(2, call("dsc", 21 * MINUTE_MS)).result()).isEqualTo(Result.OVER);
         assertThat(coast.only()).matches(alert -> !alert.isActive() && !alert.isClosed());
     }
 
@@ -332,6 +334,7 @@ final class WatchTest {
     void whatIsActiveIsTheSameInWhateverOrderTheWordsCome() {
         var random = new Random(1);
         var inDistress = new ArrayList<String>();
+        var inDoubt = new ArrayList<String>();
         for (int craft = 0; craft < 40; craft++) {
             String identity = "uas:" + craft;
             var words = new ArrayList<Hear>();
@@ -350,12 +353,16 @@ final class WatchTest {
             words.subList(split, words.size()).forEach(word -> coast.tell(0, word));
             if (!cancels) {
                 inDistress.add(identity);
+            } else if (mayEndWithASlowClocksCall(words)) {
+                inDoubt.add(identity);
             }
         }
 
-        // A feed that never brought the cancelled call may have a slow clock, which is worth a warning.
+        assertThat(coast.active()).map(Alert::identity).doesNotHaveDuplicates();
         assertThat(coast.active())
-                .filteredOn(alert -> alert.priority() == Priority.EMERGENCY || alert.doubt() == null)
+                .filteredOn(alert -> !(inDoubt.contains(alert.identity())
+                        && alert.priority() == Priority.WARNING
+                        && alert.doubt() != null))
                 .map(Alert::identity)
                 .containsExactlyInAnyOrderElementsOf(inDistress);
     }
@@ -573,6 +580,22 @@ final class WatchTest {
         coast.step();
 
         assertThat(coast.storedAlerts()).isEqualTo(Watch.MOST_CLOSED + 1);
+    }
+
+    /** A call came after another feed's later cancellation, and some feed's own last word is a call. */
+    private static boolean mayEndWithASlowClocksCall(List<Hear> arrivals) {
+        List<Signal> words = arrivals.stream().map(Hear::signal).toList();
+        List<Signal> calls =
+                words.stream().filter(word -> word.type() == Signal.Type.CALL).toList();
+        Function<Signal, Stream<Signal>> endsOf =
+                call -> words.stream().filter(end -> !calls.contains(end) && end.saidMs() > call.saidMs());
+        return calls.stream()
+                        .anyMatch(call ->
+                                endsOf.apply(call).noneMatch(end -> end.sensor().equals(call.sensor())))
+                && calls.stream()
+                        .anyMatch(call -> endsOf.apply(call)
+                                .anyMatch(end -> !end.sensor().equals(call.sensor())
+                                        && words.indexOf(end) < words.indexOf(call)));
     }
 
     private Result act(int shard, Action action, Alert seen) {

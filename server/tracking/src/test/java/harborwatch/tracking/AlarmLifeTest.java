@@ -225,6 +225,25 @@ class AlarmLifeTest {
         assertThat(desk.alarms()).isEmpty();
     }
 
+    /** The first may be an old one from the clock that is still fast. */
+    @Test
+    void soDoesOneFromThatSensorOnceItIsDatedAfterTheSignal() {
+        call(SHIP, 0);
+        desk.backdate(-2_000);
+        desk.step();
+
+        cancel(SHIP, 0);
+        desk.step();
+        assertThat(desk.alerts())
+                .singleElement()
+                .matches(alert -> alert.isActive() && !alert.notes().isEmpty());
+
+        desk.nowMs += 2_000;
+        cancel(SHIP, 0);
+        desk.step();
+        assertThat(desk.alarms()).isEmpty();
+    }
+
     /** The boat comes from the west along the casualty's parallel, waits abeam of it, and goes on. */
     @ParameterizedTest
     @CsvSource({

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** However late and often calls and cancellations come, the one that was made last decides. */
@@ -138,16 +140,19 @@ class CallOrderTest {
         var desk = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 232_100_000 ? 1 : 0);
         List<Word> words = words(random);
         float speedMps = seed % 2 * 5;
+        var hasMarkedTooLate = new AtomicBoolean();
         desk.play(0, 600, second -> {
             boolean isCalm = words.stream().noneMatch(word -> word.arrivalS == second - 1);
+            boolean isInDistress =
+                    isCall(words.stream().filter(word -> word.arrivalS < second).toList());
             if (second > 20 && isCalm && second % 5 > 1) {
-                boolean isInDistress = isCall(
-                        words.stream().filter(word -> word.arrivalS < second).toList());
+                boolean mayDoubt = hasMarkedTooLate.get() || hasAFeedThatStillCalls(words, second);
                 assertThat(desk.alarms()).as("seed %d, second %d", seed, second).hasSize(isInDistress ? 1 : 0);
                 assertThat(desk.alerts())
                         .as("seed %d, second %d", seed, second)
-                        .filteredOn(alert -> alert.isActive() && !isWarningOfASlowClock(alert))
-                        .hasSize(isInDistress ? 1 : 0);
+                        .filteredOn(Alert::isActive)
+                        .hasSizeBetween(isInDistress ? 1 : 0, isInDistress || mayDoubt ? 1 : 0)
+                        .allMatch(alert -> isInDistress != isWarningOfASlowClock(alert));
             }
             if (second % 97 == seed % 97) {
                 desk.failOver(0);
@@ -160,6 +165,8 @@ class CallOrderTest {
                         .filter(word -> word.feed == feed && word.arrivalS < second)
                         .toList();
                 if (isCall(heard)) {
+                    // The sensor of the fixes never brings a cancellation.
+                    hasMarkedTooLate.set(!isInDistress);
                     desk.signal(Emergency.DISTRESS);
                     desk.said(heard.stream().mapToLong(Word::saidMs).max().orElseThrow());
                 }
@@ -176,6 +183,14 @@ class CallOrderTest {
                 desk.said(word.saidMs);
             });
         });
+    }
+
+    /** Its clock may be slow, so that its call is the newer. */
+    private static boolean hasAFeedThatStillCalls(List<Word> words, int second) {
+        return IntStream.range(0, 2)
+                .anyMatch(feed -> isCall(words.stream()
+                        .filter(word -> word.feed == feed && word.arrivalS < second)
+                        .toList()));
     }
 
     private static boolean isCall(List<Word> words) {

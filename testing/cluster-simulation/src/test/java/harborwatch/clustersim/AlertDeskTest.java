@@ -119,6 +119,20 @@ final class AlertDeskTest {
     }
 
     @Test
+    void aCallWhosePositionIsFarOffIsCancelledFromThere() {
+        launch(SHIP, LAT_E7);
+        signalFrom(LAT_E7 + 2_000_000);
+        Alert raised = alerts.newest.values().iterator().next();
+
+        long nowMs = cluster.scheduler.nowMs();
+        var placed =
+                new Signal(Signal.Type.CANCELLATION, Emergency.NONE, "dsc", SHIP, nowMs, nowMs, raised.place(), null);
+
+        assertThat(outcomeOf(new Hear(placed, "feed")).result()).isEqualTo(Result.OVER);
+        assertThat(alerts.newest.values()).singleElement().matches(alert -> !alert.isActive());
+    }
+
+    @Test
     void aCallIsAnsweredOnlyOnceItsAlertIsPublished() {
         say(Signal.Type.CALL, SHIP);
         launch(SHIP, awayFromHome());

@@ -18,7 +18,9 @@ import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -50,6 +52,9 @@ final class Coastguard {
     private final AlertRecord record;
     private final List<Casualty> casualties = new ArrayList<>();
     private final List<Confirmed> confirmed = new ArrayList<>();
+    /** The closes of merged alerts, with the survivor that each was told of. */
+    private final Map<Act, Long> refused = new LinkedHashMap<>();
+
     private final List<AssertionError> failures = new ArrayList<>();
     private int unanswered;
     private long lastSeq;
@@ -78,6 +83,17 @@ final class Coastguard {
         require(unanswered == 0, Promise.RECOVERS, "%d commands never got an answer", unanswered);
         record.checkAllHaveArrived();
         casualties.forEach(Casualty::judge);
+        refused.forEach((close, into) -> {
+            Alert survivor = record.survivorOf(into);
+            boolean isTrue = Objects.requireNonNull(record.newest.get(close.alert()))
+                                    .into()
+                            == into
+                    && survivor.notes().stream().noneMatch(note -> note.text().equals(close.note()))
+                    && (!survivor.isClosed()
+                            || confirmed.stream()
+                                    .anyMatch(one -> one.alert == survivor.id() && one.act.action() == Action.CLOSE));
+            require(isTrue, Promise.TRUE_ANSWERS, "%s was refused, and left %s", close, survivor);
+        });
         for (Confirmed one : confirmed) {
             Alert now = record.survivorOf(one.alert);
             boolean isKept = one.act.action() == Action.CLOSE
@@ -110,12 +126,14 @@ final class Coastguard {
         var act = new Act(action, seen.id(), seen.version(), "desk-" + random.nextInt(3), "note " + ++lastSeq);
         submit(_ -> act, outcome -> {
             if (outcome.result() == Result.MERGED && action == Action.CLOSE) {
+                Alert merged = Objects.requireNonNull(outcome.alert());
                 require(
-                        Objects.requireNonNull(outcome.alert()).into() != 0,
+                        merged.id() == seen.id() && merged.into() != 0 && merged.isClosed(),
                         Promise.TRUE_ANSWERS,
                         "%s got %s",
                         act,
                         outcome);
+                refused.put(act, merged.into());
                 return;
             }
             require(outcome.result() == Result.DONE, Promise.TRUE_ANSWERS, "%s got %s", act, outcome);

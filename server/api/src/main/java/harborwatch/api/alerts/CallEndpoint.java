@@ -71,17 +71,16 @@ public final class CallEndpoint implements Endpoints {
         boolean mayHaveWaited = pauses.mayHaveHeldARequest();
         for (int i = 0; i < entries.size(); i++) {
             Signal signal = signalOf(entries.get(i), isCancelledBelow(entries, i) ? nowMs - 1 : nowMs);
+            boolean isUndated = !entries.get(i).has("time");
             if (!caller.mayWriteAs(signal.sensor())) {
                 outcomes.set(i, "forbidden");
             } else if (isMuted.test(signal.sensor())) {
                 outcomes.set(i, "muted");
-            } else if (mayHaveWaited
-                    && signal.type() == Signal.Type.CANCELLATION
-                    && !entries.get(i).has("time")) {
+            } else if (mayHaveWaited && signal.type() == Signal.Type.CANCELLATION && isUndated) {
                 // Its arrival would date it after the calls that were made meanwhile.
                 outcomes.set(i, UNDATED);
             } else {
-                commands.add(new AlertCommand.Hear(signal, caller.id()));
+                commands.add(new AlertCommand.Hear(signal, caller.id(), isUndated));
             }
         }
         Runnable release = posts.acquire(request);

@@ -279,7 +279,7 @@ paths:
           description: >-
             One outcome for each call. `placed` has an alert at its craft's track, and `listed` one with no track. `over` has been
             cancelled or closed, or is a cancellation that is saved. `ambiguous` is a cancellation that ended nothing, since two
-            craft may have sent it, or its position fits no alarm of its identity. Only `full` must be sent again: its token has too
+            craft may have sent it, it may be older than the call, or its position fits no alarm of its identity. Only `full` must be sent again: its token has too
             many open alerts. If all are, the status is 429. A node that has just been paused answers 503 to a cancellation with no `time`.
           content:
             application/json:

@@ -26,8 +26,13 @@ public sealed interface AlertCommand {
      * A call, a cancellation or a mention that is not an observation.
      *
      * @param sender the id of the token that sent it. One sender cannot use up the room for alerts.
+     * @param isUndated it stated no time, so it is dated as if it had been no time on its way
      */
-    record Hear(Signal signal, String sender) implements AlertCommand {}
+    record Hear(Signal signal, String sender, boolean isUndated) implements AlertCommand {
+        public Hear(Signal signal, String sender) {
+            this(signal, sender, false);
+        }
+    }
 
     /**
      * What a person does to an alert.

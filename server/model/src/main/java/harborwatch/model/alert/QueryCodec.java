@@ -32,6 +32,7 @@ public final class QueryCodec {
     private static final int RECALL = 12;
     private static final int REMEMBER = 13;
     private static final int SAID = Sections.FIRST_OPTIONAL;
+    private static final int UNDATED = SAID + 1;
 
     // Of a finding.
     private static final int HOLDING = 1;
@@ -48,7 +49,7 @@ public final class QueryCodec {
         var out = new ByteWriter();
         out.putSection(MODE, body -> body.putByte(query.mode().ordinal()));
         switch (query.command()) {
-            case Hear(Signal signal, String sender) -> {
+            case Hear(Signal signal, String sender, boolean isUndated) -> {
                 out.putSection(HEAR, body -> {
                     body.putByte(signal.type().ordinal())
                             .putByte(signal.emergency().ordinal());
@@ -56,6 +57,9 @@ public final class QueryCodec {
                     body.putString(sender);
                 });
                 out.putSection(SAID, body -> body.putLong(signal.saidMs()));
+                if (isUndated) {
+                    out.putSection(UNDATED, body -> body.putByte(1));
+                }
                 AlertCodec.putText(out, IDENTITY, signal.identity());
                 AlertCodec.putPlace(out, PLACE, signal.place());
                 AlertCodec.putText(out, TEXT, signal.text());
@@ -188,7 +192,7 @@ public final class QueryCodec {
                 in.getLong(),
                 AlertCodec.place(sections, PLACE),
                 text);
-        return new Hear(signal, in.getString());
+        return new Hear(signal, in.getString(), sections.has(UNDATED));
     }
 
     private static void write(Craft craft, ByteWriter out) {

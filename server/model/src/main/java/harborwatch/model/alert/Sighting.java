@@ -63,8 +63,11 @@ public record Sighting(
         long apartMs = Math.abs(timeMs - other.timeMs);
         double apartM = place.metresTo(other.place);
         double fastestMps = 1.5 * Math.max(orZero(speedMps), orZero(other.speedMps)) + DRIFT_MPS;
+        float errM = orZero(place.errM());
+        float otherErrM = orZero(other.place.errM());
+        // An identity in common makes it worth allowing for the worst.
         double gapM = apartM
-                - ERRORS * (orZero(place.errM()) + orZero(other.place.errM()))
+                - ERRORS * (areNameless ? Math.hypot(errM, otherErrM) : errM + otherErrM)
                 - fastestMps * Math.min(apartMs, LONGEST_RUN_MS) / 1e3;
         if (areNameless) {
             // Only the place ties them, so a rough one ties nothing.
