@@ -154,20 +154,27 @@ class SenderTest {
     @Test
     void waitsForANodeThatIsSlowButReady() {
         var probes = new Semaphore(0);
+        var clockReads = new Semaphore(0);
         var elapsedMs = new AtomicLong();
         first.on("/readyz", exchange -> {
             probes.release();
             reply(exchange, 200, "{}");
         });
         first.on(PATH, exchange -> {
+            // A request can arrive before its sender has noted when it began.
+            clockReads.drainPermits();
+            clockReads.acquireUninterruptibly();
             elapsedMs.addAndGet(100);
             probes.acquireUninterruptibly(10);
             save(exchange);
         });
         second.on(PATH, exchange -> reply(exchange, 403, "{}"));
         // Each sign of life is noted off the timer's thread, and is then 100 ms old however slow the machine is.
-        LongSupplier silence =
-                () -> elapsedMs.getAndAdd(Thread.currentThread().getName().equals("harbor-sender") ? 0 : 100);
+        LongSupplier silence = () -> {
+            long nowMs = elapsedMs.getAndAdd(Thread.currentThread().getName().equals("harbor-sender") ? 0 : 100);
+            clockReads.release();
+            return nowMs;
+        };
         try (var patient = new Sender(nodes, Format.BINARY, () -> Instant.ofEpochMilli(START), silence)) {
             assertThat(patient.send(packet(3)).join().saved()).isEqualTo(3);
         }
