@@ -1,8 +1,8 @@
 # Beyond 65,536 tracks, `asterix` may leave out one in distress
 
-- State: open
+- State: fixed
 - Kind: distress
 - Found by: a reading of the feeds
-- Test: none yet
+- Test: `AsterixRelayTest.aCasualtyIsSentThoughEveryNumberIsInUse`
 
-`AsterixRelay` gives numbers to whichever tracks come first, and logs only how many it left out. It has not been reproduced.
+Numbers went to whichever tracks came first. Distress now comes first, and if no number is left it takes a resting one, or that of a calm track, which is ended before.

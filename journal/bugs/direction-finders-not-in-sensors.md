@@ -1,8 +1,9 @@
 # Direction finders are not in the list of sensors, so a dead one is not noticed
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: an independent test of the console
-- Test: none yet
+- Test: `SensorWatchTest.aDirectionFinderIsListedAndIsDeadOnlyIfItsBearingsWereSteady`
 
-A finder that sends only bearings was not in `/v1/sensors`. Not yet attempted.
+Bearings were left out on purpose: most finders are silent unless someone calls, which no listener can tell from death. They are now counted, and a finder's silence is judged once it has sent steadily for ten minutes.
+This begins with `finalize`, since 0.12.0 would call a finder dead after each call.

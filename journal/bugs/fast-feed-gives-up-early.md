@@ -1,8 +1,8 @@
 # A feed on a fast clock stops retrying `overload` too early
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: a review of the feeds
-- Test: none yet
+- Test: `FeedTest.aFeedOnAFastClockRetriesOverloadForAsLongAsTheClusterWouldSave`
 
-This comes from reading.
+A report's age was taken by the feed's clock, which is corrected only when slow. It is now taken by the cluster's, or until that is known, from the report's arrival.

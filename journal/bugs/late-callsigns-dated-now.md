@@ -1,9 +1,8 @@
 # A late name or callsign counts as new unless it comes from AIS or a table
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: a reading of the feeds
-- Test: none yet
+- Test: `FeedTest.aLateCallsignKeepsItsTime`
 
-The other decoders give `Decoding.name` no time. See [late-voyage-replaces-new](late-voyage-replaces-new.md). It has not been
-reproduced.
+The other decoders gave `Decoding.name` no time. It now needs one. See [late-voyage-replaces-new](late-voyage-replaces-new.md).

@@ -1,9 +1,9 @@
 # While one shard is down, `feed --late` holds up all plain positions, and stores some again at each try
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: an independent test of the feeds
-- Test: `FeedTest.aLatePositionThatCannotBeStoredHoldsUpNoOther`
+- Test: `FeedTest.aLatePositionThatCannotBeStoredHoldsUpNoOther`, `LatePositionsTest`
 
-`/v1/late-positions` answers 503 for a whole body, after the healthy shards have stored their rows. The feed tries again each
-second, and loses nothing. A fix needs an answer for each row. Distress passes as a call.
+`/v1/late-positions` answered 503 for a whole body. With `partial=true` it now lists in `again` the lines that their shards did not take, and the feed retries those in a lane of their own.
+Without it the answer is as before, since an older sender would take those lines for saved. A request with such a line takes 4 s.

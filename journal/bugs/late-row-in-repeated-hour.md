@@ -1,9 +1,8 @@
 # `feed --late --zone` dates some rows an hour late when the clocks go back
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: a reading of the feeds
-- Test: none yet
+- Test: `FeedTest.aLateRowOfTheRepeatedHourIsDatedByItsOrderAndNeverAfterItsArrival`
 
-A live feed takes the reading that is nearer to the arrival, which is wrong for a row of the first hour that is over 30 minutes
-old. It has not been reproduced.
+The reading nearer to the arrival was taken, even one in the future. A late feed now rules that one out, and else goes by the order of its rows, as a file does. A first row takes the second hour only if that is under 30 minutes ago.

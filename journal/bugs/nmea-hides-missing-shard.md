@@ -1,8 +1,8 @@
 # The NMEA output leaves out a missing shard's tracks with no sign
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: a review of the manual
-- Test: none yet
+- Test: `NmeaRelayTest.aStaleShardsTargetsAreNeitherRepeatedNorLostAndKeepTheirNumbers`
 
-No fix has been tried.
+Each such round now begins with an `ALR` sentence, and the next whole one ends that alarm. The test had expected an empty round.

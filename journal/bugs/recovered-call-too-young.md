@@ -1,9 +1,8 @@
 # After a feed's restart, a cancelled call in its spool can be raised again with a doubt
 
-- State: open
+- State: fixed
 - Kind: distress
 - Found by: a reading of the feeds
-- Test: none yet
+- Test: `FeedTest.aCallThatARestartFindsInTheSpoolHasItsTrueAge`
 
-A spooled batch has no time of arrival, so `Forwarder.resendRecovered` counts its age from the restart. It has not been
-reproduced.
+`Forwarder.resendRecovered` counted a spooled batch's age from the restart. It now counts from the time of the batch's file, so the spool's format is unchanged.

@@ -1,9 +1,8 @@
 # If distress ends while `cot` is down, the 911 alert is never cancelled
 
-- State: open
+- State: fixed
 - Kind: distress
 - Found by: an independent test of the feeds
 - Test: `CotRelayTest.anEmergencyThatEndedWhileTheRelayWasDownIsCancelled`
 
-The relay knows only what it has shown since it started. A fix needs it to keep that in a file, or the stream to begin with recent
-endings. None was tried.
+The relay knew only what it had shown since it started. It now keeps its emergencies in a `StateFile`, and after a restart cancels those that the first whole round lacks.

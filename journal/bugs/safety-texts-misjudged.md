@@ -1,9 +1,9 @@
-# Some safety texts raise distress wrongly, and some calls are only shown as texts
+# A text that only opens with SOS raises distress, and a plea with no words raises nothing
 
-- State: open
+- State: fixed
 - Kind: distress
 - Found by: a review of the known issues
-- Test: `AisSignalsTest.aTextThatOnlyOpensLikeACallIsNone`
+- Test: `AisSignalsTest.aTextThatOnlyOpensLikeACallIsNone`, `SafetyTextTest.aPleaWithNoWordsIsNotRoutine`
 
-Patterns judge the words: see [safety-texts](../safety-texts.md). "SOS CALLED OFF" now cancels, but a short text that opens with
-SOS is still a call. Judging better needs real traffic.
+Any three words after SOS passed for a ship's name, as in "SOS LIGHT FOR SALE". A name now has none of the words that make a sentence. "112", "PLEASE PLEASE", a bare position and SOS in Morse were dropped as routine.
+The last is now a call, and the others go to an officer. See [safety-texts](../safety-texts.md), and [what words cannot settle](text-does-not-settle-distress.md).

@@ -5,6 +5,7 @@ import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
@@ -77,12 +78,22 @@ public final class ClientOptions {
 
     /** Trusts the cluster's own authority if it is known, and else those that the JDK trusts. */
     public SSLContext tls() throws IOException {
-        Path pem = authority == null && data != null ? new ClusterFolder(data).authorityCertificate() : authority;
+        Path pem = authorityFile();
         try {
             return pem == null ? SSLContext.getDefault() : HarborClient.trusting(pem);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** Tells one cluster from another. Its authority, if it has one, outlasts a change of nodes. */
+    public String identity() throws IOException {
+        Path pem = authorityFile();
+        return pem == null ? nodes().toString() : Files.readString(pem, StandardCharsets.ISO_8859_1);
+    }
+
+    private @Nullable Path authorityFile() {
+        return authority == null && data != null ? new ClusterFolder(data).authorityCertificate() : authority;
     }
 
     public List<URI> nodes() throws IOException {

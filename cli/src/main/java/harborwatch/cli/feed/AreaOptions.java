@@ -4,6 +4,7 @@ import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
 import harborwatch.feeds.live.Endpoint;
 import harborwatch.feeds.live.Outlet;
+import harborwatch.feeds.live.StateFile;
 import harborwatch.feeds.output.Rounds;
 import harborwatch.model.Bbox;
 import harborwatch.model.FormatException;
@@ -30,7 +31,14 @@ final class AreaOptions {
     private int interval = 3;
 
     @Mixin
+    private StateOption state = new StateOption();
+
+    @Mixin
     private ClientOptions cluster = new ClientOptions();
+
+    StateFile stateOf(String command) throws IOException {
+        return state.of(command, cluster, socket, bbox);
+    }
 
     void send(Rounds.Format format) throws IOException, InterruptedException {
         if (interval < 1 || interval > 10) {

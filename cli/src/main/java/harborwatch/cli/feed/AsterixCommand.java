@@ -24,7 +24,7 @@ final class AsterixCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        area.send(new AsterixRelay(sac, sic));
+        area.send(new AsterixRelay(sac, sic, area.stateOf("asterix")));
         return 0;
     }
 }

@@ -42,6 +42,9 @@ final class CotCommand implements Callable<Integer> {
     private @Nullable Keys keys;
 
     @Mixin
+    private StateOption state = new StateOption();
+
+    @Mixin
     private ClientOptions cluster = new ClientOptions();
 
     private static final class Keys {
@@ -86,7 +89,12 @@ final class CotCommand implements Callable<Integer> {
         try (HarborClient client = cluster.connect();
                 var outlet = new Outlet(Endpoint.parse(socket), tls)) {
             String path = "/v1/cot?interval_s=" + interval + "&bbox=" + URLEncoder.encode(bbox, UTF_8);
-            CotRelay.run(client, path, Duration.ofSeconds(Math.max(1, interval)), outlet);
+            CotRelay.run(
+                    client,
+                    path,
+                    Duration.ofSeconds(Math.max(1, interval)),
+                    outlet,
+                    state.of("cot", cluster, socket, bbox));
         }
         return 0;
     }

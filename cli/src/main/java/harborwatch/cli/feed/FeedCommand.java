@@ -1,7 +1,5 @@
 package harborwatch.cli.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
@@ -14,8 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -102,10 +98,6 @@ final class FeedCommand implements Callable<Integer> {
     }
 
     private Path spoolFor(String source) {
-        String state = Objects.requireNonNullElse(
-                System.getenv("XDG_STATE_HOME"), System.getProperty("user.home") + "/.local/state");
-        return spool != null
-                ? spool
-                : Path.of(state, "harbor-watch", "feed-" + UUID.nameUUIDFromBytes(source.getBytes(UTF_8)));
+        return spool != null ? spool : StateOption.usualPath("feed", source);
     }
 }

@@ -26,7 +26,7 @@ final class NmeaCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        area.send(new NmeaRelay(origin == null ? null : NmeaRelay.Origin.parse(origin)));
+        area.send(new NmeaRelay(origin == null ? null : NmeaRelay.Origin.parse(origin), area.stateOf("nmea")));
         return 0;
     }
 }

@@ -89,7 +89,12 @@ public final class HarborClient implements AutoCloseable {
 
     /** Stores positions that are up to a day old, such as satellite AIS. If it throws, some may have been stored. */
     public Receipt sendLate(Observations positions) throws IOException {
-        return LatePositions.send(this, positions);
+        return LatePositions.send(this, positions, false);
+    }
+
+    /** The same, but a shard that is down or busy fails only its own rows. They have no verdict, and must be sent again. */
+    public Receipt offerLate(Observations positions) throws IOException {
+        return LatePositions.send(this, positions, true);
     }
 
     public Alerts alerts() {

@@ -127,7 +127,7 @@ final class HttpFront implements AutoCloseable {
 
         var sessions = new Sessions(cluster.controller(), tokens, clock);
         sessionReview = new SessionReview(sessions, tokens, clock, metrics);
-        var ledger = new SensorLedger(limits.sensors(), clock);
+        var ledger = new SensorLedger(limits.sensors(), cluster.upgrade()::level, clock);
         Supplier<List<Integer>> nodeIds =
                 () -> List.copyOf(cluster.topology().members().keySet());
         var bearings = new RecentBearings(cluster.peers(), nodeIds, isFinalized, clock);
@@ -152,6 +152,7 @@ final class HttpFront implements AutoCloseable {
                 data.alerts(),
                 new ArchiveAlarm(cluster.self(), cluster::isUp, cluster.controller(), desk),
                 cluster.controller(),
+                cluster.upgrade()::level,
                 clock);
         auditLog = new AuditLog(
                 new SavedDeeds(
@@ -170,6 +171,7 @@ final class HttpFront implements AutoCloseable {
                 bearings,
                 new LatePositionEndpoint(
                         batch -> data.router().submit(Submit.UNKNOWN_SENDER, batch),
+                        data.router()::cells,
                         lastKnown,
                         desk,
                         ledger::isMuted,

@@ -107,9 +107,9 @@ final class Aircraft {
         emergencyMs = timeMs;
     }
 
-    void reportCallsign(Decoding out, String callsign) {
+    void reportCallsign(Decoding out, String callsign, long timeMs) {
         if (!isObstacle) {
-            out.name(Transponders.identity(address), "", callsign);
+            out.name(Transponders.identity(address), "", callsign, timeMs);
         }
     }
 

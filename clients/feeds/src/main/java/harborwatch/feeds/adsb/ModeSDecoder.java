@@ -200,7 +200,7 @@ public final class ModeSDecoder extends LineDecoder {
         if (type >= 1 && type <= 4) {
             sender.aircraft.isObstacle =
                     frame.unsigned(32, 8) >= FIRST_OBSTACLE && frame.unsigned(32, 8) <= LAST_OBSTACLE;
-            sender.aircraft.reportCallsign(out, frame.text(40, 8));
+            sender.aircraft.reportCallsign(out, frame.text(40, 8), timeMs);
             sender.aircraft.kind =
                     type == 2 ? Kind.UNKNOWN : frame.unsigned(32, 8) == UNMANNED ? Kind.DRONE : Kind.AIRCRAFT;
         } else if (type == 19 && !isFromGroundStations()) {

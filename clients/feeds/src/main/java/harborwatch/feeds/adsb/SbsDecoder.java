@@ -110,7 +110,7 @@ public final class SbsDecoder extends LineDecoder {
         }
         readEmergency(sender, bytes, timeMs);
         if (!fields.isEmpty(CALLSIGN)) {
-            sender.reportCallsign(out, fields.text(CALLSIGN).replace('@', ' '));
+            sender.reportCallsign(out, fields.text(CALLSIGN).replace('@', ' '), timeMs);
         }
         double lat = fields.number(LAT);
         double lon = fields.number(LON);

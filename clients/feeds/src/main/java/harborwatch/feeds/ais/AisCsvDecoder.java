@@ -24,10 +24,18 @@ import harborwatch.model.Voyage;
 import java.io.ByteArrayOutputStream;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Tables of AIS positions with a header row, such as MarineCadastre's and the Danish Maritime Authority's. */
 public final class AisCsvDecoder extends LineDecoder {
+    private static final Pattern IMO_NUMBER = Pattern.compile("(?:IMO ?)?([1-9]\\d{6})(?:\\.0)?");
+
+    // The most that AIS can state.
+    private static final double DEEPEST_DRAUGHT_M = 25.5;
+    private static final int DESTINATION_CHARS = 20;
+
     /** Some exports read the 12 bits of the course as signed, which takes this much off any course over 204.7. */
     private static final double SIGNED_COURSE_WRAP = 409.6;
 
@@ -316,9 +324,20 @@ public final class AisCsvDecoder extends LineDecoder {
                     fields.text(header.field(Column.NAME)),
                     callsign.equals("Unknown") ? "" : callsign,
                     hull,
-                    Voyage.UNKNOWN,
+                    voyage(header),
                     timeMs);
         }
+    }
+
+    private Voyage voyage(CsvColumns header) {
+        Matcher imo = IMO_NUMBER.matcher(fields.text(header.field(Column.IMO)));
+        double draughtM = optionalNumber(header, Column.DRAUGHT);
+        String destination = Decoding.printable(fields.text(header.field(Column.DESTINATION)), DESTINATION_CHARS);
+        return new Voyage(
+                imo.matches() ? Integer.parseInt(imo.group(1)) : 0,
+                draughtM > 0 && draughtM <= DEEPEST_DRAUGHT_M ? (int) Math.round(10 * draughtM) : 0,
+                "",
+                destination == null || destination.equals("Unknown") ? "" : destination);
     }
 
     private Hull hull(CsvColumns header) {

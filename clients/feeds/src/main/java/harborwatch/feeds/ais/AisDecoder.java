@@ -207,6 +207,10 @@ public final class AisDecoder extends LineDecoder {
         } else if (RelayedAis.isOwn(bits)) {
             skip(Skip.OUR_OWN);
         } else {
+            if (out.isLate() && envelope.timeMs() == NO_TIME) {
+                out.assume(
+                        "some late sentences have no time, so they are dated by their arrival; have the relay add tag blocks");
+            }
             messages.decode(bits, envelope.source(), receivedMs, envelope.timeMs() == NO_TIME);
         }
     }

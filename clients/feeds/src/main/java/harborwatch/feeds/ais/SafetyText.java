@@ -34,6 +34,11 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
                     + "|PASS(ING)?|OVERTAK(E|ING)|PORT|STARBOARD|STBD|ASTERN|AHEAD|SIDE|SLOWLY|TO|ON|AT|MY|YOUR|I|WILL"
                     + "|CALL( ME)? (ON )?(VHF|CH\\d*|CHANNEL)|CH\\d*|ETA|ETD|UTC|LT|PILOT( CANCELL?ED)?|STATION|DREDGING|BUOY|BOUND FOR \\w+");
 
+    /** Numbers alone may be a position, and these few ask for help. */
+    private static final Pattern BARE_PLEA = Pattern.compile("^(\\d+|PLEASE|PLS|[ ?])++$|\\b(112|911|999|505)\\b");
+
+    private static final Pattern MORSE_SOS = Pattern.compile("(\\. ?){3}([-_] ?){3}(\\. ?){3}");
+
     /** What a beacon sends when its test button is pressed. */
     private static final Pattern BEACON_TEST = Pattern.compile("(AIS )?(SART|MOB|EPIRB) TEST");
 
@@ -47,8 +52,8 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
                     + "|((CALL|ALERT|MESSAGE) )?(\\w*HEARD|SEEN|SIGHTED|RECEIVED|REPORTED|COPIED|ACK\\w*|UNDERSTOOD|FROM|IS|WAS))\\b)";
 
     /** "SOS" and "MAY DAY" have other meanings. As signals they are followed by only a name, or somewhere a position, its trouble or its speaker. */
-    private static final String MESSAGE = "(( \\w+){0,3}$| (.* )?(" + TROUBLE + "|" + PLEA
-            + "|_|WE|I|OUR|MY|ME|US|THIS IS|ANY(ONE|BODY)|POB|\\d+( \\d+)* ?[NS]\\w*)\\b)";
+    private static final String MESSAGE = "(( (?!FOR\\b|IS\\b|ARE\\b|WAS\\b|WERE\\b)\\w+){0,3}$| (.* )?(" + TROUBLE
+            + "|" + PLEA + "|_|WE|I|OUR|MY|ME|US|THIS IS|ANY(ONE|BODY)|POB|\\d+( \\d+)* ?[NS]\\w*)\\b)";
 
     /** All that may follow a bare casualty. "SINKING BARGE" and "MAN OVERBOARD REPORTED" are somebody else's. */
     private static final String AS_A_CALL = "($| (" + PLEA + "|" + SIGNAL + "|" + CASUALTY
@@ -133,7 +138,10 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
 
     static SafetyText read(String text) {
         String words = SPELT_OUT
-                .matcher(text.replaceAll("[^A-Z0-9?]+", " ")
+                .matcher(MORSE_SOS
+                        .matcher(text)
+                        .replaceAll(" SOS ")
+                        .replaceAll("[^A-Z0-9?]+", " ")
                         .replaceAll(" ?\\?[ ?]*", " ? ")
                         .strip())
                 .replaceAll(word -> word.group().replace(" ", ""));
@@ -160,7 +168,9 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
 
     private static boolean isRoutine(String words) {
         return BEACON_TEST.matcher(words).matches()
-                || (ROUTINE.matcher(words).replaceAll("").matches("[ ?]*") && !TroubleWords.areIn(words));
+                || (ROUTINE.matcher(words).replaceAll("").matches("[ ?]*")
+                        && !TroubleWords.areIn(words)
+                        && !has(BARE_PLEA, words));
     }
 
     private static boolean tellsOfOwnCasualty(String plain) {

@@ -303,7 +303,7 @@ final class Targets {
         if (address != 0) {
             Transponders.setIdentity(batch, row, address);
             if (!callsign.isEmpty()) {
-                out.name(Transponders.identity(address), "", callsign);
+                out.name(Transponders.identity(address), "", callsign, batch.time[row]);
             }
         }
     }

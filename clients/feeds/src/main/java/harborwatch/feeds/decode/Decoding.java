@@ -233,8 +233,8 @@ public final class Decoding {
     }
 
     /** Either part may be empty. */
-    public void name(String identity, String name, String callsign) {
-        name(identity, name, callsign, Hull.UNKNOWN, Voyage.UNKNOWN, NO_TIME);
+    public void name(String identity, String name, String callsign, long heardMs) {
+        name(identity, name, callsign, Hull.UNKNOWN, Voyage.UNKNOWN, heardMs);
     }
 
     public void name(String identity, String name, String callsign, Hull hull, Voyage voyage, long heardMs) {

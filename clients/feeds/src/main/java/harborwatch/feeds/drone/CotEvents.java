@@ -222,7 +222,7 @@ final class CotEvents {
         batch.speedMps[row] = event.speed >= 0 ? (float) event.speed : Float.NaN;
         batch.courseDeg[row] = event.course >= 0 && event.course <= 360 ? (float) event.course : Float.NaN;
         if (out.commit(place)) {
-            out.name(identity, "", event.callsign);
+            out.name(identity, "", event.callsign, event.positionMs);
         }
     }
 

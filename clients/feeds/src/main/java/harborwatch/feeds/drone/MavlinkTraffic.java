@@ -65,7 +65,8 @@ final class MavlinkTraffic {
             return;
         }
         Kind kind = emitter == 14 ? Kind.DRONE : emitter == 17 || emitter == 18 ? Kind.UNKNOWN : Kind.AIRCRAFT;
-        int row = begin(sensor, receivedMs - 1000L * (payload.get(37) & 0xff), kind);
+        long timeMs = receivedMs - 1000L * (payload.get(37) & 0xff);
+        int row = begin(sensor, timeMs, kind);
         if (row < 0) {
             return;
         }
@@ -77,14 +78,15 @@ final class MavlinkTraffic {
         batch.condition[row] = Condition.with(Condition.NONE, emergency);
         Transponders.setIdentity(batch, row, address);
         if (out.commit(place) && address != 0 && (flags & HAS_CALLSIGN) != 0) {
-            out.name(Transponders.identity(address), "", Ascii.padded(bytes, 27, 9));
+            out.name(Transponders.identity(address), "", Ascii.padded(bytes, 27, 9), timeMs);
         }
     }
 
     void onVessel(Sensor sensor, long receivedMs) {
         int mmsi = payload.getInt(0);
         int flags = payload.getChar(24);
-        int row = begin(sensor, receivedMs - 1000L * payload.getChar(22), AisValues.kindOf(mmsi));
+        long timeMs = receivedMs - 1000L * payload.getChar(22);
+        int row = begin(sensor, timeMs, AisValues.kindOf(mmsi));
         if (row < 0) {
             return;
         }
@@ -99,7 +101,7 @@ final class MavlinkTraffic {
             batch.outline[row] = Outline.of(payload.getChar(18), payload.getChar(20), payload.get(29), payload.get(30));
         }
         if (out.commit(place) && mmsi > 0) {
-            out.name(AisValues.identity(mmsi), Ascii.padded(bytes, 38, 20), Ascii.padded(bytes, 31, 7));
+            out.name(AisValues.identity(mmsi), Ascii.padded(bytes, 38, 20), Ascii.padded(bytes, 31, 7), timeMs);
         }
     }
 

@@ -66,6 +66,7 @@ final class CallForwarder {
     private static final class Slot {
         Waiting newest;
         boolean isInFlight;
+        boolean wasTried;
         boolean isSpooledOrLogged;
         long triedMs;
 
@@ -110,6 +111,16 @@ final class CallForwarder {
         add(new Waiting(Call.of(signal), heardMs, orNull(speedMps), null));
     }
 
+    /** The same for the signals among some late positions. */
+    void submitLate(Observations rows) {
+        for (int row = 0; row < rows.size(); row++) {
+            Signal signal = signalIn(rows, row);
+            if (signal != null) {
+                submitLate(signal, rows.speedMps[row]);
+            }
+        }
+    }
+
     /** For a report that was not saved, and came at that elapsed time. Nothing happens unless it tells of distress. */
     void submit(Observations rows, int row, long elapsedMs) {
         Signal signal = signalIn(rows, row);
@@ -128,10 +139,6 @@ final class CallForwarder {
     private static char conditionOf(Observations rows, int row) {
         char stated = rows.condition[row];
         return Condition.cancels(stated) ? Signals.CANCELLED : Condition.withBeacon(stated, rows.identity[row]);
-    }
-
-    long elapsedMs() {
-        return time.elapsedMs();
     }
 
     private long nowMs() {
@@ -261,15 +268,16 @@ final class CallForwarder {
         }
     }
 
-    /** Those that have waited longest for a try. A cancellation that overtook its call would leave no trace of that. */
+    /** Those that have waited longest for a try. A cancellation waits for one try of earlier calls, which may be another craft's. */
     private synchronized List<Attempt> takeDue() {
         long nowMs = nowMs();
         waiting.values().forEach(slot -> slot.newest = corrected(slot.newest));
         Map<String, Long> firstMs = waiting.values().stream()
+                .filter(slot -> !slot.wasTried)
                 .map(slot -> slot.newest.call)
                 .collect(Collectors.toMap(call -> String.valueOf(call.identity()), Call::time, Math::min));
         Predicate<Call> isInTurn = call -> !call.emergency().equals(Call.CANCELLED)
-                || Long.valueOf(call.time()).equals(firstMs.get(String.valueOf(call.identity())));
+                || call.time() <= firstMs.getOrDefault(String.valueOf(call.identity()), Long.MAX_VALUE);
         List<Attempt> due = waiting.values().stream()
                 .filter(slot -> isInTurn.test(slot.newest.call) && !slot.isInFlight && nowMs - slot.triedMs >= RETRY_MS)
                 .sorted(Comparator.comparingLong(slot -> slot.triedMs))
@@ -283,6 +291,7 @@ final class CallForwarder {
     private synchronized void release(List<Attempt> sent) {
         for (Attempt each : sent) {
             each.slot.isInFlight = false;
+            each.slot.wasTried = true;
             each.slot.triedMs = each.sent.equals(each.slot.newest) ? nowMs() : 0;
         }
     }

@@ -51,6 +51,11 @@ final class ClusterTime {
         };
     }
 
+    /** The clock by which the cluster judges a report's age, whether the machine's is slow or fast. */
+    InstantSource orElse(InstantSource machine) {
+        return () -> isKnown() ? Instant.ofEpochMilli(originMs + elapsedMs()) : machine.instant();
+    }
+
     boolean isKnown() {
         return originMs != UNKNOWN;
     }

@@ -2,6 +2,7 @@ package harborwatch.feeds.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.feeds.decode.Recent;
@@ -30,6 +31,9 @@ public final class CotRelay {
     private static final Logger log = LoggerFactory.getLogger(CotRelay.class);
     private static final long RETRY_MS = 1_000;
     private static final int MOST_CANCELLED = 1_000;
+
+    /** A new emergency is saved before it is sent. In a flood of them, the rest are saved as the round ends. */
+    private static final int MOST_SAVES_A_ROUND = 20;
     /** Beyond the interval. A round waits for every shard, which can take an election. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -45,22 +49,35 @@ public final class CotRelay {
     /** The last emergencies that ended. A track goes stale by itself, but TAK keeps an alert until it is cancelled. */
     private final Set<String> cancelled = Collections.newSetFromMap(new Recent<>(MOST_CANCELLED));
 
+    private final StateFile state;
+    private Emergencies saved;
+    private int newInRound;
     private long lastEventMs;
 
-    CotRelay(Consumer<String> tak) {
+    /** All that must outlast a restart. */
+    record Emergencies(Set<String> shown, List<String> cancelled) {}
+
+    CotRelay(Consumer<String> tak, StateFile state) {
         this.tak = tak;
+        this.state = state;
+        saved = state.read(Emergencies.class).orElse(new Emergencies(Set.of(), List.of()));
+        // TAK may have missed a cancellation, and its craft may have called again. The first whole round decides.
+        shown.addAll(saved.shown);
+        shown.addAll(saved.cancelled);
     }
 
     /** Runs until it is interrupted or the cluster refuses it. {@code path} is that of the stream, with its query. */
-    public static void run(HarborClient client, String path, Duration interval, Outlet outlet)
+    public static void run(HarborClient client, String path, Duration interval, Outlet outlet, StateFile state)
             throws IOException, InterruptedException {
-        var relay = new CotRelay(event -> {
-            try {
-                outlet.send(event.getBytes(UTF_8));
-            } catch (IOException e) {
-                log.warn("event-unsent detail=\"{}\"", e.getMessage());
-            }
-        });
+        var relay = new CotRelay(
+                event -> {
+                    try {
+                        outlet.send(event.getBytes(UTF_8));
+                    } catch (IOException e) {
+                        log.warn("event-unsent detail=\"{}\"", e.getMessage());
+                    }
+                },
+                state);
         outlet.greetWith(relay::cancellations);
         while (true) {
             try (var events =
@@ -95,7 +112,7 @@ public final class CotRelay {
 
     private void end(String uid) {
         shown.remove(uid);
-        if (uid.endsWith(CotEnvelope.EMERGENCY_SUFFIX)) {
+        if (isEmergency(uid)) {
             cancelled.add(uid);
         }
     }
@@ -119,16 +136,31 @@ public final class CotRelay {
                     unheard.forEach(this::end);
                     unheard.clear();
                 }
+                newInRound = 0;
+                save();
             }
             default -> {
-                shown.add(head.group(1));
                 cancelled.remove(head.group(1));
+                if (shown.add(head.group(1)) && isEmergency(head.group(1)) && newInRound++ < MOST_SAVES_A_ROUND) {
+                    save();
+                }
             }
         }
     }
 
+    private void save() {
+        var now = new Emergencies(Set.copyOf(Sets.filter(shown, CotRelay::isEmergency)), List.copyOf(cancelled));
+        if (!now.equals(saved) && state.write(now)) {
+            saved = now;
+        }
+    }
+
+    private static boolean isEmergency(String uid) {
+        return uid.endsWith(CotEnvelope.EMERGENCY_SUFFIX);
+    }
+
     private static String withdrawal(String uid, long nowMs) {
-        return uid.endsWith(CotEnvelope.EMERGENCY_SUFFIX)
+        return isEmergency(uid)
                 ? CotEnvelope.cancellation(uid.replace(CotEnvelope.EMERGENCY_SUFFIX, ""), nowMs)
                 : CotEnvelope.removal(uid, nowMs);
     }

@@ -40,6 +40,7 @@ public final class Feed implements AutoCloseable {
     private static final long NAME_INTERVAL_MS = 500;
     private static final long AID_INTERVAL_MS = 10_000;
     private static final long CALL_INTERVAL_MS = 50;
+    private static final int MOST_LATE_IN_MEMORY = 100_000;
     private static final int CALL_SENDERS = 3;
     private static final long TIME_INTERVAL_MS = 5_000;
     private static final long STATUS_INTERVAL_MS = 5_000;
@@ -116,7 +117,8 @@ public final class Feed implements AutoCloseable {
                 rows -> isLate ? late.send(rows) : sender.send(rows).thenApply(Forwarder.Answer::byRow),
                 refusals,
                 callForwarder,
-                clock,
+                machine,
+                clusterTime,
                 random,
                 ended::completeExceptionally);
     }
@@ -128,7 +130,12 @@ public final class Feed implements AutoCloseable {
 
     /** Before {@link #run}: has all its reports sent as late positions, which move no track. */
     public void sendAsLate() {
+        sendAsLate(MOST_LATE_IN_MEMORY);
+    }
+
+    void sendAsLate(int mostInMemory) {
         isLate = true;
+        forwarder.holdAtMost(mostInMemory);
     }
 
     /** Returns when every input has ended and every report has its answer, or when {@link #stop} is called. */
@@ -140,7 +147,8 @@ public final class Feed implements AutoCloseable {
             threads.add(start(this::checkToken));
             threads.add(repeat(TIME_INTERVAL_MS, this::followTime));
             threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
-            threads.add(repeat(SPOOL_INTERVAL_MS, late::flush));
+            threads.add(repeat(SPOOL_INTERVAL_MS, forwarder::sendParked));
+            late.lanes().forEach(lane -> threads.add(repeat(SPOOL_INTERVAL_MS, lane::flush)));
             threads.add(repeat(AID_INTERVAL_MS, late::flushAids));
             threads.add(repeat(NAME_INTERVAL_MS, names::flush));
             for (int i = 0; i < CALL_SENDERS; i++) {

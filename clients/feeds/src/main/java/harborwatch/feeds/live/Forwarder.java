@@ -8,12 +8,16 @@ import harborwatch.feeds.live.Spool.Batch;
 import harborwatch.feeds.live.Spool.Progress;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
+import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,11 +48,15 @@ final class Forwarder {
 
     private record Pending(@Nullable Batch spooled, int rows, long elapsedMs) {}
 
+    /** A batch that waits in the spool alone, until there is room for it in memory. */
+    private record Parked(long number, long elapsedMs, boolean inDoubt) {}
+
     private final Spool spool;
     private final RandomGenerator random;
     private final Function<Observations, CompletableFuture<IntFunction<Answer>>> sender;
     private final RefusalLog refusals;
     private final CallForwarder calls;
+    private final ClusterTime time;
     private final InstantSource clock;
     private final Consumer<Throwable> onFailure;
     private final Object spooling = new Object();
@@ -58,6 +66,9 @@ final class Forwarder {
     /** Those that have their answers, and may be the only copy of a call that the disk has not taken yet. */
     private final List<Batch> answered = new ArrayList<>();
 
+    private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
+    private final AtomicLong rowsInMemory = new AtomicLong();
+    private volatile long mostInMemory = Long.MAX_VALUE;
     private Observations unspooled = new Observations();
     private BitSet unnumbered = new BitSet();
     private Progress progress;
@@ -70,7 +81,8 @@ final class Forwarder {
             Function<Observations, CompletableFuture<IntFunction<Answer>>> sender,
             RefusalLog refusals,
             CallForwarder calls,
-            InstantSource clock,
+            InstantSource machine,
+            ClusterTime time,
             RandomGenerator random,
             Consumer<Throwable> onFailure) {
         this.spool = spool;
@@ -78,17 +90,61 @@ final class Forwarder {
         this.sender = sender;
         this.refusals = refusals;
         this.calls = calls;
-        this.clock = clock;
+        this.time = time;
+        clock = time.orElse(machine);
         this.random = random;
         this.onFailure = onFailure;
     }
 
-    void resendRecovered() {
-        for (Batch batch : spool.takeRecovered()) {
+    /** For a sender that never gives up, and takes late positions. Further rows wait in the spool. */
+    void holdAtMost(int rows) {
+        mostInMemory = rows;
+    }
+
+    void resendRecovered() throws IOException {
+        for (Spool.Recovered left : spool.takeRecovered()) {
+            Batch batch = spool.read(left.number());
             synchronized (this) {
                 unanswered += batch.rows().size();
             }
-            send(new Pending(batch, batch.rows().size(), calls.elapsedMs()), batch.rows(), true);
+            sendOrPark(new Pending(batch, batch.rows().size(), time.elapsedMs() - left.ageMs()), batch.rows(), true);
+        }
+    }
+
+    /** For one thread. */
+    void sendParked() throws IOException {
+        while (hasRoom()) {
+            Parked next = parked.poll();
+            if (next == null) {
+                return;
+            }
+            Batch batch = spool.read(next.number);
+            rowsInMemory.addAndGet(batch.rows().size());
+            send(new Pending(batch, batch.rows().size(), next.elapsedMs), batch.rows(), next.inDoubt);
+        }
+    }
+
+    private boolean hasRoom() {
+        return rowsInMemory.get() < mostInMemory;
+    }
+
+    private void sendOrPark(Pending batch, Observations rows, boolean inDoubt) {
+        if (hasRoom()) {
+            rowsInMemory.addAndGet(batch.rows);
+            send(batch, rows, inDoubt);
+            return;
+        }
+        calls.submitLate(rows);
+        if (batch.spooled != null) {
+            parked.add(new Parked(batch.spooled.number(), batch.elapsedMs, inDoubt));
+            return;
+        }
+        for (int row = 0; row < rows.size(); row++) {
+            refusals.addObservation(
+                    Verdict.OVERLOAD.label(), "too many wait for the cluster, and the spool is full", rows, row);
+        }
+        synchronized (this) {
+            unanswered -= batch.rows;
         }
     }
 
@@ -133,7 +189,7 @@ final class Forwarder {
             }
             isDiskFull = batch == null;
         }
-        send(new Pending(batch, rows.size(), calls.elapsedMs()), rows, false);
+        sendOrPark(new Pending(batch, rows.size(), time.elapsedMs()), rows, false);
     }
 
     /** Records that the source was read to its end, so that the next run begins it anew. */
@@ -184,7 +240,8 @@ final class Forwarder {
             long ageMs = now - rows.time[row];
             if (verdict == Verdict.SAVED) {
                 saved.increment();
-            } else if (verdict == Verdict.OVERLOAD && Math.abs(ageMs) < Verdict.LATE_AFTER_MS) {
+            } else if (verdict == Verdict.OVERLOAD
+                    && Math.abs(time.isKnown() ? ageMs : time.elapsedMs() - batch.elapsedMs) < Verdict.LATE_AFTER_MS) {
                 again.add(rows, row);
             } else if (verdict == null) {
                 refusals.addObservation("unknown", answer.detail, rows, row);
@@ -211,6 +268,7 @@ final class Forwarder {
     }
 
     private void settle(Pending batch) {
+        rowsInMemory.addAndGet(-batch.rows);
         refusals.flush();
         if (batch.spooled != null) {
             Observations rows = batch.spooled.rows();

@@ -7,7 +7,6 @@ import harborwatch.feeds.decode.Aid;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.live.Forwarder.Answer;
 import harborwatch.model.Observations;
-import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -48,18 +47,53 @@ final class LateForwarder {
 
     private record Row(Batch batch, int index) {}
 
-    private static final class Lane {
-        final Queue<Row> waiting = new ConcurrentLinkedQueue<>();
-        long failedMs;
+    /** Rows that wait for no other lane's. */
+    final class Lane {
+        private final Queue<Row> waiting = new ConcurrentLinkedQueue<>();
+
+        /** Sends one request, with all that has gathered and fits. For one thread. */
+        void flush() throws RefusedException, InterruptedException {
+            if (waiting.isEmpty()) {
+                return;
+            }
+            var request = new Observations();
+            Iterables.limit(waiting, ROWS_A_REQUEST).forEach(row -> request.add(row.batch.rows, row.index));
+            try {
+                IntFunction<Answer> answers = Answer.byRow(client.offerLate(request));
+                int left = 0;
+                for (int line = 0; line < request.size(); line++) {
+                    Row row = waiting.remove();
+                    if (answers.apply(line).verdict() == null) {
+                        retries.waiting.add(row);
+                        left++;
+                    } else {
+                        row.batch.answer(row.index, answers.apply(line));
+                    }
+                }
+                if (left == request.size()) {
+                    pause("their shards cannot take them now");
+                }
+            } catch (RefusedException e) {
+                throw e;
+            } catch (IOException e) {
+                pause(String.valueOf(e.getMessage()));
+            }
+        }
+
+        private static void pause(String why) throws InterruptedException {
+            log.warn("late-positions wait detail=\"{}\"", why);
+            Thread.sleep(RETRY_MS);
+        }
     }
 
     private final HarborClient client;
     private final InstantSource clock;
     private final CallForwarder calls;
 
-    // The cluster takes a request whole or not at all, and may have no room for a call.
+    // The cluster refuses a whole request if it has no room for a call in it.
     private final Lane signals = new Lane();
     private final Lane positions = new Lane();
+    private final Lane retries = new Lane();
     private final Map<String, Aid> aids = new Recent<>(MOST_AIDS);
 
     LateForwarder(HarborClient client, InstantSource clock, CallForwarder calls) {
@@ -74,12 +108,9 @@ final class LateForwarder {
         if (rows.size() == 0) {
             batch.result.complete(List.<Answer>of()::get);
         }
+        calls.submitLate(rows);
         for (int row = 0; row < rows.size(); row++) {
-            Signal signal = CallForwarder.signalIn(rows, row);
-            if (signal != null) {
-                calls.submitLate(signal, rows.speedMps[row]);
-            }
-            (signal == null ? positions : signals).waiting.add(new Row(batch, row));
+            (CallForwarder.signalIn(rows, row) == null ? positions : signals).waiting.add(new Row(batch, row));
         }
         return batch.result;
     }
@@ -88,30 +119,8 @@ final class LateForwarder {
         aids.merge(aid.name().identity(), aid, (last, next) -> last.timeMs() > next.timeMs() ? last : next);
     }
 
-    /** Sends a request of each lane, with all that has gathered and fits. For one thread. */
-    void flush() throws RefusedException {
-        flush(signals);
-        flush(positions);
-    }
-
-    private void flush(Lane lane) throws RefusedException {
-        if (lane.waiting.isEmpty() || Math.abs(clock.millis() - lane.failedMs) < RETRY_MS) {
-            return;
-        }
-        var request = new Observations();
-        Iterables.limit(lane.waiting, ROWS_A_REQUEST).forEach(row -> request.add(row.batch.rows, row.index));
-        try {
-            IntFunction<Answer> answers = Answer.byRow(client.sendLate(request));
-            for (int line = 0; line < request.size(); line++) {
-                Row row = lane.waiting.remove();
-                row.batch.answer(row.index, answers.apply(line));
-            }
-        } catch (RefusedException e) {
-            throw e;
-        } catch (IOException e) {
-            lane.failedMs = clock.millis();
-            log.warn("late-positions wait detail=\"{}\"", e.getMessage());
-        }
+    List<Lane> lanes() {
+        return List.of(signals, positions, retries);
     }
 
     /** They are neither spooled nor sent again, since each repeats itself every three minutes. */

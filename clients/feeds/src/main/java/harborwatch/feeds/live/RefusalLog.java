@@ -28,6 +28,9 @@ final class RefusalLog {
     private static final Logger log = LoggerFactory.getLogger(RefusalLog.class);
     private static final long ROTATE_AT_BYTES = 256 << 20;
 
+    /** A log that is small beside the free room may take from what is reserved. */
+    private static final int LEFT_FOR_EACH_BYTE = 16;
+
     private final Path file;
     private final Path older;
     private final Disk disk;
@@ -66,7 +69,7 @@ final class RefusalLog {
         return unwritten.size();
     }
 
-    /** Returns once the entries would survive a power cut. On a disk that is nearly full, they are only counted. */
+    /** Returns once the entries would survive a power cut. What the disk does not take goes to the log of the process. */
     synchronized void flush() {
         if (unwritten.size() == 0) {
             return;
@@ -74,10 +77,13 @@ final class RefusalLog {
         if (!append()) {
             if (unlogged == 0) {
                 log.warn(
-                        "refusals-unlogged detail=\"the disk of {} is nearly full or takes no writes, so they are only counted\"",
+                        "refusals-unlogged detail=\"the disk of {} is nearly full or takes no writes, so they go to this log\"",
                         file);
             }
-            unlogged += unwritten.toString(UTF_8).lines().count();
+            unwritten.toString(UTF_8).lines().forEach(line -> {
+                log.warn("refusal entry={}", line);
+                unlogged++;
+            });
         }
         unwritten.reset();
     }
@@ -116,7 +122,9 @@ final class RefusalLog {
     }
 
     private boolean hasRoom() throws IOException {
-        return disk.freeBytes() - unwritten.size() >= disk.reservedBytes();
+        long bytes = (Files.exists(file) ? Files.size(file) : 0) + unwritten.size();
+        long leftBytes = disk.freeBytes() - unwritten.size();
+        return leftBytes >= disk.reservedBytes() || (!Files.exists(older) && leftBytes >= LEFT_FOR_EACH_BYTE * bytes);
     }
 
     /** Its report was still in the spool when the write failed, and is logged again. */

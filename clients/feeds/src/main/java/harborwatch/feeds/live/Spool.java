@@ -61,11 +61,14 @@ final class Spool implements AutoCloseable {
 
     record Batch(long number, Progress progress, Observations rows) {}
 
+    /** A batch that an earlier run left unanswered, and how long ago it was spooled. */
+    record Recovered(long number, long ageMs) {}
+
     private final Path folder;
     private final Disk disk;
     private final Path answered;
     private final FileChannel lock;
-    private final List<Batch> recovered = new ArrayList<>();
+    private final List<Recovered> recovered = new ArrayList<>();
     private @Nullable Batch newest;
     private long newestAnswered;
     private final Object reserving = new Object();
@@ -91,8 +94,8 @@ final class Spool implements AutoCloseable {
     }
 
     /** The batches that an earlier run left unanswered, oldest first. They are given out once. */
-    synchronized List<Batch> takeRecovered() {
-        List<Batch> batches = List.copyOf(recovered);
+    synchronized List<Recovered> takeRecovered() {
+        List<Recovered> batches = List.copyOf(recovered);
         recovered.clear();
         return batches;
     }
@@ -109,13 +112,20 @@ final class Spool implements AutoCloseable {
         Batch previous = newest();
         var batch = new Batch(previous == null ? 1 : previous.number + 1, progress, rows);
         byte[] bytes = encode(batch);
-        if (!holdReserve() || !hasRoomFor(bytes.length) || !write(bytes, folder.resolve("draft"), fileOf(batch))) {
+        if (!holdReserve()
+                || !hasRoomFor(bytes.length)
+                || !write(bytes, folder.resolve("draft"), fileOf(batch.number))) {
             return null;
         }
         synchronized (this) {
             newest = batch;
         }
         return batch;
+    }
+
+    /** One that is not settled. */
+    Batch read(long number) throws IOException {
+        return read(fileOf(number));
     }
 
     List<Waiting> readCalls() throws IOException {
@@ -165,16 +175,21 @@ final class Spool implements AutoCloseable {
 
     private boolean write(byte[] bytes, Path draft, Path file) {
         return succeeds(() -> {
-            try {
-                Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
-            } catch (IOException e) {
-                Files.deleteIfExists(draft);
-                throw e;
-            }
-            Files.move(draft, file, ATOMIC_MOVE);
-            sync(folder);
+            replace(file, bytes, draft);
             isFailing = false;
         });
+    }
+
+    /** Whole or not at all, and durably. */
+    static void replace(Path file, byte[] bytes, Path draft) throws IOException {
+        try {
+            Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
+        } catch (IOException e) {
+            Files.deleteIfExists(draft);
+            throw e;
+        }
+        Files.move(draft, file, ATOMIC_MOVE);
+        sync(file.resolveSibling("."));
     }
 
     private interface Change {
@@ -198,8 +213,8 @@ final class Spool implements AutoCloseable {
     /** Every row of the batch is saved, or is in the refusal log. If its file stays, the next run only sends it again. */
     synchronized void settle(Batch batch) {
         if (batch.number <= newestAnswered) {
-            succeeds(() -> Files.delete(fileOf(batch)));
-        } else if (succeeds(() -> Files.move(fileOf(batch), answered, ATOMIC_MOVE))) {
+            succeeds(() -> Files.delete(fileOf(batch.number)));
+        } else if (succeeds(() -> Files.move(fileOf(batch.number), answered, ATOMIC_MOVE))) {
             newestAnswered = batch.number;
         }
     }
@@ -222,7 +237,9 @@ final class Spool implements AutoCloseable {
         }
         for (Path file : waitingIn(folder)) {
             Batch batch = read(file);
-            recovered.add(batch);
+            long ageMs =
+                    System.currentTimeMillis() - Files.getLastModifiedTime(file).toMillis();
+            recovered.add(new Recovered(batch.number, Math.max(0, ageMs)));
             newest = batch.number > newestAnswered ? batch : newest;
         }
     }
@@ -239,8 +256,8 @@ final class Spool implements AutoCloseable {
         }
     }
 
-    private Path fileOf(Batch batch) {
-        return folder.resolve(String.format(Locale.ROOT, "%016d%s", batch.number, WAITING));
+    private Path fileOf(long number) {
+        return folder.resolve(String.format(Locale.ROOT, "%016d%s", number, WAITING));
     }
 
     private static byte[] encode(Batch batch) {

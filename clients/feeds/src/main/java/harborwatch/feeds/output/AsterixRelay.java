@@ -2,9 +2,11 @@ package harborwatch.feeds.output;
 
 import harborwatch.feeds.asterix.SystemTracks;
 import harborwatch.feeds.asterix.SystemTracks.Place;
+import harborwatch.feeds.live.StateFile;
 import harborwatch.model.FormatException;
 import harborwatch.model.ViewReader.Track;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,19 +16,23 @@ public final class AsterixRelay implements Rounds.Format {
     private static final Logger log = LoggerFactory.getLogger(AsterixRelay.class);
 
     private final int source;
-    private final TrackNumbers numbers = new TrackNumbers(1 << Short.SIZE);
+    private final TrackNumbers numbers;
 
-    public AsterixRelay(int sac, int sic) {
+    public AsterixRelay(int sac, int sic, StateFile state) {
         if (((sac | sic) & ~0xff) != 0) {
             throw new FormatException("the SAC and the SIC must be 0 to 255");
         }
         source = sac << Byte.SIZE | sic;
+        numbers = new TrackNumbers(1 << Short.SIZE, state);
     }
 
     @Override
     public List<byte[]> round(List<Track> tracks, List<Integer> staleShards, long nowMs) {
         var records = new ArrayList<byte[]>();
-        for (Track track : tracks) {
+        numbers.beginRound(nowMs);
+        for (Track track : tracks.stream()
+                .sorted(Comparator.comparing(one -> !one.inDistress))
+                .toList()) {
             numbers.number(track, nowMs)
                     .ifPresent(each -> records.add(SystemTracks.record(
                             source, each.number(), track, each.isNew() ? Place.FIRST : Place.BETWEEN)));
@@ -36,8 +42,14 @@ public final class AsterixRelay implements Rounds.Format {
                     "tracks-left-out count={} detail=\"all 65,536 track numbers are in use; split the box\"",
                     tracks.size() - records.size());
         }
-        numbers.endRound(staleShards, nowMs)
-                .forEach(gone -> records.add(SystemTracks.record(source, gone.number(), gone.track(), Place.LAST)));
+        records.addAll(0, lastRecordsOf(numbers.displaced()));
+        records.addAll(lastRecordsOf(numbers.endRound(staleShards, nowMs)));
         return SystemTracks.blocks(records);
+    }
+
+    private List<byte[]> lastRecordsOf(List<TrackNumbers.Numbered> ended) {
+        return ended.stream()
+                .map(each -> SystemTracks.record(source, each.number(), each.track(), Place.LAST))
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.feeds.output;
 
+import harborwatch.feeds.live.StateFile;
 import harborwatch.feeds.output.TrackSentences.State;
 import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
@@ -42,26 +43,31 @@ public final class NmeaRelay implements Rounds.Format {
     }
 
     private final @Nullable Origin origin;
-    private final TrackNumbers numbers = new TrackNumbers(Integer.MAX_VALUE);
+    private final TrackNumbers numbers;
     private Set<Integer> named = Set.of();
 
     private long namesAtMs;
+    private boolean isIncomplete;
 
-    public NmeaRelay(@Nullable Origin origin) {
+    public NmeaRelay(@Nullable Origin origin, StateFile state) {
+        numbers = new TrackNumbers(Integer.MAX_VALUE, state);
         this.origin = origin;
     }
 
     @Override
     public List<byte[]> round(List<Track> tracks, List<Integer> staleShards, long nowMs) {
-        List<Track> afloat = tracks.stream()
-                .filter(track -> track.kind != Kind.AIRCRAFT && track.kind != Kind.DRONE)
-                .toList();
+        List<Track> afloat = tracks.stream().filter(track -> !flies(track)).toList();
         Map<Integer, List<Track>> bearers = afloat.stream().collect(Collectors.groupingBy(NmeaRelay::mmsiOf));
         if (Math.abs(nowMs - namesAtMs) >= NAMES_EVERY_MS) {
             namesAtMs = nowMs;
             named = Set.of();
         }
+        numbers.beginRound(nowMs);
         var round = new ArrayList<String>();
+        if (isIncomplete || !staleShards.isEmpty()) {
+            isIncomplete = !staleShards.isEmpty();
+            round.add(TrackSentences.incompletePicture(isIncomplete, nowMs));
+        }
         var nowNamed = new HashSet<Integer>();
 
         for (Track track : afloat) {
@@ -80,6 +86,12 @@ public final class NmeaRelay implements Rounds.Format {
         return round.stream()
                 .map(text -> text.getBytes(StandardCharsets.US_ASCII))
                 .toList();
+    }
+
+    private static boolean flies(Track track) {
+        return track.kind == Kind.UNKNOWN
+                ? track.identity.startsWith("uas:") || track.identity.startsWith("icao:")
+                : track.kind == Kind.AIRCRAFT || track.kind == Kind.DRONE;
     }
 
     private static boolean speaksFor(Track track, List<Track> bearers) {

@@ -1,13 +1,17 @@
 package harborwatch.feeds.output;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import harborwatch.feeds.live.StateFile;
 import harborwatch.model.ViewReader.Track;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedMap;
 
 /** Small numbers for tracks, as formats need that have no room for an id. */
 final class TrackNumbers {
@@ -16,32 +20,87 @@ final class TrackNumbers {
 
     record Numbered(int number, Track track, boolean isNew) {}
 
-    private record Free(int number, long sinceMs) {}
+    record Free(int number, long sinceMs) {}
+
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Held(long id, int shard, int number) {}
+
+    record Saved(long timeMs, List<Held> held, List<Free> free) {}
 
     private final int limit;
+    private final StateFile state;
     private final Queue<Free> free = new ArrayDeque<>();
-    private Map<Long, Numbered> earlier = new HashMap<>();
-    private Map<Long, Numbered> inRound = new HashMap<>();
-    private int used;
 
-    TrackNumbers(int limit) {
+    /** From before a restart, and not seen since. */
+    private final Map<Long, Held> inherited = new HashMap<>();
+
+    private SequencedMap<Long, Numbered> earlier = new LinkedHashMap<>();
+    private SequencedMap<Long, Numbered> inRound = new LinkedHashMap<>();
+    private final List<Numbered> displaced = new ArrayList<>();
+    private int used;
+    private boolean hasBegun;
+
+    TrackNumbers(int limit, StateFile state) {
         this.limit = limit;
+        this.state = state;
     }
 
-    /** Once a round for each track. Empty if no number is left. */
+    void beginRound(long nowMs) {
+        if (!hasBegun) {
+            hasBegun = true;
+            state.read(Saved.class)
+                    .filter(saved -> !hasRested(saved.timeMs, nowMs))
+                    .ifPresent(saved -> {
+                        saved.held.forEach(each -> inherited.put(each.id, each));
+                        free.addAll(saved.free);
+                        used = inherited.size() + free.size();
+                    });
+        }
+        displaced.clear();
+    }
+
+    /** Once a round for each track. Empty if no number is left. A track in distress then takes that of one whose turn is to come. */
     Optional<Numbered> number(Track track, long nowMs) {
         Numbered before = earlier.remove(track.id);
-        boolean hasRested = !free.isEmpty() && Math.abs(nowMs - free.element().sinceMs) >= RESTS_MS;
-        if (before == null && !hasRested && used == limit) {
-            return Optional.empty();
-        }
-        int number = before != null ? before.number : hasRested ? free.remove().number : used++;
-        var numbered = new Numbered(number, track, before == null);
-        inRound.put(track.id, numbered);
-        return Optional.of(numbered);
+        Held held = inherited.remove(track.id);
+        Optional<Integer> number = before != null
+                ? Optional.of(before.number)
+                : held != null
+                        ? Optional.of(held.number)
+                        : unused(nowMs).or(() -> track.inDistress ? seize() : Optional.empty());
+        Optional<Numbered> numbered = number.map(each -> new Numbered(each, track, before == null && held == null));
+        numbered.ifPresent(each -> inRound.put(track.id, each));
+        return numbered;
     }
 
-    /** Returns those that are gone. One of a stale shard keeps its number. */
+    /** Those whose numbers have gone to tracks in distress in this round. */
+    List<Numbered> displaced() {
+        return displaced;
+    }
+
+    private Optional<Integer> unused(long nowMs) {
+        if (!free.isEmpty() && hasRested(free.element().sinceMs, nowMs)) {
+            return Optional.of(free.remove().number);
+        }
+        return used < limit ? Optional.of(used++) : Optional.empty();
+    }
+
+    private Optional<Integer> seize() {
+        if (!free.isEmpty()) {
+            return Optional.of(free.remove().number);
+        }
+        if (earlier.isEmpty()) {
+            return inherited.keySet().stream().findAny().map(inherited::remove).map(Held::number);
+        }
+        displaced.add(earlier.pollLastEntry().getValue());
+        return Optional.of(displaced.getLast().number);
+    }
+
+    private static boolean hasRested(long sinceMs, long nowMs) {
+        return Math.abs(nowMs - sinceMs) >= RESTS_MS;
+    }
+
+    /** Saves the numbers, and returns those that are gone. One of a stale shard keeps its number. */
     List<Numbered> endRound(List<Integer> staleShards, long nowMs) {
         var gone = new ArrayList<Numbered>();
         for (Numbered each : earlier.values()) {
@@ -52,8 +111,17 @@ final class TrackNumbers {
                 free.add(new Free(each.number, nowMs));
             }
         }
+        for (Held each : List.copyOf(inherited.values())) {
+            if (!staleShards.contains(each.shard)) {
+                inherited.remove(each.id);
+                free.add(new Free(each.number, nowMs));
+            }
+        }
         earlier = inRound;
-        inRound = new HashMap<>();
+        inRound = new LinkedHashMap<>();
+        var held = new ArrayList<>(inherited.values());
+        earlier.forEach((id, each) -> held.add(new Held(id, each.track.shard, each.number)));
+        var _ = state.write(new Saved(nowMs, held, List.copyOf(free)));
         return gone;
     }
 }

@@ -74,6 +74,12 @@ final class TrackSentences {
                 + label(track) + "," + state.letter + ",," + time(track) + ",A");
     }
 
+    /** An alarm, or its end. */
+    static String incompletePicture(boolean isSo, long nowMs) {
+        return sentence("RAALR," + TIME.format(Instant.ofEpochMilli(nowMs)) + ",001," + (isSo ? "A" : "V")
+                + ",V,PICTURE INCOMPLETE");
+    }
+
     private static String sentence(String body) {
         return "$" + AisSentences.withChecksum(body) + "\r\n";
     }

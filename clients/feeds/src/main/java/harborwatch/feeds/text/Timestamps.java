@@ -94,11 +94,23 @@ public final class Timestamps {
             context.assume(
                     "the clocks go back in these local times, so the repeated hour is told apart by the order of the input");
             long secondMs = time - change.getOffsetAfter().getTotalSeconds() * 1000L;
-            long nearMs = context.arrivalMs() == NO_TIME ? lastMs : context.arrivalMs();
-            utcMs = nearMs != NO_TIME && Math.abs(secondMs - nearMs) < Math.abs(utcMs - nearMs) ? secondMs : utcMs;
+            utcMs = isInSecondHour(utcMs, secondMs) ? secondMs : utcMs;
         }
         lastMs = utcMs;
         return utcMs;
+    }
+
+    private boolean isInSecondHour(long firstMs, long secondMs) {
+        long nearMs = context.arrivalMs() == NO_TIME ? lastMs : context.arrivalMs();
+        if (context.isLate()) {
+            // The arrival says only that the row is no later. In doubt it is the older, which replaces nothing.
+            long ageMs = context.arrivalMs() - secondMs;
+            if (ageMs < -Units.MAX_LEAD_MS || lastMs == NO_TIME) {
+                return ageMs >= -Units.MAX_LEAD_MS && ageMs < Units.HOUR / 2;
+            }
+            nearMs = lastMs;
+        }
+        return nearMs != NO_TIME && Math.abs(secondMs - nearMs) < Math.abs(firstMs - nearMs);
     }
 
     /** Like {@link #parse}, but a time with no zone is always taken as UTC. */

@@ -16,7 +16,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Signal;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -560,9 +559,8 @@ final class AisSignalsTest {
     }
 
     @Test
-    @KnownBug("safety-texts-misjudged")
     void aTextThatOnlyOpensLikeACallIsNone() {
-        assertThat(SafetyText.read("SOS LIGHT FOR SALE").signal()).isNull();
+        assertThat(SafetyText.read("SOS LIGHT FOR SALE")).isEqualTo(new SafetyText(null, true));
     }
 
     @Test

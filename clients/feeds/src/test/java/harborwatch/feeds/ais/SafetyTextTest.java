@@ -40,6 +40,13 @@ final class SafetyTextTest {
                 .allMatch(text -> SafetyText.read(text).needsJudging());
     }
 
+    @Test
+    void aPleaWithNoWordsIsNotRoutine() {
+        assertThat(List.of("112", "911 PLEASE", "PLEASE PLEASE", "39 06 23 12", "999 AT BUOY 4"))
+                .allMatch(text -> SafetyText.read(text).needsJudging());
+        assertThat(SafetyText.read("... --- ...").signal()).isEqualTo(Emergency.DISTRESS);
+    }
+
     private static String sectionOf(SafetyText text) {
         if (text.signal() == null) {
             return text.needsJudging() ? "[judge]" : "[nothing]";

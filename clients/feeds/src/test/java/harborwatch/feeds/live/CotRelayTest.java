@@ -5,25 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.client.HarborClient;
 import harborwatch.model.CotEnvelope;
-import harborwatch.testing.KnownBug;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 final class CotRelayTest {
     private static final long NOW = 1_799_100_000_000L;
     private static final String PING = CotEnvelope.ping(NOW, false);
 
     private final List<String> tak = new ArrayList<>();
-    private final CotRelay relay = new CotRelay(tak::add);
+    private final Path file;
+    private CotRelay relay;
+
+    CotRelayTest(@TempDir Path folder) {
+        file = folder.resolve("new/state");
+        relay = new CotRelay(tak::add, new StateFile(file));
+    }
 
     @Test
     void aTrackThatEndedBetweenTwoConnectionsIsRemovedOnce() throws IOException {
@@ -59,7 +67,7 @@ final class CotRelayTest {
                 var client = new HarborClient(List.of(node.address()), "token");
                 var outlet = new Outlet(new Endpoint("tcp-listen", "127.0.0.1", port))) {
             Thread running = Thread.startVirtualThread(new FutureTask<>(() -> {
-                CotRelay.run(client, "/v1/cot", Duration.ofSeconds(1), outlet);
+                CotRelay.run(client, "/v1/cot", Duration.ofSeconds(1), outlet, new StateFile(file));
                 return true;
             }));
             // The second is asked for only once the first has been passed on.
@@ -82,13 +90,25 @@ final class CotRelayTest {
     }
 
     @Test
-    @KnownBug("restarted-cot-misses-cancellation")
     void anEmergencyThatEndedWhileTheRelayWasDownIsCancelled() throws IOException {
-        connection(track("a1") + track("a1" + CotEnvelope.EMERGENCY_SUFFIX) + PING);
+        String goesOn = track("b2" + CotEnvelope.EMERGENCY_SUFFIX);
+        connection(track("a1") + track("a1" + CotEnvelope.EMERGENCY_SUFFIX) + goesOn);
 
-        new CotRelay(tak::add).follow(new BufferedReader(new StringReader(track("a1") + PING)));
+        relay = new CotRelay(tak::add, new StateFile(file));
+        connection(track("a1") + goesOn + PING);
 
-        assertThat(tak).contains(CotEnvelope.cancellation("a1", NOW));
+        assertThat(tak).containsExactly(track("a1"), goesOn, CotEnvelope.cancellation("a1", NOW), PING);
+    }
+
+    @Test
+    void aStateThatCanBeNeitherReadNorWrittenStopsNoEvent() throws IOException {
+        Files.createDirectories(file.resolve("in-the-way"));
+        String emergency = track("a1" + CotEnvelope.EMERGENCY_SUFFIX);
+
+        relay = new CotRelay(tak::add, new StateFile(file));
+        connection(emergency + PING);
+
+        assertThat(tak).containsExactly(emergency, PING);
     }
 
     private void connection(String events) throws IOException {

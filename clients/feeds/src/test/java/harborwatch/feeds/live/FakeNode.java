@@ -23,6 +23,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -41,6 +43,7 @@ final class FakeNode implements AutoCloseable {
     /** For the next calls. Then they are listed. */
     final Queue<String> outcomes = new ConcurrentLinkedQueue<>();
 
+    volatile Predicate<String> hasNoRoomFor = _ -> false;
     volatile int whoamiStatus = 200;
 
     /** It leaves the posts of calls that pass this test without an answer. */
@@ -51,6 +54,7 @@ final class FakeNode implements AutoCloseable {
     final List<String> lateBodies = new CopyOnWriteArrayList<>();
     final Queue<String> cotEvents = new ConcurrentLinkedQueue<>();
     volatile Predicate<String> takesLate = _ -> true;
+    volatile Predicate<String> isOfDeadShard = _ -> false;
 
     private final HttpServer server;
 
@@ -63,11 +67,18 @@ final class FakeNode implements AutoCloseable {
         });
         server.createContext("/v1/late-positions", exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-            int answer = takesLate.test(body) ? 200 : 503;
-            if (answer == 200) {
-                lateBodies.add(body);
+            List<String> lines = body.lines().toList();
+            List<Integer> again = IntStream.rangeClosed(1, lines.size())
+                    .filter(line -> isOfDeadShard.test(lines.get(line - 1)))
+                    .boxed()
+                    .toList();
+            boolean isPartial = "partial=true".equals(exchange.getRequestURI().getQuery());
+            int answer = takesLate.test(body) && (isPartial || again.isEmpty()) ? 200 : 503;
+            if (answer == 200 && again.size() < lines.size()) {
+                lateBodies.add(
+                        lines.stream().filter(isOfDeadShard.negate()).collect(Collectors.joining("\n", "", "\n")));
             }
-            reply(exchange, answer, "{\"refused\":[]}");
+            reply(exchange, answer, "{\"refused\":[],\"again\":" + again + "}");
         });
         server.createContext("/v1/calls", exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
@@ -76,9 +87,12 @@ final class FakeNode implements AutoCloseable {
                 return;
             }
             List<String> answers = callsIn(body)
-                    .map(_ -> Objects.requireNonNullElse(outcomes.poll(), "listed"))
+                    .map(call -> hasNoRoomFor.test(call.toString())
+                            ? "full"
+                            : Objects.requireNonNullElse(outcomes.poll(), "listed"))
                     .toList();
-            reply(exchange, status, JsonMapper.shared().writeValueAsString(Map.of("outcomes", answers)));
+            boolean isFull = answers.stream().allMatch("full"::equals);
+            reply(exchange, isFull ? 429 : status, JsonMapper.shared().writeValueAsString(Map.of("outcomes", answers)));
         });
         server.createContext(
                 "/v1/whoami",

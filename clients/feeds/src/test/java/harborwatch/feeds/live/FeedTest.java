@@ -15,31 +15,38 @@ import harborwatch.model.Emergency;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import harborwatch.testing.KnownBug;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -496,7 +503,6 @@ final class FeedTest {
     }
 
     @Test
-    @KnownBug("refusals-only-counted-on-full-disk")
     void aRefusalOnANearlyFullDiskLeavesARecord() throws Exception {
         freeBytes.set(500_000);
         node.verdictByLatitude = _ -> Verdict.LATE;
@@ -507,18 +513,152 @@ final class FeedTest {
     }
 
     @Test
-    @KnownBug("late-positions-wait-for-dead-shard")
+    void oneThatTheDiskCannotTakeGoesToTheLogOfTheProcess() throws Exception {
+        freeBytes.set(0);
+        node.verdictByLatitude = _ -> Verdict.LATE;
+        var logged = new ByteArrayOutputStream();
+        PrintStream err = System.err;
+
+        System.setErr(new PrintStream(logged, true, UTF_8));
+        try {
+            runToEnd(input(ships(1, 1)));
+        } finally {
+            System.setErr(err);
+        }
+
+        assertThat(logged.toString(UTF_8)).contains("mmsi:000000001");
+    }
+
+    @Test
+    @Timeout(20)
     void aLatePositionThatCannotBeStoredHoldsUpNoOther() throws Exception {
-        var tries = new AtomicInteger();
         isLate = true;
-        node.takesLate = body -> {
-            tries.incrementAndGet();
-            return !body.contains("mmsi:000000001");
-        };
+        node.isOfDeadShard = line -> line.contains("mmsi:000000001") && node.lateBodies.size() < 2;
 
-        runUntil(() -> tries.get() > 3, input(ships(1, 2)));
+        runToEnd(feed -> {
+            input(ships(1, 2)).run(feed);
+            while (node.lateBodies.isEmpty()) {
+                Thread.sleep(5);
+            }
+            input(ships(3, 3)).run(feed);
+        });
 
-        assertThat(node.lateBodies).isNotEmpty();
+        assertThat(String.join("", node.lateBodies))
+                .hasLineCount(3)
+                .containsSubsequence("mmsi:000000002", "mmsi:000000003", "mmsi:000000001");
+    }
+
+    @Test
+    @Timeout(20)
+    void inAnOutageLatePositionsWaitOnDiskAndTheirDistressDoesNot() throws Exception {
+        node.takesLate = _ -> false;
+
+        runToEnd(feed -> {
+            feed.sendAsLate(2);
+            for (int ship = 1; ship <= 6; ship++) {
+                input(ships(ship, ship)).run(feed);
+                while (Spool.waitingIn(spool).size() < ship) {
+                    Thread.sleep(5);
+                }
+            }
+            feed.submit(casualties(39 * DEGREE), false);
+            while (node.callBodies.isEmpty()) {
+                Thread.sleep(5);
+            }
+            node.takesLate = _ -> true;
+        });
+
+        // A request takes all that is in memory.
+        assertThat(node.lateBodies).allMatch(body -> body.lines().count() <= 2);
+        assertThat(String.join("", node.lateBodies)).hasLineCount(7);
+    }
+
+    @Test
+    void aFeedOnAFastClockRetriesOverloadForAsLongAsTheClusterWouldSave() throws Exception {
+        aheadMs.set(45_000);
+        var attempts = new AtomicInteger();
+        node.verdictByLatitude = _ -> attempts.incrementAndGet() < 3 ? Verdict.OVERLOAD : Verdict.SAVED;
+        var rows = new Observations();
+        rows.add("radar", 0, System.currentTimeMillis(), DEGREE, DEGREE);
+
+        runToEnd(feed -> feed.submit(rows, false));
+
+        assertEachSavedOnce(1);
+    }
+
+    @Test
+    void aCallThatARestartFindsInTheSpoolHasItsTrueAge() throws Exception {
+        node.status = 503;
+        runUntil(() -> !node.latitudeById.isEmpty(), feed -> feed.submit(casualties(39 * DEGREE), false));
+        Files.setLastModifiedTime(
+                Spool.waitingIn(spool).getFirst(), FileTime.fromMillis(System.currentTimeMillis() - 600_000));
+        node.status = 200;
+        node.verdictByLatitude = _ -> Verdict.LATE;
+
+        runToEnd(input(""));
+
+        assertThat(node.calls().getFirst().required("age_ms").asLong()).isBetween(599_000L, 660_000L);
+    }
+
+    @Test
+    @Timeout(20)
+    void aCancellationPassesACallThatFindsNoRoom() throws Exception {
+        node.hasNoRoomFor = call ->
+                !call.contains("cancelled") && node.callBodies.stream().noneMatch(body -> body.contains("cancelled"));
+        Observations rows = casualties(39 * DEGREE, 40 * DEGREE);
+        rows.condition[1] = Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
+        rows.time[1] += 1_000;
+        node.verdictByLatitude = _ -> Verdict.LATE;
+
+        runToEnd(feed -> feed.submit(rows, false));
+
+        assertThat(node.callBodies).anyMatch(body -> body.contains("cancelled"));
+    }
+
+    @Test
+    void aLateCallsignKeepsItsTime() throws Exception {
+        isLate = true;
+        Instant then = Instant.now().minusSeconds(600);
+
+        runToEnd(input(
+                "<event version='2.0' uid='boat' type='a-f-S' time='%s' start='%1$s' stale='%s'><point lat='39' lon='23'/><detail><contact callsign='OLD'/></detail></event>"
+                        .formatted(then, then.plusSeconds(900))));
+
+        assertThat(JsonMapper.shared()
+                        .readTree(node.nameBodies.getLast())
+                        .at("/names/0/age_ms")
+                        .asLong())
+                .isGreaterThan(590_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"00:50, 03:10, 00:10", "01:20, 03:10, 01:10", "05:00, 03:10, 00:10", "05:00, 03:50 03:05, 00:50 01:05"})
+    void aLateRowOfTheRepeatedHourIsDatedByItsOrderAndNeverAfterItsArrival(String arrival, String local, String utc)
+            throws Exception {
+        isLate = true;
+        ToLongFunction<String> onTheDay =
+                time -> Instant.parse("2024-10-27T" + time + ":00Z").toEpochMilli();
+        aheadMs.set(onTheDay.applyAsLong(arrival) - System.currentTimeMillis());
+        String table = "time,lat,lon,mmsi\n" + local.replaceAll("(\\S+) ?", "2024-10-27 $1:00,39,23,240000001\n");
+        var athens = new DecodeOptions(null, null, ZoneId.of("Europe/Athens"), null, Map.of());
+
+        runToEnd(new LiveInputs(null, athens).stream("test", new ByteArrayInputStream(table.getBytes(UTF_8))));
+
+        assertThat(String.join("", node.lateBodies)
+                        .lines()
+                        .map(line -> JsonMapper.shared()
+                                .readTree(line)
+                                .required("time")
+                                .asLong()))
+                .isEqualTo(Stream.of(utc.split(" ")).map(onTheDay::applyAsLong).toList());
+    }
+
+    @Test
+    void aTableGivesItsShipsVoyages() throws Exception {
+        runToEnd(input("MMSI,BaseDateTime,LAT,LON,IMO,Draft,Destination\n240000001," + Instant.now()
+                + ",39,23,IMO9074729,7.5,VOLOS\n"));
+
+        assertThat(String.join("", node.nameBodies)).contains("\"imo\":9074729", "\"draught_m\":7.5", "VOLOS");
     }
 
     private static String buoy(String name, int lat) {

@@ -6,21 +6,33 @@ import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.live.StateFile;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.ViewReader.Track;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class AsterixRelayTest {
     private static final DecodeOptions OPTIONS =
             new DecodeOptions(null, LocalDate.of(2024, 3, 15), null, null, Map.of());
 
-    private final AsterixRelay relay = new AsterixRelay(2, 200);
+    private final AsterixRelay relay;
+    private final AsterixRelay another;
+
+    AsterixRelayTest(@TempDir Path folder) {
+        relay = new AsterixRelay(2, 200, new StateFile(folder.resolve("state")));
+        another = new AsterixRelay(2, 200, new StateFile(folder.resolve("another")));
+    }
 
     @Test
     void aFeedSkipsOurRecordButWouldReadItWithoutTheMark() {
@@ -56,17 +68,31 @@ final class AsterixRelayTest {
 
     @Test
     void noTwoTracksShareANumberAndEachBlockFitsADatagram() {
-        int recordBytes = new AsterixRelay(2, 200)
-                        .round(List.of(track(1)), List.of(), NOON)
-                        .getFirst()
-                        .length
-                - 3;
+        int recordBytes = another.round(List.of(track(1)), List.of(), NOON).getFirst().length - 3;
 
         List<byte[]> blocks = relay.round(
                 LongStream.range(0, 70_000).mapToObj(AsterixRelayTest::track).toList(), List.of(), NOON);
 
         assertThat(blocks).allMatch(block -> block.length <= 1_472);
         assertThat(blocks.stream().mapToInt(block -> block.length - 3).sum()).isEqualTo(65_536 * recordBytes);
+    }
+
+    @Test
+    void aCasualtyIsSentThoughEveryNumberIsInUse() {
+        var tracks = new ArrayList<>(
+                LongStream.range(0, 65_537).mapToObj(AsterixRelayTest::track).toList());
+        relay.round(tracks, List.of(), NOON);
+        tracks.getLast().inDistress = true;
+
+        String sent =
+                HexFormat.of().formatHex(relay.round(tracks, List.of(), NOON).getFirst());
+
+        // The track that gives up its number is ended first.
+        assertThat(sent).containsSubsequence(markOf(65_535), markOf(65_536), markOf(0));
+    }
+
+    private static String markOf(long id) {
+        return HexFormat.of().toHexDigits(id) + HexFormat.of().formatHex("HARBOR".getBytes(StandardCharsets.US_ASCII));
     }
 
     private static Track track(long id) {

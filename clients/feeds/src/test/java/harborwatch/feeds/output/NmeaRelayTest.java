@@ -4,21 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.feeds.ais.RelayedAis;
+import harborwatch.feeds.live.StateFile;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.ViewReader.Track;
-import harborwatch.testing.KnownBug;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class NmeaRelayTest {
     private static final long NOW = Instant.parse("2027-01-04T22:00:07.250Z").toEpochMilli();
     private static final String ARGO = "mmsi:240000123";
 
-    private NmeaRelay relay = new NmeaRelay(null);
+    private final StateFile state;
+    private NmeaRelay relay;
+
+    NmeaRelayTest(@TempDir Path folder) {
+        state = new StateFile(folder.resolve("state"));
+        relay = new NmeaRelay(null, state);
+    }
 
     @Test
     void aNamelessCraftIsARadarTargetAndWhatFliesIsLeftOut() {
@@ -40,7 +49,7 @@ final class NmeaRelayTest {
 
     @Test
     void anOriginAddsRangeBearingSpeedAndCourse() {
-        relay = new NmeaRelay(NmeaRelay.Origin.parse("39.0, 23.2"));
+        relay = new NmeaRelay(NmeaRelay.Origin.parse("39.0, 23.2"), state);
 
         assertThat(round(0, track(1, "")).getFirst())
                 .isEqualTo("$RATTM,00,5.994,0.0,T,9.7,270.0,T,,,N,#1/HW,T,,220007.25,A");
@@ -54,7 +63,7 @@ final class NmeaRelayTest {
                 .hasSize(3)
                 .allMatch(line -> line.startsWith("$RATLL"));
 
-        relay = new NmeaRelay(null);
+        relay = new NmeaRelay(null, state);
         twin.flags = TrackRows.FLAG_UNCONFIRMED;
         assertThat(round(0, track(1, ARGO), twin))
                 .satisfiesExactly(
@@ -78,8 +87,12 @@ final class NmeaRelayTest {
         List<String> before = round(0, track(1, ""), track(2, ""));
 
         assertThat(Rounds.spell(relay, List.of(track(1, "")), List.of(0), NOW + 3_000))
-                .isEmpty();
-        assertThat(round(6, track(1, ""), track(2, ""))).isEqualTo(before);
+                .singleElement(InstanceOfAssertFactories.BYTE_ARRAY)
+                .asString(StandardCharsets.US_ASCII)
+                .startsWith("$RAALR,220010.25,001,A,V,PICTURE INCOMPLETE*");
+        assertThat(round(6, track(1, ""), track(2, "")))
+                .containsExactly("$RAALR,220013.25,001,V,V,PICTURE INCOMPLETE", before.getFirst(), before.getLast());
+        assertThat(round(9, track(1, ""), track(2, ""))).isEqualTo(before);
     }
 
     @Test
@@ -112,13 +125,26 @@ final class NmeaRelayTest {
     }
 
     @Test
-    @KnownBug("restarted-output-reuses-numbers")
     void aRestartGivesNoNumberToAnotherBoat() {
         String before = round(0, track(1, ""), track(2, "")).getFirst().substring(0, 10);
-        relay = new NmeaRelay(null);
+        relay = new NmeaRelay(null, state);
 
         assertThat(round(2, track(2, ""), track(1, "")))
                 .noneMatch(line -> line.startsWith(before) && line.contains("#2/"));
+    }
+
+    @Test
+    void theNumberOfABoatThatLeftDuringARestartRestsToo() {
+        round(0, track(1, ""));
+        relay = new NmeaRelay(null, state);
+
+        assertThat(round(2, track(2, ""))).singleElement().asString().startsWith("$RATLL,01,");
+        assertThat(round(70, track(2, ""), track(3, "")).getLast()).startsWith("$RATLL,00,");
+    }
+
+    @Test
+    void whatHasTheIdentityOfAFlightIsLeftOutThoughItStatesNoKind() {
+        assertThat(round(0, track(1, "uas:1581F"), track(2, "icao:4b1234"))).isEmpty();
     }
 
     /** Without their checksums. */

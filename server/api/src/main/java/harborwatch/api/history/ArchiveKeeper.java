@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,12 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
     private volatile boolean isClosed;
 
     public ArchiveKeeper(
-            History history, AlertSource alerts, ArchiveAlarm alarm, Registry registry, InstantSource clock) {
+            History history,
+            AlertSource alerts,
+            ArchiveAlarm alarm,
+            Registry registry,
+            IntSupplier level,
+            InstantSource clock) {
         this.history = history;
         this.alerts = alerts;
         this.alarm = alarm;
@@ -51,6 +57,7 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
         holds = new Holds(registry);
         distress = new DistressHolds(
                 registry,
+                level,
                 (track, span) -> history.trail(track, OptionalLong.of(span.from()), OptionalLong.of(span.to()))
                         .thenApply(trail ->
                                 trail.map(found -> found.track().points()).orElse(List.of())));

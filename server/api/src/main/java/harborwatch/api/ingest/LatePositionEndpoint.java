@@ -12,6 +12,8 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.sensors.LastKnown;
 import harborwatch.model.Aside;
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
 import harborwatch.model.Condition;
 import harborwatch.model.DistressLane;
 import harborwatch.model.Emergency;
@@ -28,10 +30,16 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * {@code POST /v1/late-positions}, for satellite AIS and other relays that take minutes. These are stored, and say where a craft
@@ -39,6 +47,7 @@ import java.util.function.Predicate;
  */
 public record LatePositionEndpoint(
         Function<Observations, CompletableFuture<Outcome>> store,
+        Supplier<CellMap> cells,
         LastKnown lastKnown,
         AlertDesk desk,
         Predicate<String> isMuted,
@@ -57,16 +66,18 @@ public record LatePositionEndpoint(
             if (!isAllowed.getAsBoolean()) {
                 throw new ApiException(409, "late positions are taken only once the upgrade is finalized");
             }
+            boolean isPartial = Params.flag(request, "partial");
             Runnable release = posts.acquire(request);
             request.addEndHandler(_ -> release.run());
             Replies.when(
                     request,
-                    save(new JsonBody(Params.body(request)).read(), Routes.caller(request)),
-                    verdicts -> Replies.bytes(request, "application/json", verdicts.toReply()));
+                    save(new JsonBody(Params.body(request)).read(), Routes.caller(request), isPartial),
+                    reply -> Replies.json(request, reply));
         });
     }
 
-    private CompletableFuture<Verdicts> save(Submission lines, Grant caller) {
+    /** A sender that has not asked for a partial answer would take the lines in {@code again} for saved. */
+    private CompletableFuture<ObjectNode> save(Submission lines, Grant caller, boolean isPartial) {
         long nowMs = clock.millis();
         screen(lines, caller, nowMs);
         Observations rows = lines.batch();
@@ -75,16 +86,52 @@ public record LatePositionEndpoint(
             rows.seq[row] = seqOf(rows, row);
             Aside.setLate(rows, row, nowMs);
         }
-        CompletableFuture<Outcome> stored =
-                rows.size() == 0 ? CompletableFuture.completedFuture(new Outcome(List.of())) : store.apply(rows);
-        return stored.thenComposeAsync(outcome -> {
-                    // A repeat has another time of arrival, so its worker takes it for a reuse of the id.
-                    if (outcome.refusals().stream().anyMatch(refusal -> refusal.verdict() != Verdict.REUSED)) {
-                        throw new ApiException(503, "the cluster has no room for these now; send them again");
+        return storeByShard(rows)
+                .thenComposeAsync(left -> {
+                    if (!left.isEmpty() && !isPartial) {
+                        throw new ApiException(503, "the cluster cannot take all of these now; send them again");
                     }
-                    return lastKnown.note(lines.batch());
+                    var stored = new Observations();
+                    IntStream.range(0, rows.size())
+                            .filter(row -> !left.contains(row))
+                            .forEach(row -> stored.add(rows, row));
+                    return lastKnown.note(stored).thenApply(_ -> replyTo(lines, left));
                 })
-                .thenCombine(heard, (_, _) -> new Verdicts(lines.saved(), lines.refusals(), Map.of()));
+                .thenCombine(heard, (reply, _) -> reply);
+    }
+
+    private static ObjectNode replyTo(Submission lines, SortedSet<Integer> left) {
+        var verdicts = new Verdicts(lines.saved() - left.size(), lines.refusals(), Map.of());
+        var reply = (ObjectNode) Replies.JSON.readTree(verdicts.toReply());
+        left.forEach(row -> reply.withArrayProperty("again").add(lines.lineOf(row)));
+        return reply;
+    }
+
+    /** Gives the rows that may not be stored. */
+    private CompletableFuture<SortedSet<Integer>> storeByShard(Observations rows) {
+        CellMap map = cells.get();
+        long[] leaves = Cells.leavesOf(rows);
+        var left = new ConcurrentSkipListSet<Integer>();
+        return CompletableFuture.allOf(IntStream.range(0, rows.size())
+                        .boxed()
+                        .collect(Collectors.groupingBy(row -> map.ownerOf(leaves[row])))
+                        .values()
+                        .stream()
+                        .map(own -> storePart(rows, own).thenAccept(left::addAll))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> left);
+    }
+
+    private CompletableFuture<List<Integer>> storePart(Observations rows, List<Integer> own) {
+        var part = new Observations(own.size());
+        own.forEach(row -> part.add(rows, row));
+        // A repeat has another time of arrival, so its worker may take it for a reuse of the id.
+        return store.apply(part)
+                .thenApply(outcome -> outcome.refusals().stream()
+                        .filter(refusal -> refusal.verdict() != Verdict.REUSED)
+                        .map(refusal -> own.get(refusal.row()))
+                        .toList())
+                .exceptionally(_ -> own);
     }
 
     /** The same for every attempt, and for no other report, though its sender may give all one {@code seq}. */

@@ -55,6 +55,10 @@ final class Submission {
         dropRefused();
     }
 
+    int lineOf(int row) {
+        return lineOfRow.getInt(row);
+    }
+
     /** Each line that is a row or refused. */
     IntStream lines() {
         return IntStream.concat(

@@ -2,6 +2,7 @@ package harborwatch.api.sensors;
 
 import harborwatch.model.Aside;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 
 /**
  * The sensors that have sent to this node in the last hour. Past its limit it forgets those that had the fewest reports
@@ -21,19 +23,27 @@ public final class SensorLedger {
     private static final long SWEEP_INTERVAL_MS = 10_000;
 
     private final int limit;
+    private final IntSupplier level;
     private final InstantSource clock;
     private final Map<String, SensorTally> tallies = new ConcurrentHashMap<>();
     private volatile long sweptAt;
     private volatile Set<String> muted = Set.of();
 
     public SensorLedger(int limit, InstantSource clock) {
+        this(limit, () -> Levels.THIRD, clock);
+    }
+
+    public SensorLedger(int limit, IntSupplier level, InstantSource clock) {
+        this.level = level;
         this.limit = limit;
         this.clock = clock;
     }
 
-    /** Counts the rows {@code [from, to)}, all of one sensor. A direction finder is silent unless someone calls, so bearings are left out. */
+    /** Counts the rows {@code [from, to)}, all of one sensor. */
     public void hear(Observations batch, int from, int to) {
-        if (Aside.isBearing(batch, from)) {
+        boolean areBearings = Aside.isBearing(batch, from);
+        // 0.12.0 would call a direction finder dead after each call.
+        if (areBearings && level.getAsInt() < Levels.THIRD) {
             return;
         }
         long now = clock.millis();
@@ -42,7 +52,7 @@ public final class SensorLedger {
             // One report with a wild time would otherwise swamp the mean for minutes.
             latenessMs += Math.clamp(now - batch.time[row], -Verdict.REPEAT_WINDOW_MS, Verdict.REPEAT_WINDOW_MS);
         }
-        tally(batch.sensor[from], now).onReports(to - from, latenessMs, now);
+        tally(batch.sensor[from], now).onReports(to - from, latenessMs, areBearings, now);
     }
 
     public void onRefused(String sensor, int reports, Verdict reason, String detail) {

@@ -64,7 +64,10 @@ final class SensorMemory {
             if (before == null) {
                 boolean isNew = now - heard < NEW_WITHIN_MS
                         && heard > Long.parseLong(registry.table(FORGOTTEN).getOrDefault(sensor, "0"));
-                if (isNew && health.traffic().hasSaved() && puts.size() < MAX_SENSORS) {
+                if (isNew
+                        && health.traffic().hasSaved()
+                        && health.traffic().bursts() > 0
+                        && puts.size() < MAX_SENSORS) {
                     puts.put(sensor, SensorHabits.first(heard).encode());
                 }
             } else {

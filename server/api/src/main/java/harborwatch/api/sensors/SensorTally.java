@@ -14,12 +14,15 @@ final class SensorTally {
     private static final long BURST_MS = 900;
 
     private static final int MAX_BURSTS = 100;
+    private static final long STEADY_GAP_MS = 15_000;
+    private static final long STEADY_MS = 600_000;
     private static final Verdict[] VERDICTS = Verdict.values();
 
     private final long[] refused = new long[VERDICTS.length];
     private long received;
     private long lastHeard;
     private long lastBurst;
+    private long steadySince;
     private int bursts;
     private long lastRefusedAt;
     private String lastRefusal = "";
@@ -27,9 +30,11 @@ final class SensorTally {
     private double recentReports;
     private double recentLatenessMs;
 
-    synchronized void onReports(int reports, double summedLatenessMs, long now) {
+    /** Most direction finders are silent unless someone calls, so bearings show a rhythm only once they have long been steady. */
+    synchronized void onReports(int reports, double summedLatenessMs, boolean areBearings, long now) {
+        steadySince = steadySince == 0 || now - lastHeard > STEADY_GAP_MS ? now : steadySince;
         fadeTo(now);
-        if (now - lastBurst >= BURST_MS) {
+        if (now - lastBurst >= BURST_MS && (!areBearings || now - steadySince >= STEADY_MS)) {
             lastBurst = now;
             bursts = Math.min(bursts + 1, MAX_BURSTS);
         }

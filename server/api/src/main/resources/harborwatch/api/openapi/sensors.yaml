@@ -14,12 +14,14 @@ paths:
     post:
       operationId: sendLatePositions
       summary: Stores positions that are up to a day old, and moves no track
+      parameters:
+        - {name: partial, in: query, description: A shard that is down or busy fails only its own lines., schema: {type: boolean, default: false}}
       requestBody:
         required: true
         description: Up to 1 MiB of lines, each with an identity.
         content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/Observation'}}}
       responses:
-        '200': {description: As for observations., content: {application/json: {schema: {type: object}}}}
+        '200': {description: 'As for observations. With `partial`, `again` lists any lines that may not be stored, and must be sent again.', content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/last-known:
     get:

@@ -9,6 +9,7 @@ import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
+import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
@@ -30,8 +31,10 @@ class HoldsTest {
     private final FakeNode node = new FakeNode();
     private final Holds holds = new Holds(node);
     private final List<Point> trail = new ArrayList<>();
+    private int level = Levels.THIRD;
     private final DistressHolds distress = new DistressHolds(
             node,
+            () -> level,
             (_, span) -> CompletableFuture.completedFuture(
                     trail.stream().filter(point -> span.contains(point.time())).toList()));
     private final AlertDraft call =
@@ -152,6 +155,23 @@ class HoldsTest {
         assertThat(holds.hasRoomFor("grounding")).isTrue();
         call.place = new Place(0, 0, 5);
         assertThat(heldAt(RAISED)).hasSize(1);
+    }
+
+    @Test
+    void beforeFinalizeNoGrowthIsLeftToTheRowThatTheLastReleaseWritesAnew() {
+        level = Levels.SECOND;
+        call.track = 7;
+        call.calledMs = RAISED - 2 * HOUR;
+        call.place = new Place(Degrees.toE7(39), Degrees.toE7(23), 5);
+        IntStream.range(0, 30)
+                .forEach(minute -> trail.add(pointAt(call.calledMs + minute * 60_000L, 39 + minute * 0.01, 23)));
+
+        List<Holds.Hold> lasting = heldAt(RAISED).stream()
+                .filter(hold -> !hold.id().equals("distress-a"))
+                .toList();
+
+        assertThat(trail).allMatch(point -> covers(lasting, point));
+        assertThat(heldAt(RAISED)).hasSize(2);
     }
 
     private static Point pointAt(long time, double lat, double lon) {

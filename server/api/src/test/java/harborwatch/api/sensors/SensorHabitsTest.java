@@ -22,8 +22,8 @@ final class SensorHabitsTest {
         var steady = new SensorTally();
         var flush = new SensorTally();
         for (int report = 0; report < 12; report++) {
-            steady.onReports(1, 0, 1_000 + 1_000 * report);
-            flush.onReports(1, 0, 1_000 + 100 * report);
+            steady.onReports(1, 0, false, 1_000 + 1_000 * report);
+            flush.onReports(1, 0, false, 1_000 + 100 * report);
         }
 
         assertThat(SensorHabits.first(7_000)

@@ -19,8 +19,8 @@ class SensorTallyTest {
         var second = new SensorTally();
         long now = START;
         for (; now < START + 100_000; now += 100) {
-            first.onReports(30, 30 * 100, now);
-            second.onReports(10, 10 * 500, now);
+            first.onReports(30, 30 * 100, false, now);
+            second.onReports(10, 10 * 500, false, now);
         }
         second.onRefused(1, Verdict.LATE, "newer", now);
         first.onRefused(1, Verdict.LATE, "older", now - 1);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.FakeNode;
 import harborwatch.control.registry.Tables;
+import harborwatch.model.Aside;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
@@ -11,6 +12,7 @@ import harborwatch.stream.cluster.Peers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 1 of three watches a sensor that reports to node 2. */
 class SensorWatchTest implements Peers {
@@ -92,6 +96,26 @@ class SensorWatchTest implements Peers {
         registry.tables.remove("sensors");
         registry.tables.put(Tables.LEVELS, Map.of("2", "1 1 0.10.0"));
         reportAndWatch();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "11, true"})
+    void aDirectionFinderIsListedAndIsDeadOnlyIfItsBearingsWereSteady(int minutes, boolean isDead) {
+        for (int second = 0; second < 60 * (minutes + 12); second += 5) {
+            if (second < 60 * minutes) {
+                var batch = new Observations();
+                Aside.setBearing(batch, batch.add("finder", second, nowMs.get(), 0, 0), 70, 2);
+                ofNode2.hear(batch, 0, 1);
+            }
+            sensors.watch(2);
+            sensors.judge().join();
+            nowMs.addAndGet(5_000);
+        }
+
+        assertThat(ByteWriter.bytesOf(out -> ofNode2.write(out, verdicts)))
+                .asString(StandardCharsets.ISO_8859_1)
+                .contains("finder");
+        assertThat(dead.contains("finder")).isEqualTo(isDead);
     }
 
     private void reportAndWatch() {

@@ -144,6 +144,10 @@ public final class Router {
         return repeats.areasWorthNaming();
     }
 
+    public CellMap cells() {
+        return directory.cells();
+    }
+
     /** For what concerns alerts and is no observation. */
     public AlertDesk alerts() {
         return commands -> {

@@ -1,0 +1,74 @@
+package harborwatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.ingest.LatePositionEndpoint;
+import harborwatch.api.sensors.LastKnown;
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.model.Observations;
+import harborwatch.stream.gateway.Outcome;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+final class LatePositionsTest {
+    private static final CellMap CELLS = new CellMap(10, 3);
+    private static final int DEGREE = 10_000_000;
+    private static final int LINES = 20;
+
+    /** Each line's number is its latitude, and the first is too old. */
+    @Test
+    void aShardThatIsDownFailsOnlyItsOwnLinesIfTheSenderAsksForThat() throws IOException {
+        var node = new FakeNode();
+        var endpoint = new LatePositionEndpoint(
+                LatePositionsTest::store,
+                () -> CELLS,
+                new LastKnown(node, InstantSource.system()),
+                _ -> CompletableFuture.completedFuture(List.of()),
+                _ -> false,
+                () -> true,
+                InstantSource.system());
+        String body = IntStream.rangeClosed(1, LINES)
+                .mapToObj(line -> "{'sensor':'sat','seq':1,'time':%d,'lat':%d,'lon':1,'identity':'uas:%2$d'}\n"
+                        .formatted(System.currentTimeMillis() - (line == 1 ? 2 * LastKnown.KEPT_MS : 0), line))
+                .collect(Collectors.joining())
+                .replace('\'', '"');
+        List<Integer> down = IntStream.rangeClosed(2, LINES)
+                .filter(line -> isDown(Cells.leafAt(line * DEGREE, DEGREE)))
+                .boxed()
+                .toList();
+
+        try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
+            assertThat(server.send(server.post("/v1/late-positions", TestServer.ADMIN, body))
+                            .statusCode())
+                    .isEqualTo(503);
+            JsonNode reply = JsonMapper.shared()
+                    .readTree(server.send(server.post("/v1/late-positions?partial=true", TestServer.ADMIN, body))
+                            .body());
+
+            assertThat(reply.path("again").valueStream().map(JsonNode::asInt)).isEqualTo(down);
+            assertThat(reply.path("saved").asInt())
+                    .isPositive()
+                    .isEqualTo(LINES - 1 - down.size())
+                    .isEqualTo(node.table("last-known").size());
+        }
+    }
+
+    private static boolean isDown(long leaf) {
+        return CELLS.ownerOf(leaf) == 1;
+    }
+
+    private static CompletableFuture<Outcome> store(Observations rows) {
+        return Arrays.stream(Cells.leavesOf(rows)).anyMatch(LatePositionsTest::isDown)
+                ? CompletableFuture.failedFuture(new IOException("shard 1 gave no answer in time"))
+                : CompletableFuture.completedFuture(new Outcome(List.of()));
+    }
+}
