@@ -37,6 +37,9 @@ final class RuleAlerts implements Alerter {
 
     private static final long REVIEW_MS = 2_000;
 
+    /** In place of a rule's key, for the alert that says that rules are crowded out. */
+    private static final long CROWDED_OUT = -1;
+
     final Cases cases;
     final Patrol patrol;
 
@@ -112,6 +115,14 @@ final class RuleAlerts implements Alerter {
             if (one.isActive()) {
                 end(one, true);
             }
+        }
+    }
+
+    @Override
+    public void crowdOut(Rule rule) {
+        Case told = storms.get(CROWDED_OUT);
+        if (told == null || !told.isOpen() || rule.priority().compareTo(told.alert.priority) > 0) {
+            count(CROWDED_OUT, rule, "Too many rules lie over one place, so some cannot judge all its tracks. Remove some.");
         }
     }
 
@@ -241,16 +252,19 @@ final class RuleAlerts implements Alerter {
         return opened;
     }
 
-    /** It is inactive, so an acknowledgement closes it, and the next occurrence with no room begins another. */
     private void countInStorm(Rule rule) {
         long key = storms.size() < FEW || storms.containsKey(rule.key()) ? rule.key() : 0;
+        count(key, rule, "Too many alerts are open. This one counts further ones of " + (key == 0 ? "many rules." : "its rule."));
+    }
+
+    /** Its alert is inactive, so an acknowledgement closes it, and the next occurrence with no room begins another. */
+    private void count(long key, Rule rule, String text) {
         Case storm = storms.get(key);
         if (storm == null || !storm.isOpen()) {
             storm = open(rule);
             storm.rule = key;
             storm.alert.isActive = false;
-            storm.alert.text = "Too many alerts are open. This one counts further ones of %s."
-                    .formatted(key == 0 ? "many rules" : "its rule");
+            storm.alert.text = text;
             storms.put(key, storm);
         }
         if (rule.priority().compareTo(storm.alert.priority) > 0) {

@@ -247,6 +247,10 @@ final class Coast {
         return alerts.values().iterator().next();
     }
 
+    List<Long> tracksWithRows(int shard, int table) {
+        return shards.get(shard).tables.rows(table).stream().map(TableRow::track).distinct().toList();
+    }
+
     int storedAlerts() {
         return shards.stream()
                 .mapToInt(shard -> shard.tables.rows(AlertRows.TABLE).size())

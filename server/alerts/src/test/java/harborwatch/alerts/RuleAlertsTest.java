@@ -1,5 +1,6 @@
 package harborwatch.alerts;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -385,13 +386,44 @@ final class RuleAlertsTest {
         assertThat(mostPairs).isBetween(1_000L, 500_000L);
     }
 
-    @Test
-    @KnownBug("one-update-under-very-many-rules")
-    void oneShipsUpdateUnderThousandsOfRulesKeepsToTheBudget() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5_000})
+    void oneShipsUpdateUnderThousandsOfRulesKeepsToTheBudget(int northM) {
         order(zones(10_000, Cause.ENTER));
-        fleet(1);
+        Ship ship = sailing(0, SHIP, -5_000);
+        sail(ship, northM);
+        assertThat(coast.alerts.size()).isBetween(1, 5_000);
 
-        assertThat(coast.alerts.size()).isLessThan(10_000);
+        ship.crossesTo(1);
+        coast.step();
+        coast.forgets = true;
+        coast.step();
+        coast.forgets = false;
+        coast.pass(5_000);
+        assertThat(coast.alerts.size()).isEqualTo(10_000);
+        assertThat(coast.alerts.values().stream().map(Alert::zone).distinct().count()).isEqualTo(10_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EXIT", "MEET"})
+    void theWatchIsToldOnceOfRulesThatFindNoRoom(Cause on) {
+        order(zones(1 + (on == Cause.MEET ? 200 : 10_000), on));
+        Ship ship = sailing(0, SHIP, 0);
+        sail(ship, 1, 2);
+        coast.pass(8_000);
+
+        assertThat(coast.only().text()).startsWith("Too many rules");
+    }
+
+    @Test
+    void routineUpdatesDoNotQueueBehindWhatAStepHadNoRoomFor() {
+        order(zones(20, Cause.ENTER));
+        List<Ship> far = IntStream.range(0, 100).mapToObj(boat -> sailing(0, "uas:far-" + boat, 9_000)).toList();
+        fleet(900);
+        far.forEach(ship -> ship.sailsTo(9_010));
+        coast.step();
+
+        assertThat(coast.tracksWithRows(0, Table.WAYS)).isNotEmpty().doesNotContainAnyElementsOf(Lists.transform(far, ship -> ship.id));
     }
 
     @Test

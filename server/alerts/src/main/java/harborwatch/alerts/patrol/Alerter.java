@@ -16,6 +16,9 @@ public interface Alerter {
     /** A track had ended before its last updates were judged. */
     default void lose(long track) {}
 
+    /** A rule cannot judge a track, since too many others do. */
+    default void crowdOut(Rule rule) {}
+
     /** A track has another identity. */
     default void describe(Pose subject) {}
 

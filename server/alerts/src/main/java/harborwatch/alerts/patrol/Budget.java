@@ -28,4 +28,9 @@ final class Budget {
     boolean isSpent() {
         return left <= 0;
     }
+
+    /** Work that has been begun may go on so far, so that ordinary work is never cut in two and all work gets on. */
+    boolean isOverdrawn() {
+        return left <= -OF_A_TASK / 2;
+    }
 }

@@ -23,6 +23,9 @@ final class Contact {
     /** The updates that have yet to be judged. */
     final List<Ways.Waypoint> way = new ArrayList<>(0);
 
+    /** With the first of those. */
+    Progress progress = Progress.NONE;
+
     // What it was when it was last judged.
     long judgedIdentity;
     boolean wasCorrected;

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's contacts. One that rules must remember anything of has a row on its track. */
 final class Contacts {
+    private static final int BEARINGS_A_UNIT = 32;
+
     private final Tables tables;
     private final Budget budget;
     private final Supplier<TrackTable> committed;
@@ -79,6 +81,7 @@ final class Contacts {
 
     void touch(Contact contact) {
         budget.write(Hold.BYTES * (changed.add(contact) ? contact.holds.size() + 1L : 1));
+        budget.spend(contact.whereabouts.bearingCount() / BEARINGS_A_UNIT);
         contact.whereabouts.unsettle();
         contact.mayLapse = true;
     }
@@ -99,7 +102,8 @@ final class Contacts {
         for (Contact contact : changed) {
             byte[] payload = contact.encode();
             long track = contact.pose.track;
-            if (payload.length == 0) {
+            // A track's last updates can be judged after its end.
+            if (payload.length == 0 || !has(contact)) {
                 tables.delete(keyOf(track));
             } else {
                 tables.put(TableRow.onTrack(keyOf(track), track, payload));

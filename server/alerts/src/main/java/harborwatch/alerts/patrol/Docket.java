@@ -50,13 +50,19 @@ final class Docket {
     void catchUp() {
         while (!ended.isEmpty() && !budget.isSpent()) {
             Ended over = ended.remove();
-            replay(over.contact, over.way);
+            int judged = replay(over.contact, over.way);
+            if (judged < over.way.size()) {
+                ended.add(new Ended(over.contact, over.way.subList(judged, over.way.size())));
+            }
             alerter.lose(over.contact.pose.track);
         }
         while (!due.isEmpty() && !budget.isSpent()) {
             Contact contact = due.removeFirst();
             if (contacts.has(contact)) {
-                replay(contact, ways.take(contact));
+                ways.advance(contact, replay(contact, Ways.of(contact)));
+                if (!contact.way.isEmpty()) {
+                    due.add(contact);
+                }
             }
         }
     }
@@ -70,9 +76,12 @@ final class Docket {
         contact.update(rows, row);
         contact.isBelieved &= rows.isUnconfirmed(row);
         boolean mayJudge = rows.status(row) == Status.LIVE || contact.isBelieved;
-        if (mayJudge && due.isEmpty() && contact.way.isEmpty() && !budget.isSpent()) {
-            judge.judge(contact);
-        } else if (mayJudge || hasMoved || (contact.way.isEmpty() && contact.whereabouts.lastJudged() == null)) {
+        // Waiting costs far more than a routine update does, so a queue that held those too would never get shorter.
+        boolean isJudged = mayJudge
+                && contact.way.isEmpty()
+                && ((due.isEmpty() && !budget.isSpent()) || judge.isRoutine(contact))
+                && judge.judge(contact);
+        if (!isJudged && (mayJudge || hasMoved || (contact.way.isEmpty() && contact.whereabouts.lastJudged() == null))) {
             ways.add(contact, pose);
             callIfDue(contact);
         }
@@ -85,6 +94,8 @@ final class Docket {
         if ((start != null || due.contains(over)) && heir.whereabouts.lastJudged() == null) {
             List<Pose> own = ways.take(heir);
             heir.whereabouts.beginAt(start);
+ heir.whereabouts.forgetBearings();
+ heir.progress = over.progress;
             way.forEach(update -> ways.add(heir, update));
             own.stream().filter(update -> update.timeMs > over.pose.timeMs).forEach(update -> ways.add(heir, update));
             callIfDue(heir);
@@ -111,15 +122,18 @@ final class Docket {
         }
     }
 
-    private void replay(Contact contact, List<Pose> way) {
+    /** Returns how many of the updates have been judged in full. */
+    private int replay(Contact contact, List<Pose> way) {
         budget.spend(COST_OF_A_WAYPOINT * way.size());
         Pose newest = contact.pose.copy();
-        // The rules about pairs have taken bearings meanwhile.
-        contact.whereabouts.forgetBearings();
-        for (Pose update : way) {
-            contact.pose.set(update);
-            judge.judge(contact);
+        int judged = 0;
+        for (; judged < way.size(); judged++) {
+            contact.pose.set(way.get(judged));
+            if (!judge.judge(contact)) {
+                break;
+            }
         }
         contact.pose.set(newest);
+        return judged;
     }
 }

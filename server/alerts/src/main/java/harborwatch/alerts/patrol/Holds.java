@@ -90,6 +90,8 @@ final class Holds {
             contact.holds.remove(hold);
             contacts.touch(contact);
             if (hold.isRaised) {
+                // Its alert is sought among the track's.
+                budget.spend(contact.holds.size() / 2);
                 alerter.end(occurrenceOf(contact, hold), isLost);
             }
         }

@@ -1,5 +1,7 @@
 package harborwatch.alerts.patrol;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Rule;
@@ -17,10 +19,12 @@ final class Judge {
     private final Transponders transponders;
     private final Alerter alerter;
     private final Budget budget;
+ private final Quota quota;
     private Edition edition = Edition.BLANK;
     private long nowMs;
 
-    Judge(Holds holds, Transponders transponders, Alerter alerter, Budget budget) {
+    Judge(Holds holds, Transponders transponders, Alerter alerter, Budget budget, Quota quota) {
+ this.quota = quota;
         this.holds = holds;
         this.transponders = transponders;
         this.alerter = alerter;
@@ -34,36 +38,57 @@ final class Judge {
         nowMs = stepMs;
     }
 
-    /** Judges the contact's pose, and the way there from the last that was judged. */
-    void judge(Contact contact) {
+    /** Whether judging the contact's pose takes no work, as for most updates. */
+    boolean isRoutine(Contact contact) {
+        return !hasChanged(contact)
+                && contact.whereabouts.isSettledUnder(edition.book())
+                && edition.book().listing(contact.pose.listedAs).isEmpty();
+    }
+
+    /**
+     * Judges the contact's pose, and the way there from the last that was judged. Returns false if the budget has cut that short, and
+     * the next call must go on with the same pose.
+     */
+    boolean judge(Contact contact) {
         Pose pose = contact.pose;
         Rulebook book = edition.book();
         boolean isRenamed = pose.identity != contact.judgedIdentity;
-        if (isRenamed || pose.kind != contact.judgedKind || pose.isCorrected != contact.wasCorrected) {
+        if (hasChanged(contact)) {
             contact.wasCorrected = pose.isCorrected;
             contact.judgedIdentity = pose.identity;
             contact.judgedKind = pose.kind;
             contact.whereabouts.unsettle();
         }
         if (isRenamed && !contact.holds.isEmpty()) {
-            dropWhatIsRepealed(contact);
-            alerter.describe(pose);
+            var _ = dropWhatIsRepealed(contact);
+ alerter.describe(pose);
         }
-        if (!contact.whereabouts.isSettledUnder(book)) {
-            judgeByZones(contact);
+        if (contact.progress.entries() == 0 && !contact.whereabouts.isSettledUnder(book)) {
+            boolean isDone = judgeByZones(contact);
+            quota.trim(contact.whereabouts);
+            if (!isDone) {
+                return false;
+            }
         }
+        if (!judgeByLists(contact)) {
+            return false;
+        }
+        contact.progress = Progress.NONE;
         contact.whereabouts.noteJudged();
-        for (Rule rule : book.listing(pose.listedAs)) {
-            budget.spend(contact.costOfARule());
-            holds.follow(contact, rule, null, rule.schedule().holdsAt(nowMs) ? Truth.YES : Truth.NO, pose.timeMs, 0);
-        }
+        return true;
     }
 
-    void dropWhatIsRepealed(Contact contact) {
+    /** Returns false if the budget has cut that short. */
+    boolean dropWhatIsRepealed(Contact contact) {
         Rulebook book = edition.book();
         contact.mayLapse = false;
         budget.spend(contact.holds.size());
+        Set<Long> listedBy = book.listing(contact.pose.listedAs).stream().map(Rule::key).collect(Collectors.toSet());
         for (int i = contact.holds.size() - 1; i >= 0; i--) {
+            if (budget.isOverdrawn()) {
+                contact.mayLapse = true;
+                return false;
+            }
             Hold hold = contact.holds.get(i);
             Rule rule = book.rule(hold.rule);
             boolean isRepealed = rule == null
@@ -80,13 +105,26 @@ final class Judge {
                         rule,
                         hold,
                         null,
-                        book.listing(contact.pose.listedAs).contains(rule));
+                        listedBy.contains(rule.key()));
             }
         }
+        return true;
     }
 
-    private void judgeByZones(Contact contact) {
-        for (Bearing bearing : contact.whereabouts.takeBearings(edition.book(), contact.holds, budget)) {
+    private static boolean hasChanged(Contact contact) {
+        Pose pose = contact.pose;
+        return pose.identity != contact.judgedIdentity
+                || pose.kind != contact.judgedKind
+                || pose.isCorrected != contact.wasCorrected;
+    }
+
+    private boolean judgeByZones(Contact contact) {
+        String done = contact.progress.zone();
+        for (Bearing bearing : contact.whereabouts.listBearings(edition.book(), contact.holds, budget)) {
+            if (!done.isEmpty() && bearing.zone.id().compareTo(done) <= 0) {
+                continue;
+            }
+            bearing.take(budget);
             if (!bearing.isSettled) {
                 budget.spend(bearing.zone.rules().size() * contact.costOfARule());
                 for (Rule rule : bearing.isAway() && contact.holds.isEmpty() ? List.<Rule>of() : bearing.zone.rules()) {
@@ -94,8 +132,29 @@ final class Judge {
                 }
                 bearing.isSettled = Settling.isSettled(contact, bearing);
             }
+            if (budget.isOverdrawn()) {
+                contact.progress = new Progress(bearing.zone.id(), 0);
+                return false;
+            }
         }
         contact.whereabouts.settle();
+        return true;
+    }
+
+    private boolean judgeByLists(Contact contact) {
+        List<Rule> entries = edition.book().listing(contact.pose.listedAs);
+        for (int entry = contact.progress.entries(); entry < entries.size(); entry++) {
+            Rule rule = entries.get(entry);
+            budget.spend(contact.costOfARule());
+            boolean isListed = rule.schedule().holdsAt(nowMs)
+                    && (contact.hold(rule.key(), 0) != null || quota.admits(rule, contact));
+            holds.follow(contact, rule, null, isListed ? Truth.YES : Truth.NO, contact.pose.timeMs, 0);
+            if (budget.isOverdrawn()) {
+                contact.progress = new Progress("", entry + 1);
+                return false;
+            }
+        }
+        return true;
     }
 
     private void apply(Rule rule, Contact contact, Bearing bearing) {
@@ -103,7 +162,8 @@ final class Judge {
             return;
         }
         Hold hold = contact.hold(rule.key(), 0);
-        if (!holds.binds(contact, rule, hold, null, contact.pose.isSubjectTo(rule))) {
+        if (!holds.binds(contact, rule, hold, null, contact.pose.isSubjectTo(rule))
+ || (hold == null && !bearing.isAway() && !quota.admits(rule, contact))) {
             return;
         }
         if (!rule.schedule().holdsAt(contact.pose.timeMs)

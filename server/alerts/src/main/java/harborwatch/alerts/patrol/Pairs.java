@@ -62,6 +62,7 @@ final class Pairs {
     private final Long2ObjectMap<Target> foreign = new Long2ObjectOpenHashMap<>();
     private Neighbours neighbours;
     private final Budget budget;
+ private final Quota quota;
 
     // What is left of this round's units.
     private long forReviews;
@@ -94,7 +95,8 @@ final class Pairs {
     /** Those that had ended by the last gathering. */
     private LongSet endedBefore = LongSet.of();
 
-    Pairs(int shard, Contacts contacts, Holds holds, Supplier<CellMap> cells, Budget budget) {
+    Pairs(int shard, Contacts contacts, Holds holds, Supplier<CellMap> cells, Budget budget, Quota quota) {
+ this.quota = quota;
         this.budget = budget;
         this.shard = shard;
         this.contacts = contacts;
@@ -157,7 +159,8 @@ final class Pairs {
             Contact contact = ungathered.remove();
             // One with no time has another's holds, and no update yet.
             if (contact.pose.timeMs != 0 && contacts.has(contact)) {
-                Bearing[] bearings = contact.whereabouts.takeBearings(book, contact.holds, budget);
+                Bearing[] bearings = contact.whereabouts.takeBearings(book, contact.holds, !contact.way.isEmpty(), budget);
+ quota.trim(contact.whereabouts);
                 budget.spend(contact.costOfARule() + bearings.length);
                 boolean isPaired = contact.holds.stream().anyMatch(hold -> hold.other != 0);
                 if (isPaired) {
@@ -217,7 +220,7 @@ final class Pairs {
                 budget.spend(1);
                 if (rule.isAboutPairs()
                         && contact.pose.isSubjectTo(rule)
-                        && rule.schedule().holdsAt(nowMs)) {
+                        && rule.schedule().holdsAt(nowMs) && quota.admitsAboutPairs(rule, rules.size())) {
                     rules.add(rule.key());
                 }
             }
@@ -368,7 +371,7 @@ final class Pairs {
                 continue;
             }
             Contact contact = contacts.find(own.track());
-            if (contact != null && hasRoom(contact, key) && contact.hold(key, other.track()) == null) {
+            if (contact != null && hasRoom(contact, key) && contact.hold(key, other.track()) == null && quota.admits(rule, contact)) {
                 holdsByRule.addTo(key, 1);
                 holds.follow(contact, rule, other.pose(), Truth.YES, encounter.timeMs(), encounter.afterMs(rule));
             }

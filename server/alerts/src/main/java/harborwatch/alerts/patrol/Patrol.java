@@ -41,7 +41,8 @@ public final class Patrol {
     private final Judge judge;
     private final Docket docket;
     private final Budget budget = new Budget();
-    private final Receivers receivers;
+    private final Quota quota;
+private final Receivers receivers;
     private final Transponders transponders;
     private final Replies replies;
     private final SortedMap<Integer, byte[]> received = new TreeMap<>();
@@ -67,7 +68,8 @@ public final class Patrol {
         receivers = new Receivers(shard, tables);
         replies = new Replies(this::otherShards, () -> nowMs);
         transponders = new Transponders(holds, contacts, receivers, replies);
-        judge = new Judge(holds, transponders, alerter, budget);
+        quota = new Quota(alerter);
+ judge = new Judge(holds, transponders, alerter, budget, quota);
         docket = new Docket(contacts, new Ways(tables, contacts), judge, budget, alerter);
         contacts.load(tables.rows(Table.CONTACTS));
     }
@@ -133,7 +135,7 @@ public final class Patrol {
         if (!book.has(Cause.COLLISION) && !book.has(Cause.MEET)) {
             pairs = null;
         } else if (pairs == null) {
-            pairs = new Pairs(shard, contacts, holds, beat.cells(), budget);
+            pairs = new Pairs(shard, contacts, holds, beat.cells(), budget, quota);
             enlistTheSilent(track -> isFirst || heirs.isHere(track));
         }
         if (awaitsRules || !book.isEmpty() || !contacts.all().isEmpty()) {
@@ -186,6 +188,7 @@ public final class Patrol {
                 bequeath(over, heirs);
             }
         }
+ docket.catchUp();
         for (int row = 0; row < changes.size(); row++) {
             if (!changes.status(row).isFinal() && changes.wasEverShown(row)) {
                 docket.take(changes, row);
@@ -238,14 +241,15 @@ public final class Patrol {
         budget.renew(Budget.OF_A_TASK);
         while (!unchecked.isEmpty() && !budget.isSpent()) {
             Contact contact = unchecked.removeFirst();
-            if (contacts.has(contact)) {
-                judge.dropWhatIsRepealed(contact);
-            }
+            if (contacts.has(contact) && !judge.dropWhatIsRepealed(contact)) {
+ unchecked.add(contact);
+ }
         }
     }
 
     private void makeRound() {
         roundMs = nowMs;
+ quota.count(contacts.all());
         List<String> questions = receivers.takeQuestions();
         if (!questions.isEmpty()) {
             otherShards().forEach(other -> questions.forEach(bulletinTo(other).questions::putString));

@@ -53,11 +53,15 @@ final class Ways {
             Contact contact = contacts.of(row.key().id());
             contact.way.add(
                     new Waypoint(row.key().part(), Pose.readWhole(in), new Doubt(in.getVarint(), in.getVarint())));
+            if (in.remaining() > 0) {
+                contact.progress = Progress.read(in);
+            }
             loaded.add(contact);
         }
         for (Contact contact : loaded) {
             if (contact.pose.timeMs == 0 || contact.pose.timeMs - contact.way.getLast().pose.timeMs > OUTDATED_MS) {
                 var _ = take(contact);
+ contact.progress = Progress.NONE;
             } else {
                 contact.whereabouts.beginAt(
                         contact.way.getFirst().part == START ? contact.way.removeFirst().pose : null);
@@ -69,10 +73,9 @@ final class Ways {
     /** Adds an update to the end of a contact's way. */
     void add(Contact contact, Pose update) {
         List<Waypoint> way = contact.way;
-        Pose start = way.isEmpty() ? contact.whereabouts.lastJudged() : null;
-        if (start != null) {
-            put(contact, new Waypoint(START, start, Doubt.NONE));
-        }
+        if (way.isEmpty()) {
+ putStart(contact);
+ }
         Doubt doubt = way.isEmpty() ? Doubt.NONE : way.getLast().doubt;
         Pose kept = new Pose(contact.pose.track).set(update);
         way.add(new Waypoint((way.isEmpty() ? START : way.getLast().part) + 1, kept, doubt.after(update)));
@@ -89,12 +92,33 @@ final class Ways {
 
     /** Removes a contact's way, and returns it. */
     List<Pose> take(Contact contact) {
-        List<Pose> way = contact.way.stream().map(Waypoint::pose).toList();
-        while (!contact.way.isEmpty()) {
-            tables.delete(keyOf(contact, contact.way.removeLast().part));
-        }
-        tables.delete(keyOf(contact, START));
+        List<Pose> way = of(contact);
+        advance(contact, way.size());
         return way;
+    }
+
+    static List<Pose> of(Contact contact) {
+        return contact.way.stream().map(Waypoint::pose).toList();
+    }
+
+    /** Removes the first updates of a way, which have been judged, and keeps how far the next has been. */
+    void advance(Contact contact, int judged) {
+        List<Waypoint> done = contact.way.subList(0, judged);
+        done.forEach(point -> tables.delete(keyOf(contact, point.part)));
+        done.clear();
+        if (contact.way.isEmpty()) {
+            tables.delete(keyOf(contact, START));
+        } else {
+            putStart(contact);
+            put(contact, contact.way.getFirst());
+        }
+    }
+
+    private void putStart(Contact contact) {
+        Pose start = contact.whereabouts.lastJudged();
+        if (start != null) {
+            put(contact, new Waypoint(START, start, Doubt.NONE));
+        }
     }
 
     /** How far an update lies from where its neighbours put it. On a straight way, the one with the closest neighbours is least. */
@@ -111,12 +135,11 @@ final class Ways {
     private void put(Contact contact, Waypoint point) {
         var out = new ByteWriter();
         point.pose.writeWhole(out);
-        tables.put(TableRow.onTrack(
-                keyOf(contact, point.part),
-                contact.pose.track,
-                out.putVarint(point.doubt.updates)
-                        .putVarint(point.doubt.sinceMs)
-                        .toBytes()));
+        out.putVarint(point.doubt.updates).putVarint(point.doubt.sinceMs);
+        if (point.part != START && point.part == contact.way.getFirst().part && !contact.progress.equals(Progress.NONE)) {
+            contact.progress.write(out);
+        }
+        tables.put(TableRow.onTrack(keyOf(contact, point.part), contact.pose.track, out.toBytes()));
     }
 
     private static TableRow.Key keyOf(Contact contact, long part) {

@@ -103,13 +103,18 @@ final class Whereabouts {
             return hasLast ? zone.shape().radiusM() - zone.shape().depthM(last()) : 0;
         }
 
-        private void update(double stepM, Budget budget) {
+        /** For the update that is being judged. */
+        void take(Budget budget) {
+            var _ = update(budget);
+        }
+
+        /** Returns whether it had to measure. */
+        private boolean update(Budget budget) {
             budget.spend(1);
             mayHaveCrossed = false;
             double movedM = pose.mostMetresFrom(latE7, lonE7);
             if (movedM < roomM && (isSettled || movedM < SURE_PART * Math.abs(depthM + pose.marginM()))) {
-                return;
-            }
+ return false; }
             isSettled = false;
             latE7 = pose.latE7;
             lonE7 = pose.lonE7;
@@ -119,7 +124,9 @@ final class Whereabouts {
             if (zone.rules().stream().anyMatch(rule -> rule.on() == Cause.CROSS)) {
                 roomM = Math.min(roomM, SURE_PART * metresFromLine() - pose.marginM());
             }
+            double stepM = hasLast ? pose.mostMetresFrom(lastLatE7, lastLonE7) : 0;
             mayHaveCrossed = stepM > 0 && stepM >= roomM;
+            return true;
         }
     }
 
@@ -148,22 +155,32 @@ final class Whereabouts {
         this.pose = pose;
     }
 
-    /** To each zone that the way from the last update may touch, and each that has a hold on the track. */
+    /** To each zone that the way from the last update may touch, and each that has a hold on the track. They are yet to be taken. */
     @SuppressWarnings("ReferenceEquality") // A book that has not changed is the same object.
-    Bearing[] takeBearings(Rulebook current, List<Hold> holds, Budget budget) {
-        if (isSettledUnder(current)) {
-            return bearings;
-        }
+    Bearing[] listBearings(Rulebook current, List<Hold> holds, Budget budget) {
         slackM = 0;
-        double stepM = hasLast ? pose.mostMetresFrom(lastLatE7, lastLonE7) : 0;
         if (book != current || pose.mostMetresFrom(listedLatE7, listedLonE7) > NEAR_M - pose.marginM()) {
             list(current, holds);
             budget.spend(COST_OF_LISTING * bearings.length);
         }
-        for (Bearing bearing : bearings) {
-            bearing.update(stepM, budget);
+        return bearings;
+    }
+
+    /** The same, taken at the newest update. That {@code isAhead} if earlier ones, or it, have yet to be judged. */
+    Bearing[] takeBearings(Rulebook current, List<Hold> holds, boolean isAhead, Budget budget) {
+        if (!isSettledUnder(current)) {
+            for (Bearing bearing : listBearings(current, holds, budget)) {
+                if (bearing.update(budget) && isAhead) {
+                    // It says nothing of the way there.
+                    bearing.roomM = 0;
+                }
+            }
         }
         return bearings;
+    }
+
+    int bearingCount() {
+        return bearings.length;
     }
 
     /** Whether no zone need look at the track where it now is. */
