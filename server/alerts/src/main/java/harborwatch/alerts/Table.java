@@ -10,6 +10,7 @@ public final class Table {
     public static final int CONTACTS = 7;
     public static final int RECEIVERS = 8;
     public static final int WAYS = 9;
+    public static final int DEBUTS = 10;
     static final int ENDINGS = 12;
     public static final int EXPIRIES = 20;
 

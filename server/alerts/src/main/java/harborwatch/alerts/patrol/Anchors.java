@@ -45,7 +45,7 @@ final class Anchors {
         } else if (pose.speedMps() > SAILING_MPS + pose.swingMps) {
             holds.drop(contact, hold, false);
         } else if (hold.isRaised) {
-            awaitRestAgain(contact, hold, bearing);
+            awaitRestAgain(contact, hold, bearing, swingM(rule, book.hullOf(pose.identity)));
         } else {
             boolean isAdrift = pose.speedMps() <= SAILING_MPS
                     && hold.isFurtherThan(swingM(rule, book.hullOf(pose.identity)) + pose.errM, pose);
@@ -74,16 +74,35 @@ final class Anchors {
     }
 
     /** In doubt it drags on. */
-    private void awaitRestAgain(Contact contact, Hold hold, Bearing bearing) {
-        Motion motion = hold.quietMs == 0 ? Motion.MOVES : motionSince(hold, contact.pose);
-        if (motion == Motion.MOVES) {
+    private void awaitRestAgain(Contact contact, Hold hold, Bearing bearing, double swingM) {
+        Pose pose = contact.pose;
+        Haunt haunt = follow(contact, hold, swingM / 2);
+        Motion motion = hold.quietMs == 0 ? Motion.MOVES : motionSince(hold, pose);
+        // A ship that sheers is always on the move, but gets nowhere.
+        if (motion == Motion.MOVES && !haunt.hasStayed(HOLDING_MPS, hold.sinceMs, swingM / 2, pose)) {
             holds.measureFromHere(contact, hold);
-        } else if (motion == Motion.RESTS) {
+        } else if (motion != Motion.UNSURE) {
             holds.drop(contact, hold, false);
             if (bearing.isInside()) {
                 holds.begin(contact, hold.rule, 0).isArmed = true;
             }
         }
+    }
+
+    /** Keeps the latest places of a raised hold that fit in a swinging circle, and in {@code sinceMs} when it came to those. */
+    private Haunt follow(Contact contact, Hold hold, double radiusM) {
+        Pose pose = contact.pose;
+        Haunt haunt = hold.haunt;
+        if (haunt == null) {
+            haunt = new Haunt();
+            hold.haunt = haunt;
+            hold.sinceMs = pose.timeMs;
+        }
+        if (haunt.visit(pose, radiusM)) {
+            hold.sinceMs = Math.max(hold.sinceMs, haunt.fitInto(radiusM + pose.sureM(), pose));
+            holds.touch(contact);
+        }
+        return haunt;
     }
 
     private static Motion motionSince(Hold hold, Pose pose) {

@@ -43,6 +43,7 @@ final class Contact {
     int namingsByOthers;
 
     private @Nullable Climb climb;
+ private @Nullable Helm helm;
 
     /** The last track that it has taken the place of, or 0. */
     long former;
@@ -68,6 +69,10 @@ final class Contact {
     void update(TrackRows rows, int row) {
         boolean isLater = rows.time(row) > pose.timeMs;
         pose.set(rows, row);
+        if (isLater && (helm != null || whereabouts.isNearPairs())) {
+            helm = Objects.requireNonNullElseGet(helm, Helm::new);
+            helm.follow(pose);
+        }
         if (isLater && pose.kind != Kind.VESSEL && !Float.isNaN(pose.altM)) {
             climb = Objects.requireNonNullElseGet(climb, Climb::new);
             pose.climbMps = climb.add(pose.timeMs, pose.altM);

@@ -1,5 +1,6 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
@@ -18,9 +19,10 @@ final class Docket {
     private static final int STEADY_UPDATES = 10;
 
     private static final long COST_OF_A_WAYPOINT = 10;
+ private static final int CONTACTS_A_UNIT = 4;
 
-    /** A track that has ended while it waited for its turn. */
-    private record Ended(Contact contact, List<Pose> way) {}
+    /** A track that has ended while it waited for its turn, or was in doubt. */
+ private record Ended(Contact contact, List<Pose> way, boolean isInDoubt) {}
 
     private final Contacts contacts;
     private final Ways ways;
@@ -50,9 +52,11 @@ final class Docket {
     void catchUp() {
         while (!ended.isEmpty() && !budget.isSpent()) {
             Ended over = ended.remove();
+ if (over.isInDoubt && wasADouble(over.contact)) {
+ continue; }
             int judged = replay(over.contact, over.way);
             if (judged < over.way.size()) {
-                ended.add(new Ended(over.contact, over.way.subList(judged, over.way.size())));
+                ended.add(new Ended(over.contact, over.way.subList(judged, over.way.size()), false));
             }
             alerter.lose(over.contact.pose.track);
         }
@@ -104,10 +108,26 @@ final class Docket {
 
     /** For a track that no other here takes the place of. */
     void close(Contact over, boolean goesOnElsewhere) {
+        boolean isDue = due.remove(over);
+        boolean mayJudge = !goesOnElsewhere && (isDue || wasAnObject(over));
         List<Pose> way = ways.take(over);
-        if (due.remove(over) && !goesOnElsewhere) {
-            ended.add(new Ended(over, way));
+        if (mayJudge) {
+            ended.add(new Ended(over, way, !isDue));
         }
+    }
+
+    /** For a track that ends in doubt. Clutter is never confirmed, has no identity, and gives few plots. */
+    private static boolean wasAnObject(Contact over) {
+        return !over.way.isEmpty()
+                && (over.whereabouts.lastJudged() != null
+                        || over.pose.identity != Identity.NONE
+                        || over.way.getLast().doubt().updates() >= STEADY_UPDATES);
+    }
+
+    /** A stray double ends without being merged. The track that it lay on has the alerts. */
+    private boolean wasADouble(Contact over) {
+        budget.spend(contacts.all().size() / CONTACTS_A_UNIT);
+        return contacts.all().stream().anyMatch(other -> other.pose.mayHaveBeen(over.pose));
     }
 
     private void callIfDue(Contact contact) {

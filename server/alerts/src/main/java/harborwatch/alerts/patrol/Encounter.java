@@ -1,5 +1,7 @@
 package harborwatch.alerts.patrol;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Comparators;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.rules.Limit;
@@ -14,8 +16,9 @@ import java.util.Set;
  *
  * @param closingMps how fast the range falls
  * @param cpaM the closest point of approach, which comes in {@code tcpaS}
+ * @param turning the same if they go on turning, and that is another approach
  */
-record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closingMps, double cpaM, double tcpaS) {
+record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closingMps, double cpaM, double tcpaS, @Nullable Encounter turning) {
     static final double DEFAULT_TCPA_S = 90;
     /** Also the most that hulls can make the default for a collision. */
     static final double DEFAULT_WITHIN_M = 250;
@@ -30,6 +33,7 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
     private static final double MEETING_FOR_S = 1_800;
     private static final double MEETING_MPS = 1;
     private static final long SWING_MS = 3_000;
+ private static final int CHORDS = 8;
 
     static Encounter of(Target one, Target other) {
         long timeMs = Math.max(one.pose().timeMs, other.pose().timeMs);
@@ -47,12 +51,48 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
                 timeMs,
                 rangeM,
                 approach / Math.max(1, rangeM),
-                Math.sqrt(Math.max(0, squareM - approach * tcpaS)),
-                tcpaS);
+                Math.sqrt(Math.max(0, squareM - approach * tcpaS)), tcpaS, ofTurning(one, other, timeMs, rangeM));
+    }
+
+    /** Follows the turns chord by chord to the first closest point, and gives the straight approach that ends alike. */
+    private static @Nullable Encounter ofTurning(Target one, Target other, long timeMs, double rangeM) {
+        long chordMs = (Math.max(one.turnsUntilMs(), other.turnsUntilMs()) - timeMs) / CHORDS;
+        double cpaM = rangeM;
+        double tcpaS = 0;
+        S2Point from = new S2Point(0, 0, 0);
+        for (int end = 0; chordMs > 0 && end <= CHORDS + 1; end++) {
+            long endMs = timeMs + end * chordMs;
+            S2Point to = S2Point.sub(other.placeAfterTurningAt(endMs), one.placeAfterTurningAt(endMs));
+            S2Point chord = S2Point.sub(to, from);
+            // The last comes after the turns, and has no end.
+            double share = Math.min(-from.dotProd(chord) / chord.norm2(), end > CHORDS ? Double.MAX_VALUE : 1);
+            double nearestM = S2Point.add(from, S2Point.mul(chord, share)).norm();
+            if (share > 0 && nearestM < cpaM) {
+                cpaM = nearestM;
+                tcpaS = (end - 1 + share) * chordMs / 1e3;
+            } else if (tcpaS > 0) {
+                break;
+            }
+            from = to;
+        }
+        return tcpaS == 0
+                ? null
+                : new Encounter(one.pose(), other.pose(), timeMs, rangeM, (rangeM - cpaM * cpaM / rangeM) / tcpaS, cpaM, tcpaS, null);
+    }
+
+    /** To the {@link Budget}, beyond what two straight ways cost. */
+    int cost() {
+        return one.turn == null && other.turn == null ? 0 : CHORDS;
+    }
+
+    /** A turn may go on or end at any moment, so the graver of the two counts. */
+    Truth judge(Rule rule, Rulebook book, boolean isRaised) {
+        Truth straight = judgeStraight(rule, book, isRaised);
+        return turning == null || rule.on() == Cause.MEET ? straight : Comparators.min(straight, turning.judge(rule, book, isRaised));
     }
 
     /** An alert that is raised is not ended by what a swing of velocity can explain. */
-    Truth judge(Rule rule, Rulebook book, boolean isRaised) {
+    private Truth judgeStraight(Rule rule, Rulebook book, boolean isRaised) {
         double swingMps = isRaised ? one.swingMps + other.swingMps : 0;
         Truth truth = rule.on() == Cause.COLLISION ? collides(rule, book, swingMps) : meets(rule, swingMps);
         if (truth == Truth.NO || rule.on() == Cause.MEET) {

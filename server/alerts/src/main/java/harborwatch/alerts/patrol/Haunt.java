@@ -37,7 +37,7 @@ final class Haunt {
 
     /** Adds the track's place, unless it is still at its last spot. Returns true if it did. */
     boolean visit(Pose pose, double radiusM) {
-        double spacingM = Math.max(pose.errM, radiusM / SPOTS_A_RADIUS);
+        double spacingM = spacingM(pose, radiusM);
         if (!spots.isEmpty()) {
             Spot last = spots.getLast();
             if (last.isWithin(spacingM, pose)) {
@@ -72,6 +72,27 @@ final class Haunt {
         return spots.stream().allMatch(spot -> spot.from(pose).distance(ends.midPoint()) <= reachM);
     }
 
+    /**
+     * Whether it has kept among its latest spots for longer than it takes to cross them at some speed.
+     *
+     * @param sinceMs when it came to the first spot
+     * @param radiusM as for {@link #visit}
+     */
+    boolean hasStayed(double mps, long sinceMs, double radiusM, Pose pose) {
+        var latest = new ArrayList<Coordinate>();
+        double acrossM = 0;
+        for (int spot = spots.size() - 1; spot >= 0; spot--) {
+            Coordinate place = spots.get(spot).from(pose);
+            acrossM = latest.stream().mapToDouble(place::distance).reduce(acrossM, Math::max);
+            latest.add(place);
+            long cameMs = spot == 0 ? sinceMs : spots.get(spot - 1).leftMs;
+            if (acrossM + 2 * spacingM(pose, radiusM) + pose.sureM() < mps * (pose.timeMs - cameMs) / 1e3) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void write(ByteWriter out) {
         out.putVarint(spots.size());
         spots.forEach(spot -> out.putInt(spot.latE7).putInt(spot.lonE7).putVarint(spot.leftMs));
@@ -83,6 +104,10 @@ final class Haunt {
             haunt.spots.add(new Spot(in.getInt(), in.getInt(), in.getVarint()));
         }
         return haunt;
+    }
+
+    private static double spacingM(Pose pose, double radiusM) {
+        return Math.max(pose.errM, radiusM / SPOTS_A_RADIUS);
     }
 
     private double radiusM(Pose pose) {

@@ -20,10 +20,12 @@ final class Judge {
     private final Alerter alerter;
     private final Budget budget;
  private final Quota quota;
+ private final Debuts debuts;
     private Edition edition = Edition.BLANK;
     private long nowMs;
 
-    Judge(Holds holds, Transponders transponders, Alerter alerter, Budget budget, Quota quota) {
+    Judge(Holds holds, Transponders transponders, Alerter alerter, Budget budget, Quota quota, Debuts debuts) {
+ this.debuts = debuts;
  this.quota = quota;
         this.holds = holds;
         this.transponders = transponders;
@@ -74,7 +76,7 @@ final class Judge {
             return false;
         }
         contact.progress = Progress.NONE;
-        contact.whereabouts.noteJudged();
+        contact.whereabouts.noteJudged(nowMs);
         return true;
     }
 
@@ -166,7 +168,8 @@ final class Judge {
  || (hold == null && !bearing.isAway() && !quota.admits(rule, contact))) {
             return;
         }
-        if (!rule.schedule().holdsAt(contact.pose.timeMs)
+        bearing.sinceMs = debuts.after(contact.whereabouts.lastCameByMs(), rule);
+ if (!rule.schedule().holdsAt(contact.pose.timeMs)
                 || !(rule.isAboutAMoment() || rule.schedule().holdsAt(nowMs))) {
             conduct.judgeAfterHours(contact, rule, bearing);
             return;

@@ -232,7 +232,9 @@ final class Pairs {
                 claims.add(hold.other);
             }
         }
-        return Target.of(contact.pose.copy(), shard, nowMs, contact.former, rules, claims);
+        Pose pose = contact.pose.copy();
+ pose.isBelieved = contact.isBelieved;
+ return Target.of(pose, shard, nowMs, contact.former, rules, claims);
     }
 
     private void review(Contact contact, Hold held, Rule rule, Target own, @Nullable Target other, Rulebook book) {
@@ -260,7 +262,8 @@ final class Pairs {
             return;
         }
         Encounter encounter = Encounter.of(own, other);
-        Truth truth = encounter.judge(rule, book, hold.isRaised);
+        budget.spend(encounter.cost());
+ Truth truth = encounter.judge(rule, book, hold.isRaised);
         if (truth == Truth.YES && !hold.isRaised && !applies(rule.key(), own, other)) {
             truth = Truth.DOUBTFUL;
         }
@@ -280,9 +283,12 @@ final class Pairs {
     }
 
     private static boolean applies(long rule, Target one, Target other) {
-        return one.pose().isLive
-                && other.pose().isLive
-                && (one.rules().contains(rule) || other.rules().contains(rule));
+        return areTwoObjects(one.pose(), other.pose()) && (one.rules().contains(rule) || other.rules().contains(rule));
+    }
+
+    private static boolean areTwoObjects(Pose one, Pose other) {
+        return (one.isLive && other.isLive)
+                || ((one.isLive || one.isBelieved) && (other.isLive || other.isBelieved) && !one.mayHaveBeen(other) && !other.mayHaveBeen(one));
     }
 
     /** Looks for new pairs. */
@@ -357,7 +363,8 @@ final class Pairs {
             return;
         }
         Encounter encounter = Encounter.of(own, other);
-        int ownRules = own.rules().size();
+        budget.spend(encounter.cost());
+ int ownRules = own.rules().size();
         for (int i = 0; i < ownRules + other.rules().size(); i++) {
             long key = i < ownRules ? own.rules().getLong(i) : other.rules().getLong(i - ownRules);
             Rule rule = i >= ownRules && own.rules().contains(key) ? null : book.rule(key);

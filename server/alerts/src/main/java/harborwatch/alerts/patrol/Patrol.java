@@ -42,6 +42,7 @@ public final class Patrol {
     private final Docket docket;
     private final Budget budget = new Budget();
     private final Quota quota;
+ private final Debuts debuts;
 private final Receivers receivers;
     private final Transponders transponders;
     private final Replies replies;
@@ -69,7 +70,8 @@ private final Receivers receivers;
         replies = new Replies(this::otherShards, () -> nowMs);
         transponders = new Transponders(holds, contacts, receivers, replies);
         quota = new Quota(alerter);
- judge = new Judge(holds, transponders, alerter, budget, quota);
+ debuts = new Debuts(shard, tables);
+ judge = new Judge(holds, transponders, alerter, budget, quota, debuts);
         docket = new Docket(contacts, new Ways(tables, contacts), judge, budget, alerter);
         contacts.load(tables.rows(Table.CONTACTS));
     }
@@ -85,7 +87,7 @@ private final Receivers receivers;
         boolean hasRules = !newest.book().isEmpty() || !isPledged(newest);
         for (int row = 0; row < tracks.size() && hasRules; row++) {
             if (tracks.wasEverShown(row)) {
-                var _ = contacts.add(tracks.id(row), tracks, row);
+                var _ = contacts.add(tracks.id(row), tracks, row, Long.MAX_VALUE);
             }
         }
     }
@@ -125,10 +127,22 @@ private final Receivers receivers;
         boolean isFirst = nowMs == 0;
         nowMs = stepMs;
         Rulebook before = edition.book();
+ // Rules that a worker finds, or gets late, may have been confirmed long ago.
+ boolean wasCurrent = !isFirst && isPledged(edition);
         edition = beat.editions().get();
         Rulebook book = edition.book();
         firstMs = isFirst ? nowMs : firstMs;
+ boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
         boolean awaitsRules = Math.abs(nowMs - firstMs) < LONGEST_WAIT_FOR_RULES_MS && !isPledged(edition);
+        if (wasCurrent && !book.equals(before)) {
+            debuts.note(edition, before, nowMs);
+        }
+        if (isRoundDue) {
+ debuts.trim(nowMs);
+ }
+ if (isFirst || book.isEmpty()) {
+            contacts.noteUnreadUntil(nowMs);
+        }
         judge.beginStep(edition, nowMs);
         contacts.load(tables.arrived());
         docket.load(isFirst ? tables.rows(Table.WAYS) : tables.arrived());
@@ -147,7 +161,7 @@ private final Receivers receivers;
         }
         received.forEach(this::read);
         received.clear();
-        boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
+        
         if (isRoundDue || !book.equals(before)) {
             listUnchecked(!book.equals(before));
         }
@@ -255,6 +269,7 @@ private final Receivers receivers;
             otherShards().forEach(other -> questions.forEach(bulletinTo(other).questions::putString));
         }
         receivers.trim(nowMs);
+ 
     }
 
     private IntStream otherShards() {

@@ -23,7 +23,8 @@ public final class Pose {
     private static final double FASTEST_VESSEL_MPS = 60;
     private static final double HIGHEST_VESSEL_M = 100;
     private static final double FASTEST_DRONE_MPS = 130;
-    private static final double FIRST_SWING_MPS = 4;
+    private static final double LEAST_METRES_NORTH_AN_E7 = 0.011;
+ private static final double FIRST_SWING_MPS = 4;
     private static final double SWING_KEPT = 0.75;
 
     long track;
@@ -40,6 +41,9 @@ public final class Pose {
     /** NaN if unknown. */
     float climbMps = Float.NaN;
 
+    /** Null unless it is turning steadily. */
+    Helm.@Nullable Turn turn;
+
     Kind kind = Kind.UNKNOWN;
     long identity;
     /** That identity as lists have it, however a sensor spells it. */
@@ -47,6 +51,9 @@ public final class Pose {
 
     boolean isLive;
     boolean isUnconfirmed;
+    /** It has been reported for so long that it is judged though it is unconfirmed. Set only for the rules about pairs. */
+    boolean isBelieved;
+
     /** A supervisor has given it its identity. */
     boolean isCorrected;
 
@@ -111,6 +118,8 @@ public final class Pose {
         isLive = other.isLive;
         isUnconfirmed = other.isUnconfirmed;
         isCorrected = other.isCorrected;
+ isBelieved = other.isBelieved;
+ turn = other.turn;
         heardMs = other.heardMs;
         seenMs = other.seenMs;
         hasParted = other.hasParted;
@@ -167,6 +176,22 @@ public final class Pose {
                 && Globe.metres(Globe.atE7(fromLatE7, fromLonE7), position()) > metres;
     }
 
+    /** Whether this track may be the object of another's earlier update. */
+    boolean mayHaveBeen(Pose then) {
+        double passedS = (timeMs - then.timeMs) / 1e3;
+        double nearM = marginM() + then.marginM();
+        double reachM = nearM + speedMps() * Math.abs(passedS);
+        if (timeMs == 0 || LEAST_METRES_NORTH_AN_E7 * Math.abs((double) latE7 - then.latE7) > reachM) {
+            return false;
+        }
+        if (identity != Identity.NONE && then.identity != Identity.NONE) {
+            return identity == then.identity && !isFurtherThan(reachM, then.latE7, then.lonE7);
+        }
+        S2Point up = position();
+        S2Point was = S2Point.sub(Globe.inSpace(up), Globe.level(up, eastMps * passedS, northMps * passedS));
+        return then.identity == Identity.NONE && was.getDistance(Globe.inSpace(then.position())) <= nearM;
+    }
+
     /** Never less than the distance, and far cheaper. */
     double mostMetresFrom(int otherLatE7, int otherLonE7) {
         double north = (double) latE7 - otherLatE7;
@@ -217,15 +242,21 @@ public final class Pose {
 
     /** What a {@link Bulletin} adds for releases that read it. */
     void writeRemarks(ByteWriter out) {
-        if (isCorrected || !Float.isNaN(climbMps)) {
-            out.putVarint(track).putFloat(climbMps).putByte(isCorrected ? 1 : 0);
+        if (isCorrected || isBelieved || turn != null || !Float.isNaN(climbMps)) {
+            out.putVarint(track).putFloat(climbMps).putByte((isCorrected ? 1 : 0) | (isBelieved ? 2 : 0) | (turn == null ? 0 : 4));
+            if (turn != null) {
+                out.putFloat(turn.radiansPerS()).putFloat(turn.forS());
+            }
         }
     }
 
     /** After the id. */
     void readRemarks(ByteReader in) {
         climbMps = in.getFloat();
-        isCorrected = in.getByte() == 1;
+        int flags = in.getByte();
+        isCorrected = (flags & 1) != 0;
+        isBelieved = (flags & 2) != 0;
+        turn = (flags & 4) == 0 ? null : new Helm.Turn(in.getFloat(), in.getFloat());
     }
 
     /** As much as another shard is told. */

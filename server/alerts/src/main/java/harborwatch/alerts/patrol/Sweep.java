@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  */
 final class Sweep {
     private static final double LEAST_BAND_M = 1_000;
+ private static final int PARTS_OF_A_TURN = 8;
 
     private final Target[] targets;
 
@@ -50,6 +51,14 @@ final class Sweep {
                 lows[axis][i] = (float) (Math.min(from.get(axis), to.get(axis)) - withinM / 2 - 1);
                 highs[axis][i] = (float) (Math.max(from.get(axis), to.get(axis)) + withinM / 2 + 1);
                 velocities[axis][i] = (float) unsorted[i].velocity().get(axis);
+            }
+            for (int part = 1; unsorted[i].pose().turn != null && part <= PARTS_OF_A_TURN; part++) {
+                long fromMs = unsorted[i].pose().timeMs;
+                S2Point turned = unsorted[i].placeAfterTurningAt(fromMs + (untilMs - fromMs) * part / PARTS_OF_A_TURN);
+                for (int axis = 0; axis < 3; axis++) {
+                    lows[axis][i] = (float) Math.min(lows[axis][i], turned.get(axis) - withinM / 2 - 1);
+                    highs[axis][i] = (float) Math.max(highs[axis][i], turned.get(axis) + withinM / 2 + 1);
+                }
             }
         }
         int[] axes = {0, 1, 2};

@@ -49,6 +49,28 @@ record Target(
                 : S2Point.add(place, S2Point.mul(velocity, (timeMs - pose.timeMs) / 1e3));
     }
 
+    /** The same if it goes on with its turn, and then holds its course. */
+    S2Point placeAfterTurningAt(long timeMs) {
+        Helm.Turn turn = pose.turn;
+        if (turn == null) {
+            return placeAt(timeMs);
+        }
+        double turningS = (Math.min(timeMs, turnsUntilMs()) - pose.timeMs) / 1e3;
+        double straightS = (timeMs - pose.timeMs) / 1e3 - turningS;
+        double sin = Math.sin(turn.radiansPerS() * turningS);
+        double cos = Math.cos(turn.radiansPerS() * turningS);
+        S2Point toPort = S2Point.crossProd(S2Point.normalize(place), velocity);
+        return S2Point.add(
+                place,
+                S2Point.add(
+                        S2Point.mul(velocity, sin / turn.radiansPerS() + cos * straightS),
+                        S2Point.mul(toPort, (1 - cos) / turn.radiansPerS() + sin * straightS)));
+    }
+
+    long turnsUntilMs() {
+        return pose.timeMs + (pose.turn == null ? 0 : (long) (1_000 * pose.turn.forS()));
+    }
+
     boolean claims(long rule, Target other) {
         for (int i = 0; i < claims.size(); i += 2) {
             long claimed = claims.getLong(i + 1);

@@ -1,5 +1,6 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.model.Verdict;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Order.Zone;
@@ -43,6 +44,9 @@ final class Whereabouts {
         /** None of the zone's rules can do anything until the track has used up its room. */
         boolean isSettled;
 
+        /** The rule at hand judges the way from this time on. */
+        long sinceMs;
+
         private Bearing(Zone zone) {
             this.zone = zone;
         }
@@ -72,7 +76,7 @@ final class Whereabouts {
         }
 
         boolean wasJudgedWithin(Schedule hours) {
-            return hasLast && hours.holdsAt(lastMs);
+            return hasLast && hours.notBefore(sinceMs).holdsAt(lastMs);
         }
 
         /** At its last update. */
@@ -91,7 +95,7 @@ final class Whereabouts {
         /** The part of the way from its last update that may have met the zone. */
         Optional<Leg> legIn(Schedule hours) {
             Pose before = depthM >= 0 || mayHaveCrossed ? lastJudged() : null;
-            return before == null ? Optional.empty() : Leg.within(zone.shape(), hours, before, pose);
+            return before == null ? Optional.empty() : Leg.within(zone.shape(), hours.notBefore(sinceMs), before, pose);
         }
 
         double metresFromLine() {
@@ -150,6 +154,7 @@ final class Whereabouts {
     private int lastLatE7;
     private int lastLonE7;
     private float lastAltM;
+ private long lastCameByMs;
 
     Whereabouts(Pose pose) {
         this.pose = pose;
@@ -213,9 +218,15 @@ final class Whereabouts {
         return isNearPairs;
     }
 
-    /** The next way begins here. */
-    void noteJudged() {
+    /** The next way begins here, at an update that had come by some time. */
+    void noteJudged(long cameByMs) {
         beginAt(pose);
+        lastCameByMs = Math.min(lastCameByMs, cameByMs);
+    }
+
+    /** The latest time at which the last judged update can have been sent. */
+    long lastCameByMs() {
+        return lastCameByMs;
     }
 
     /** The next way begins at some update, or has no beginning. */
@@ -226,6 +237,7 @@ final class Whereabouts {
             lastLatE7 = judged.latE7;
             lastLonE7 = judged.lonE7;
             lastAltM = judged.altM;
+ lastCameByMs = judged.timeMs + Verdict.LATE_AFTER_MS;
         }
     }
 

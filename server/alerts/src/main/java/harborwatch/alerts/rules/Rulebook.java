@@ -77,6 +77,18 @@ public final class Rulebook {
         return rule.on() == Cause.LISTED ? null : zonesById.get(rule.owner());
     }
 
+    /** The zones' rules that carry on none of an earlier book's, since that zone lay elsewhere, or had no rule of their kind. */
+    public Stream<Rule> newSince(Rulebook earlier) {
+        return zonesById.values().stream().flatMap(zone -> {
+            Zone former = earlier.zonesById.get(zone.id());
+            if (zone.equals(former)) {
+                return Stream.empty();
+            }
+            List<Rule> had = former != null && former.shape().box(0).intersects(zone.shape().box(0)) ? former.rules() : List.of();
+            return zone.rules().stream().filter(rule -> had.stream().noneMatch(old -> old.on() == rule.on()));
+        });
+    }
+
     public List<Rule> listing(long identity) {
         List<Rule> own = listings.getOrDefault(identity, List.of());
         Name name = listings.isEmpty() || identity == Identity.NONE ? null : names.find(identity);

@@ -21,6 +21,10 @@ public record Schedule(long startsMs, long endsMs, Set<DayOfWeek> days, LocalTim
                 0, endsMs, Set.of(DayOfWeek.values()), LocalTime.MIDNIGHT, LocalTime.MIDNIGHT, ZoneOffset.UTC);
     }
 
+    public Schedule notBefore(long timeMs) {
+        return timeMs <= startsMs ? this : new Schedule(timeMs, endsMs, days, from, to, clock);
+    }
+
     /** From the first moment at which it holds to the last, both included. */
     public record Spell(long fromMs, long toMs) {}
 

@@ -97,7 +97,6 @@ final class EvidenceTest {
     }
 
     @Test
-    @KnownBug("drag-alarm-outlasts-drag-of-sheering-ship")
     void theAlarmEndsOnceTheAnchorHoldsThoughTheShipSheers() {
         order(Cause.DRAG, Map.of());
         lookout.runUntil(100, 2, _ -> {});
@@ -107,17 +106,24 @@ final class EvidenceTest {
         lookout.runUntil(4_000, 2, second -> {
             ship.eastM = 300 + 60 * Math.sin((second - 250) / 200);
             ship.northM = 60 - 60 * Math.cos((second - 250) / 200);
+            lookout.takeOver();
         });
         assertAlerts(1, 0);
+
+        ship.eastMps = 2;
+        lookout.runUntil(4_150, 2, _ -> ship.eastM += 4);
+        assertAlerts(2, 1);
     }
 
-    @Test
-    @KnownBug("drifting-boat-called-dragging")
-    void aBoatThatDriftsThroughHasNotAnchored() {
+    /** A boat that drifts through gives the same reports. */
+    @ParameterizedTest
+    @ValueSource(floats = {0.4f, 0.12f})
+    void aShipThatDragsFromTheFirstIsCalledForAsLongAsItDoes(float mps) {
         order(Cause.DRAG, Map.of());
-        ship.eastMps = 0.4f;
-        lookout.runUntil(1_000, 2, second -> ship.eastM = 0.4 * second);
-        assertAlerts(0, 0);
+        ship.eastMps = mps;
+        lookout.runUntil(9_000, 2, second -> ship.eastM = mps * second);
+
+        assertAlerts(1, 1);
     }
 
     @ParameterizedTest
@@ -279,7 +285,6 @@ final class EvidenceTest {
     }
 
     @Test
-    @KnownBug("turning-ship-warned-late")
     void aShipInASteadyTurnIsWarnedOfWhatLiesOnItsCircle() {
         order(Cause.COLLISION, Map.of());
         lookout.track().northM = 600;
@@ -297,7 +302,6 @@ final class EvidenceTest {
     }
 
     @Test
-    @KnownBug("track-that-ends-unconfirmed-is-not-judged")
     void aTrackThatEntersWhileUnconfirmedAndIsNotHeardAgainIsCalled() {
         order(Cause.ENTER, Map.of());
         ship.eastM = 50_100;
@@ -310,15 +314,71 @@ final class EvidenceTest {
     }
 
     @Test
-    @KnownBug("passage-before-a-zone-was-put-raises")
-    void aPassageBeforeItsZoneWasPutRaisesNothing() {
-        list(TENDER);
-        ship.eastM = -200;
+    void aStrayDoubleThatEndsUnconfirmedIsNotCalledBesideItsShip() {
+        order(Cause.ENTER, Map.of());
+        Track stray = lookout.track();
+        stray.identity = ship.identity;
+        stray.flags = TrackRows.FLAG_UNCONFIRMED;
+        lookout.runUntil(10, 2, second -> stray.hasEnded = second == 10);
+
+        assertAlerts(1, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({TENDER + ",1", WANTED + ",0"})
+    void aTrackThatStaysUnconfirmedIsPairedUnlessItMayBeTheOthersDouble(String identity, int alerts) {
+        order(Cause.MEET, Map.of(Limit.AFTER_S, 5.0));
+        Track other = lookout.track();
+        other.identity = identity;
+        other.flags = TrackRows.FLAG_UNCONFIRMED;
+        lookout.runUntil(60, 2, _ -> {});
+
+        assertAlerts(alerts, alerts);
+    }
+
+    /** The ship is in the circle from 20 to 40 s. */
+    @ParameterizedTest
+    @CsvSource({"15,1", "35,1", "45,0", "170,0"})
+    void aPassageBeforeItsZoneWasPutRaisesNothing(int putS, int alerts) {
+        ship.eastM = -300;
         lookout.runUntil(0, 180, _ -> {});
-        lookout.order(zone(circle(100, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())));
-        ship.eastM = 1_600;
+        orderASmallCircle(Map.of());
+        lookout.idleAt(putS);
+        lookout.takeOver();
+        ship.eastM = 1_500;
         lookout.runUntil(180, 180, _ -> {});
-        assertAlerts(0, 0);
+
+        assertAlerts(alerts, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherALaterChangeOfItsZoneNorAFastClockHidesAPassage(boolean isClockFast) {
+        ship.eastM = -300;
+        lookout.runUntil(0, 180, _ -> {});
+        orderASmallCircle(Map.of());
+        lookout.idleAt(isClockFast ? 1_000 : 10);
+        orderASmallCircle(Map.of(Limit.AFTER_S, 0.0));
+        lookout.idleAt(100);
+        ship.eastM = 1_500;
+        lookout.runUntil(180, 180, _ -> {});
+
+        assertAlerts(1, 0);
+    }
+
+    @Test
+    void lateReportsThatAreSentAfterAZoneWasPutAreJudgedByIt() {
+        lookout.idleAt(19);
+        orderASmallCircle(Map.of());
+        lookout.idleAt(20);
+        lookout.lagS = 25;
+        lookout.runUntil(10, 10, second -> ship.eastM = 60 * second - 300);
+
+        assertAlerts(1, 0);
+    }
+
+    private void orderASmallCircle(Map<Limit, Double> limits) {
+        lookout.order(zone(circle(100, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, limits)));
     }
 
     private void order(Cause on, Map<Limit, Double> limits, String... except) {

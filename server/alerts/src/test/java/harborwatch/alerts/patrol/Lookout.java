@@ -44,7 +44,10 @@ final class Lookout implements Alerter {
 
     final Set<Occurrence> active = new HashSet<>();
 
-    private final Tables tables = new Tables(List.of());
+    /** By which reports are late. */
+ double lagS;
+
+ private final Tables tables = new Tables(List.of());
     private final TrackTable committed = new TrackTable();
     private final TrackedObservations applied = new TrackedObservations();
     private final List<Track> tracks = new ArrayList<>();
@@ -129,6 +132,12 @@ final class Lookout implements Alerter {
         patrol = newPatrol();
     }
 
+    /** A step with no update. */
+    void idleAt(double time) {
+        var none = new TrackRows();
+        patrol.step(none, applied, new Heirs(none, List.of(), Fleet.UNKNOWN), msAt(time));
+    }
+
     /** Updates every track at each interval, once the script has had the time. */
     void runUntil(double lastSecond, double everyS, DoubleConsumer script) {
         for (; second <= lastSecond; second += everyS) {
@@ -136,7 +145,7 @@ final class Lookout implements Alerter {
             hear("ais", "mmsi:249999999", 0);
             var changes = new TrackRows();
             tracks.forEach(track -> track.write(changes));
-            patrol.step(changes, applied, new Heirs(changes, List.of(), Fleet.UNKNOWN), msAt(second));
+            patrol.step(changes, applied, new Heirs(changes, List.of(), Fleet.UNKNOWN), msAt(second + lagS));
             var _ = tables.takeChanges();
             committed.apply(changes);
             applied.clear();
