@@ -77,7 +77,7 @@ final class Cases {
         if (known != null && unsaved.contains(known) && Objects.equals(known.published, loaded.published)) {
             loaded = known;
         }
-        loaded.track = row.track();
+        loaded.track = row.shard() >= 0 && tables.hasDeparted(loaded.alert.track) ? loaded.alert.track : row.track();
         byId.put(key.id(), loaded);
         index(loaded);
         return loaded;

@@ -44,6 +44,7 @@ final class RuleAlerts implements Alerter {
     final Patrol patrol;
 
     private final int shard;
+    private final Tables tables;
     private final LongSupplier newIds;
     /** The open alerts, by rule. It is counted again at each review. */
     private final Multiset<Long> open = HashMultiset.create();
@@ -55,6 +56,7 @@ final class RuleAlerts implements Alerter {
 
     RuleAlerts(int shard, Tables tables, Beat beat, LongSupplier newIds) {
         this.shard = shard;
+        this.tables = tables;
         this.newIds = newIds;
         cases = new Cases(shard, tables, Table.RULE_CASES);
         patrol = new Patrol(shard, tables, beat, this);
@@ -122,7 +124,10 @@ final class RuleAlerts implements Alerter {
     public void crowdOut(Rule rule) {
         Case told = storms.get(CROWDED_OUT);
         if (told == null || !told.isOpen() || rule.priority().compareTo(told.alert.priority) > 0) {
-            count(CROWDED_OUT, rule, "Too many rules lie over one place, so some cannot judge all its tracks. Remove some.");
+            count(
+                    CROWDED_OUT,
+                    rule,
+                    "Too many rules lie over one place, so some cannot judge all its tracks. Remove some.");
         }
     }
 
@@ -171,6 +176,9 @@ final class RuleAlerts implements Alerter {
 
     /** One with no anchor on a track has lost its own, or was sent here to be with the track that it names. */
     private void place(Case one, Heirs heirs) {
+        if (tables.hasDeparted(one.track)) {
+            return;
+        }
         if (one.isActive()) {
             // Its end may have been unsaved. With a hold again, it is judged again.
             unsettled.add(one.track);
@@ -254,7 +262,11 @@ final class RuleAlerts implements Alerter {
 
     private void countInStorm(Rule rule) {
         long key = storms.size() < FEW || storms.containsKey(rule.key()) ? rule.key() : 0;
-        count(key, rule, "Too many alerts are open. This one counts further ones of " + (key == 0 ? "many rules." : "its rule."));
+        count(
+                key,
+                rule,
+                "Too many alerts are open. This one counts further ones of "
+                        + (key == 0 ? "many rules." : "its rule."));
     }
 
     /** Its alert is inactive, so an acknowledgement closes it, and the next occurrence with no room begins another. */

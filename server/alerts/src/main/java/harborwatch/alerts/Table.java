@@ -2,7 +2,7 @@ package harborwatch.alerts;
 
 /** The numbers of the tables that only a worker reads. Readers have {@link harborwatch.model.alert.AlertRows#TABLE}. */
 public final class Table {
-    static final int CASES = 2;
+    public static final int CASES = 2;
     static final int CANCELLATIONS = 3;
     static final int MAIL = 4;
     static final int PLEDGE = 5;

@@ -248,7 +248,10 @@ final class Coast {
     }
 
     List<Long> tracksWithRows(int shard, int table) {
-        return shards.get(shard).tables.rows(table).stream().map(TableRow::track).distinct().toList();
+        return shards.get(shard).tables.rows(table).stream()
+                .map(TableRow::track)
+                .distinct()
+                .toList();
     }
 
     int storedAlerts() {

@@ -1,6 +1,5 @@
 package harborwatch.alerts;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -37,6 +36,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a rule's alert as tracks and rules change. The zone is a circle of a kilometre. */
@@ -401,7 +401,8 @@ final class RuleAlertsTest {
         coast.forgets = false;
         coast.pass(5_000);
         assertThat(coast.alerts.size()).isEqualTo(10_000);
-        assertThat(coast.alerts.values().stream().map(Alert::zone).distinct().count()).isEqualTo(10_000);
+        assertThat(coast.alerts.values().stream().map(Alert::zone).distinct().count())
+                .isEqualTo(10_000);
     }
 
     @ParameterizedTest
@@ -418,12 +419,16 @@ final class RuleAlertsTest {
     @Test
     void routineUpdatesDoNotQueueBehindWhatAStepHadNoRoomFor() {
         order(zones(20, Cause.ENTER));
-        List<Ship> far = IntStream.range(0, 100).mapToObj(boat -> sailing(0, "uas:far-" + boat, 9_000)).toList();
+        List<Ship> far = IntStream.range(0, 100)
+                .mapToObj(boat -> sailing(0, "uas:far-" + boat, 9_000))
+                .toList();
         fleet(900);
         far.forEach(ship -> ship.sailsTo(9_010));
         coast.step();
 
-        assertThat(coast.tracksWithRows(0, Table.WAYS)).isNotEmpty().doesNotContainAnyElementsOf(Lists.transform(far, ship -> ship.id));
+        assertThat(coast.tracksWithRows(0, Table.WAYS))
+                .isNotEmpty()
+                .doesNotContainAnyElementsOf(Lists.transform(far, ship -> ship.id));
     }
 
     @Test

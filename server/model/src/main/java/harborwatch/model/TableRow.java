@@ -3,6 +3,7 @@ package harborwatch.model;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,10 @@ public record TableRow(Key key, long track, long leaf, int shard, byte[] payload
 
     /** Its {@code part} is 0 where one number is enough. */
     public record Key(int table, long id, long part) implements Comparable<Key> {
+        /** Keeps the rows with one id together. */
+        public static final Comparator<Key> BY_ID =
+                Comparator.comparingLong(Key::id).thenComparing(Comparator.naturalOrder());
+
         @Override
         public int compareTo(Key other) {
             return table != other.table

@@ -1,5 +1,7 @@
 package harborwatch.model;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -9,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,12 +31,16 @@ public final class Tables {
     /** Of rows that have only followed their tracks, a record takes this much, and leaves the rest to the next. */
     private static final int MOST_FOLLOWING_BYTES = 4 << 20;
 
+    /** A row for each track that has left ahead of some of its rows, with the shard that it went to. */
+    private static final int DEPARTURES = 11;
+
     private final NavigableMap<TableRow.Key, TableRow> rows = new TreeMap<>();
     private final Long2ObjectMap<SortedSet<TableRow.Key>> keysByTrack = new Long2ObjectOpenHashMap<>();
 
     /** The rows that have followed their tracks here, but are committed with their old anchors. */
-    private final SortedSet<TableRow.Key> following =
-            new TreeSet<>(Comparator.comparingLong(TableRow.Key::id).thenComparing(Comparator.naturalOrder()));
+    private final SortedSet<TableRow.Key> following = new TreeSet<>(TableRow.Key.BY_ID);
+
+    private final Long2IntMap departures = new Long2IntOpenHashMap(0);
 
     // Since the last record.
     private final SortedMap<TableRow.Key, TableRow> puts = new TreeMap<>();
@@ -48,6 +53,8 @@ public final class Tables {
 
     public Tables(Collection<TableRow> committed) {
         committed.forEach(this::store);
+        rows(DEPARTURES)
+                .forEach(row -> departures.put(row.key().id(), (int) row.key().part()));
     }
 
     public @Nullable TableRow get(TableRow.Key key) {
@@ -77,7 +84,8 @@ public final class Tables {
     }
 
     /** Adds a row, or replaces the one with its key. A track must be this shard's. A row anchored elsewhere is sent there. */
-    public void put(TableRow row) {
+    public void put(TableRow given) {
+        TableRow row = hasDeparted(given.track()) ? sentOn(given) : given;
         TableRow before = store(row);
         if (!row.equals(before)) {
             if (before == null || !Arrays.equals(before.payload(), row.payload())) {
@@ -96,6 +104,11 @@ public final class Tables {
             reanchored.remove(key);
             deleted.add(key);
         }
+    }
+
+    /** Whether a track has gone to another shard, and some of its rows have yet to. Any that is put on it goes there too. */
+    public boolean hasDeparted(long track) {
+        return departures.containsKey(track);
     }
 
     /** The rows that have come from other shards in this step. */
@@ -176,9 +189,11 @@ public final class Tables {
             for (TableRow row : heir == track ? List.<TableRow>of() : onTrack(track)) {
                 move(
                         row,
-                        heir == 0
-                                ? TableRow.onShard(row.key(), shard, row.payload())
-                                : TableRow.onTrack(row.key(), heir, row.payload()));
+                        hasDeparted(track)
+                                ? sentOn(row)
+                                : heir == 0
+                                        ? TableRow.onShard(row.key(), shard, row.payload())
+                                        : TableRow.onTrack(row.key(), heir, row.payload()));
             }
         }
     }
@@ -205,6 +220,25 @@ public final class Tables {
         }
     }
 
+    /** For a track that leaves this shard in a record with no room for the rows that are still on it. */
+    public void sendAfter(long track, int shard, int receiver) {
+        departures.put(track, receiver);
+        put(TableRow.onShard(new TableRow.Key(DEPARTURES, track, receiver), shard, new byte[0]));
+        onTrack(track).forEach(row -> move(row, sentOn(row)));
+    }
+
+    /** For a track that has come back. */
+    public void forgetDeparture(long track) {
+        if (hasDeparted(track)) {
+            delete(new TableRow.Key(DEPARTURES, track, departures.remove(track)));
+        }
+    }
+
+    /** Once all their rows have left. */
+    public void forgetDepartures() {
+        Arrays.stream(departures.keySet().toLongArray()).forEach(this::forgetDeparture);
+    }
+
     /** Leaves a row as it is committed, and out of sight. */
     public void withhold(TableRow.Key key) {
         remove(key);
@@ -224,6 +258,10 @@ public final class Tables {
         collided.clear();
         moved.clear();
         return changes;
+    }
+
+    private TableRow sentOn(TableRow row) {
+        return TableRow.onShard(row.key(), departures.get(row.track()), row.payload());
     }
 
     private void move(TableRow from, TableRow to) {

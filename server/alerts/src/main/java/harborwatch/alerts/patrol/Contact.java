@@ -43,7 +43,7 @@ final class Contact {
     int namingsByOthers;
 
     private @Nullable Climb climb;
- private @Nullable Helm helm;
+    private @Nullable Helm helm;
 
     /** The last track that it has taken the place of, or 0. */
     long former;

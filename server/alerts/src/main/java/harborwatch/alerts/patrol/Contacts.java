@@ -22,7 +22,7 @@ final class Contacts {
     private final Supplier<TrackTable> committed;
     private final Long2ObjectMap<Contact> byTrack = new Long2ObjectOpenHashMap<>();
     private final Set<Contact> changed = new LinkedHashSet<>();
- private long unreadUntilMs;
+    private long unreadUntilMs;
 
     Contacts(Tables tables, Supplier<TrackTable> committed, Budget budget) {
         this.budget = budget;

@@ -35,7 +35,11 @@ final class Debuts {
     }
 
     void note(Rulebook.Edition edition, Rulebook before, long nowMs) {
-        long[] prints = edition.book().newSince(before).mapToLong(Debuts::printOf).distinct().toArray();
+        long[] prints = edition.book()
+                .newSince(before)
+                .mapToLong(Debuts::printOf)
+                .distinct()
+                .toArray();
         if (prints.length > 0) {
             var out = new ByteWriter().putLong(nowMs);
             Arrays.stream(prints).forEach(out::putLong);
@@ -81,6 +85,8 @@ final class Debuts {
 
     /** Unlike its key, this outlasts a change of its limits. */
     private static long printOf(Rule rule) {
-        return Hashing.farmHashFingerprint64().hashUnencodedChars(rule.on().label() + " " + rule.owner()).asLong();
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(rule.on().label() + " " + rule.owner())
+                .asLong();
     }
 }

@@ -19,10 +19,10 @@ final class Docket {
     private static final int STEADY_UPDATES = 10;
 
     private static final long COST_OF_A_WAYPOINT = 10;
- private static final int CONTACTS_A_UNIT = 4;
+    private static final int CONTACTS_A_UNIT = 4;
 
     /** A track that has ended while it waited for its turn, or was in doubt. */
- private record Ended(Contact contact, List<Pose> way, boolean isInDoubt) {}
+    private record Ended(Contact contact, List<Pose> way, boolean isInDoubt) {}
 
     private final Contacts contacts;
     private final Ways ways;
@@ -52,8 +52,9 @@ final class Docket {
     void catchUp() {
         while (!ended.isEmpty() && !budget.isSpent()) {
             Ended over = ended.remove();
- if (over.isInDoubt && wasADouble(over.contact)) {
- continue; }
+            if (over.isInDoubt && wasADouble(over.contact)) {
+                continue;
+            }
             int judged = replay(over.contact, over.way);
             if (judged < over.way.size()) {
                 ended.add(new Ended(over.contact, over.way.subList(judged, over.way.size()), false));
@@ -85,7 +86,8 @@ final class Docket {
                 && contact.way.isEmpty()
                 && ((due.isEmpty() && !budget.isSpent()) || judge.isRoutine(contact))
                 && judge.judge(contact);
-        if (!isJudged && (mayJudge || hasMoved || (contact.way.isEmpty() && contact.whereabouts.lastJudged() == null))) {
+        if (!isJudged
+                && (mayJudge || hasMoved || (contact.way.isEmpty() && contact.whereabouts.lastJudged() == null))) {
             ways.add(contact, pose);
             callIfDue(contact);
         }
@@ -98,8 +100,8 @@ final class Docket {
         if ((start != null || due.contains(over)) && heir.whereabouts.lastJudged() == null) {
             List<Pose> own = ways.take(heir);
             heir.whereabouts.beginAt(start);
- heir.whereabouts.forgetBearings();
- heir.progress = over.progress;
+            heir.whereabouts.forgetBearings();
+            heir.progress = over.progress;
             way.forEach(update -> ways.add(heir, update));
             own.stream().filter(update -> update.timeMs > over.pose.timeMs).forEach(update -> ways.add(heir, update));
             callIfDue(heir);

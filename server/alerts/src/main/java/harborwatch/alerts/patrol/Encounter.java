@@ -1,6 +1,5 @@
 package harborwatch.alerts.patrol;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Comparators;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.patrol.Holds.Truth;
@@ -10,6 +9,7 @@ import harborwatch.alerts.rules.Rulebook;
 import harborwatch.model.Kind;
 import harborwatch.model.alert.Cause;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two tracks as of the later one's update, if both hold their course and speed.
@@ -18,7 +18,15 @@ import java.util.Set;
  * @param cpaM the closest point of approach, which comes in {@code tcpaS}
  * @param turning the same if they go on turning, and that is another approach
  */
-record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closingMps, double cpaM, double tcpaS, @Nullable Encounter turning) {
+record Encounter(
+        Pose one,
+        Pose other,
+        long timeMs,
+        double rangeM,
+        double closingMps,
+        double cpaM,
+        double tcpaS,
+        @Nullable Encounter turning) {
     static final double DEFAULT_TCPA_S = 90;
     /** Also the most that hulls can make the default for a collision. */
     static final double DEFAULT_WITHIN_M = 250;
@@ -33,7 +41,7 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
     private static final double MEETING_FOR_S = 1_800;
     private static final double MEETING_MPS = 1;
     private static final long SWING_MS = 3_000;
- private static final int CHORDS = 8;
+    private static final int CHORDS = 8;
 
     static Encounter of(Target one, Target other) {
         long timeMs = Math.max(one.pose().timeMs, other.pose().timeMs);
@@ -51,7 +59,9 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
                 timeMs,
                 rangeM,
                 approach / Math.max(1, rangeM),
-                Math.sqrt(Math.max(0, squareM - approach * tcpaS)), tcpaS, ofTurning(one, other, timeMs, rangeM));
+                Math.sqrt(Math.max(0, squareM - approach * tcpaS)),
+                tcpaS,
+                ofTurning(one, other, timeMs, rangeM));
     }
 
     /** Follows the turns chord by chord to the first closest point, and gives the straight approach that ends alike. */
@@ -77,7 +87,15 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
         }
         return tcpaS == 0
                 ? null
-                : new Encounter(one.pose(), other.pose(), timeMs, rangeM, (rangeM - cpaM * cpaM / rangeM) / tcpaS, cpaM, tcpaS, null);
+                : new Encounter(
+                        one.pose(),
+                        other.pose(),
+                        timeMs,
+                        rangeM,
+                        (rangeM - cpaM * cpaM / rangeM) / tcpaS,
+                        cpaM,
+                        tcpaS,
+                        null);
     }
 
     /** To the {@link Budget}, beyond what two straight ways cost. */
@@ -88,7 +106,9 @@ record Encounter(Pose one, Pose other, long timeMs, double rangeM, double closin
     /** A turn may go on or end at any moment, so the graver of the two counts. */
     Truth judge(Rule rule, Rulebook book, boolean isRaised) {
         Truth straight = judgeStraight(rule, book, isRaised);
-        return turning == null || rule.on() == Cause.MEET ? straight : Comparators.min(straight, turning.judge(rule, book, isRaised));
+        return turning == null || rule.on() == Cause.MEET
+                ? straight
+                : Comparators.min(straight, turning.judge(rule, book, isRaised));
     }
 
     /** An alert that is raised is not ended by what a swing of velocity can explain. */

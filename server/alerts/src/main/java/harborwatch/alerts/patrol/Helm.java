@@ -1,7 +1,5 @@
 package harborwatch.alerts.patrol;
 
-import org.jspecify.annotations.Nullable;
-
 /** Finds a steady turn in a track's latest courses, since its updates carry no rate of turn. */
 final class Helm {
     /** Courses are compared over stretches of at least this time. */
@@ -53,7 +51,8 @@ final class Helm {
         // A track's velocity is off by about its position's error in 10 s.
         boolean isSure = stretches >= LEAST_STRETCHES && Math.abs(turnedRadians) * pose.speedMps() > 3 * pose.errM / 10;
         pose.turn = isSure
-                ? new Turn((float) (turnedRadians / lastedS), (float) (lastedS * Math.min(1, Math.PI / 2 / Math.abs(turnedRadians))))
+                ? new Turn((float) (turnedRadians / lastedS), (float)
+                        (lastedS * Math.min(1, Math.PI / 2 / Math.abs(turnedRadians))))
                 : null;
     }
 }

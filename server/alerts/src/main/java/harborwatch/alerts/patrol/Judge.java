@@ -1,7 +1,5 @@
 package harborwatch.alerts.patrol;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Rule;
@@ -10,6 +8,8 @@ import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.model.alert.Cause;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Holds one track against the zones and watch lists. */
 final class Judge {
@@ -19,14 +19,14 @@ final class Judge {
     private final Transponders transponders;
     private final Alerter alerter;
     private final Budget budget;
- private final Quota quota;
- private final Debuts debuts;
+    private final Quota quota;
+    private final Debuts debuts;
     private Edition edition = Edition.BLANK;
     private long nowMs;
 
     Judge(Holds holds, Transponders transponders, Alerter alerter, Budget budget, Quota quota, Debuts debuts) {
- this.debuts = debuts;
- this.quota = quota;
+        this.debuts = debuts;
+        this.quota = quota;
         this.holds = holds;
         this.transponders = transponders;
         this.alerter = alerter;
@@ -63,7 +63,7 @@ final class Judge {
         }
         if (isRenamed && !contact.holds.isEmpty()) {
             var _ = dropWhatIsRepealed(contact);
- alerter.describe(pose);
+            alerter.describe(pose);
         }
         if (contact.progress.entries() == 0 && !contact.whereabouts.isSettledUnder(book)) {
             boolean isDone = judgeByZones(contact);
@@ -85,7 +85,8 @@ final class Judge {
         Rulebook book = edition.book();
         contact.mayLapse = false;
         budget.spend(contact.holds.size());
-        Set<Long> listedBy = book.listing(contact.pose.listedAs).stream().map(Rule::key).collect(Collectors.toSet());
+        Set<Long> listedBy =
+                book.listing(contact.pose.listedAs).stream().map(Rule::key).collect(Collectors.toSet());
         for (int i = contact.holds.size() - 1; i >= 0; i--) {
             if (budget.isOverdrawn()) {
                 contact.mayLapse = true;
@@ -102,12 +103,7 @@ final class Judge {
             if (isRepealed) {
                 holds.drop(contact, hold, false);
             } else if (rule != null && rule.on() == Cause.LISTED && contact.pose.timeMs != 0) {
-                var _ = holds.binds(
-                        contact,
-                        rule,
-                        hold,
-                        null,
-                        listedBy.contains(rule.key()));
+                var _ = holds.binds(contact, rule, hold, null, listedBy.contains(rule.key()));
             }
         }
         return true;
@@ -165,11 +161,11 @@ final class Judge {
         }
         Hold hold = contact.hold(rule.key(), 0);
         if (!holds.binds(contact, rule, hold, null, contact.pose.isSubjectTo(rule))
- || (hold == null && !bearing.isAway() && !quota.admits(rule, contact))) {
+                || (hold == null && !bearing.isAway() && !quota.admits(rule, contact))) {
             return;
         }
         bearing.sinceMs = debuts.after(contact.whereabouts.lastCameByMs(), rule);
- if (!rule.schedule().holdsAt(contact.pose.timeMs)
+        if (!rule.schedule().holdsAt(contact.pose.timeMs)
                 || !(rule.isAboutAMoment() || rule.schedule().holdsAt(nowMs))) {
             conduct.judgeAfterHours(contact, rule, bearing);
             return;

@@ -62,7 +62,7 @@ final class Pairs {
     private final Long2ObjectMap<Target> foreign = new Long2ObjectOpenHashMap<>();
     private Neighbours neighbours;
     private final Budget budget;
- private final Quota quota;
+    private final Quota quota;
 
     // What is left of this round's units.
     private long forReviews;
@@ -96,7 +96,7 @@ final class Pairs {
     private LongSet endedBefore = LongSet.of();
 
     Pairs(int shard, Contacts contacts, Holds holds, Supplier<CellMap> cells, Budget budget, Quota quota) {
- this.quota = quota;
+        this.quota = quota;
         this.budget = budget;
         this.shard = shard;
         this.contacts = contacts;
@@ -159,8 +159,9 @@ final class Pairs {
             Contact contact = ungathered.remove();
             // One with no time has another's holds, and no update yet.
             if (contact.pose.timeMs != 0 && contacts.has(contact)) {
-                Bearing[] bearings = contact.whereabouts.takeBearings(book, contact.holds, !contact.way.isEmpty(), budget);
- quota.trim(contact.whereabouts);
+                Bearing[] bearings =
+                        contact.whereabouts.takeBearings(book, contact.holds, !contact.way.isEmpty(), budget);
+                quota.trim(contact.whereabouts);
                 budget.spend(contact.costOfARule() + bearings.length);
                 boolean isPaired = contact.holds.stream().anyMatch(hold -> hold.other != 0);
                 if (isPaired) {
@@ -220,7 +221,8 @@ final class Pairs {
                 budget.spend(1);
                 if (rule.isAboutPairs()
                         && contact.pose.isSubjectTo(rule)
-                        && rule.schedule().holdsAt(nowMs) && quota.admitsAboutPairs(rule, rules.size())) {
+                        && rule.schedule().holdsAt(nowMs)
+                        && quota.admitsAboutPairs(rule, rules.size())) {
                     rules.add(rule.key());
                 }
             }
@@ -233,8 +235,8 @@ final class Pairs {
             }
         }
         Pose pose = contact.pose.copy();
- pose.isBelieved = contact.isBelieved;
- return Target.of(pose, shard, nowMs, contact.former, rules, claims);
+        pose.isBelieved = contact.isBelieved;
+        return Target.of(pose, shard, nowMs, contact.former, rules, claims);
     }
 
     private void review(Contact contact, Hold held, Rule rule, Target own, @Nullable Target other, Rulebook book) {
@@ -263,7 +265,7 @@ final class Pairs {
         }
         Encounter encounter = Encounter.of(own, other);
         budget.spend(encounter.cost());
- Truth truth = encounter.judge(rule, book, hold.isRaised);
+        Truth truth = encounter.judge(rule, book, hold.isRaised);
         if (truth == Truth.YES && !hold.isRaised && !applies(rule.key(), own, other)) {
             truth = Truth.DOUBTFUL;
         }
@@ -283,12 +285,16 @@ final class Pairs {
     }
 
     private static boolean applies(long rule, Target one, Target other) {
-        return areTwoObjects(one.pose(), other.pose()) && (one.rules().contains(rule) || other.rules().contains(rule));
+        return areTwoObjects(one.pose(), other.pose())
+                && (one.rules().contains(rule) || other.rules().contains(rule));
     }
 
     private static boolean areTwoObjects(Pose one, Pose other) {
         return (one.isLive && other.isLive)
-                || ((one.isLive || one.isBelieved) && (other.isLive || other.isBelieved) && !one.mayHaveBeen(other) && !other.mayHaveBeen(one));
+                || ((one.isLive || one.isBelieved)
+                        && (other.isLive || other.isBelieved)
+                        && !one.mayHaveBeen(other)
+                        && !other.mayHaveBeen(one));
     }
 
     /** Looks for new pairs. */
@@ -364,7 +370,7 @@ final class Pairs {
         }
         Encounter encounter = Encounter.of(own, other);
         budget.spend(encounter.cost());
- int ownRules = own.rules().size();
+        int ownRules = own.rules().size();
         for (int i = 0; i < ownRules + other.rules().size(); i++) {
             long key = i < ownRules ? own.rules().getLong(i) : other.rules().getLong(i - ownRules);
             Rule rule = i >= ownRules && own.rules().contains(key) ? null : book.rule(key);
@@ -378,7 +384,10 @@ final class Pairs {
                 continue;
             }
             Contact contact = contacts.find(own.track());
-            if (contact != null && hasRoom(contact, key) && contact.hold(key, other.track()) == null && quota.admits(rule, contact)) {
+            if (contact != null
+                    && hasRoom(contact, key)
+                    && contact.hold(key, other.track()) == null
+                    && quota.admits(rule, contact)) {
                 holdsByRule.addTo(key, 1);
                 holds.follow(contact, rule, other.pose(), Truth.YES, encounter.timeMs(), encounter.afterMs(rule));
             }

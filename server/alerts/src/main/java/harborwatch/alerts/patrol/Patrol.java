@@ -42,8 +42,8 @@ public final class Patrol {
     private final Docket docket;
     private final Budget budget = new Budget();
     private final Quota quota;
- private final Debuts debuts;
-private final Receivers receivers;
+    private final Debuts debuts;
+    private final Receivers receivers;
     private final Transponders transponders;
     private final Replies replies;
     private final SortedMap<Integer, byte[]> received = new TreeMap<>();
@@ -70,8 +70,8 @@ private final Receivers receivers;
         replies = new Replies(this::otherShards, () -> nowMs);
         transponders = new Transponders(holds, contacts, receivers, replies);
         quota = new Quota(alerter);
- debuts = new Debuts(shard, tables);
- judge = new Judge(holds, transponders, alerter, budget, quota, debuts);
+        debuts = new Debuts(shard, tables);
+        judge = new Judge(holds, transponders, alerter, budget, quota, debuts);
         docket = new Docket(contacts, new Ways(tables, contacts), judge, budget, alerter);
         contacts.load(tables.rows(Table.CONTACTS));
     }
@@ -127,20 +127,20 @@ private final Receivers receivers;
         boolean isFirst = nowMs == 0;
         nowMs = stepMs;
         Rulebook before = edition.book();
- // Rules that a worker finds, or gets late, may have been confirmed long ago.
- boolean wasCurrent = !isFirst && isPledged(edition);
+        // Rules that a worker finds, or gets late, may have been confirmed long ago.
+        boolean wasCurrent = !isFirst && isPledged(edition);
         edition = beat.editions().get();
         Rulebook book = edition.book();
         firstMs = isFirst ? nowMs : firstMs;
- boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
+        boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
         boolean awaitsRules = Math.abs(nowMs - firstMs) < LONGEST_WAIT_FOR_RULES_MS && !isPledged(edition);
         if (wasCurrent && !book.equals(before)) {
             debuts.note(edition, before, nowMs);
         }
         if (isRoundDue) {
- debuts.trim(nowMs);
- }
- if (isFirst || book.isEmpty()) {
+            debuts.trim(nowMs);
+        }
+        if (isFirst || book.isEmpty()) {
             contacts.noteUnreadUntil(nowMs);
         }
         judge.beginStep(edition, nowMs);
@@ -161,7 +161,7 @@ private final Receivers receivers;
         }
         received.forEach(this::read);
         received.clear();
-        
+
         if (isRoundDue || !book.equals(before)) {
             listUnchecked(!book.equals(before));
         }
@@ -202,7 +202,7 @@ private final Receivers receivers;
                 bequeath(over, heirs);
             }
         }
- docket.catchUp();
+        docket.catchUp();
         for (int row = 0; row < changes.size(); row++) {
             if (!changes.status(row).isFinal() && changes.wasEverShown(row)) {
                 docket.take(changes, row);
@@ -256,20 +256,19 @@ private final Receivers receivers;
         while (!unchecked.isEmpty() && !budget.isSpent()) {
             Contact contact = unchecked.removeFirst();
             if (contacts.has(contact) && !judge.dropWhatIsRepealed(contact)) {
- unchecked.add(contact);
- }
+                unchecked.add(contact);
+            }
         }
     }
 
     private void makeRound() {
         roundMs = nowMs;
- quota.count(contacts.all());
+        quota.count(contacts.all());
         List<String> questions = receivers.takeQuestions();
         if (!questions.isEmpty()) {
             otherShards().forEach(other -> questions.forEach(bulletinTo(other).questions::putString));
         }
         receivers.trim(nowMs);
- 
     }
 
     private IntStream otherShards() {

@@ -24,7 +24,7 @@ public final class Pose {
     private static final double HIGHEST_VESSEL_M = 100;
     private static final double FASTEST_DRONE_MPS = 130;
     private static final double LEAST_METRES_NORTH_AN_E7 = 0.011;
- private static final double FIRST_SWING_MPS = 4;
+    private static final double FIRST_SWING_MPS = 4;
     private static final double SWING_KEPT = 0.75;
 
     long track;
@@ -118,8 +118,8 @@ public final class Pose {
         isLive = other.isLive;
         isUnconfirmed = other.isUnconfirmed;
         isCorrected = other.isCorrected;
- isBelieved = other.isBelieved;
- turn = other.turn;
+        isBelieved = other.isBelieved;
+        turn = other.turn;
         heardMs = other.heardMs;
         seenMs = other.seenMs;
         hasParted = other.hasParted;
@@ -243,7 +243,9 @@ public final class Pose {
     /** What a {@link Bulletin} adds for releases that read it. */
     void writeRemarks(ByteWriter out) {
         if (isCorrected || isBelieved || turn != null || !Float.isNaN(climbMps)) {
-            out.putVarint(track).putFloat(climbMps).putByte((isCorrected ? 1 : 0) | (isBelieved ? 2 : 0) | (turn == null ? 0 : 4));
+            out.putVarint(track)
+                    .putFloat(climbMps)
+                    .putByte((isCorrected ? 1 : 0) | (isBelieved ? 2 : 0) | (turn == null ? 0 : 4));
             if (turn != null) {
                 out.putFloat(turn.radiansPerS()).putFloat(turn.forS());
             }

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  */
 final class Sweep {
     private static final double LEAST_BAND_M = 1_000;
- private static final int PARTS_OF_A_TURN = 8;
+    private static final int PARTS_OF_A_TURN = 8;
 
     private final Target[] targets;
 

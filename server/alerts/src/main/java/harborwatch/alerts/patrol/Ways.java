@@ -61,7 +61,7 @@ final class Ways {
         for (Contact contact : loaded) {
             if (contact.pose.timeMs == 0 || contact.pose.timeMs - contact.way.getLast().pose.timeMs > OUTDATED_MS) {
                 var _ = take(contact);
- contact.progress = Progress.NONE;
+                contact.progress = Progress.NONE;
             } else {
                 contact.whereabouts.beginAt(
                         contact.way.getFirst().part == START ? contact.way.removeFirst().pose : null);
@@ -74,8 +74,8 @@ final class Ways {
     void add(Contact contact, Pose update) {
         List<Waypoint> way = contact.way;
         if (way.isEmpty()) {
- putStart(contact);
- }
+            putStart(contact);
+        }
         Doubt doubt = way.isEmpty() ? Doubt.NONE : way.getLast().doubt;
         Pose kept = new Pose(contact.pose.track).set(update);
         way.add(new Waypoint((way.isEmpty() ? START : way.getLast().part) + 1, kept, doubt.after(update)));
@@ -136,7 +136,9 @@ final class Ways {
         var out = new ByteWriter();
         point.pose.writeWhole(out);
         out.putVarint(point.doubt.updates).putVarint(point.doubt.sinceMs);
-        if (point.part != START && point.part == contact.way.getFirst().part && !contact.progress.equals(Progress.NONE)) {
+        if (point.part != START
+                && point.part == contact.way.getFirst().part
+                && !contact.progress.equals(Progress.NONE)) {
             contact.progress.write(out);
         }
         tables.put(TableRow.onTrack(keyOf(contact, point.part), contact.pose.track, out.toBytes()));

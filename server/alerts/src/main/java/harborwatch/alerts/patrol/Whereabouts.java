@@ -1,11 +1,11 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.model.Verdict;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Schedule;
+import harborwatch.model.Verdict;
 import harborwatch.model.alert.Cause;
 import java.util.List;
 import java.util.Optional;
@@ -118,7 +118,8 @@ final class Whereabouts {
             mayHaveCrossed = false;
             double movedM = pose.mostMetresFrom(latE7, lonE7);
             if (movedM < roomM && (isSettled || movedM < SURE_PART * Math.abs(depthM + pose.marginM()))) {
- return false; }
+                return false;
+            }
             isSettled = false;
             latE7 = pose.latE7;
             lonE7 = pose.lonE7;
@@ -154,7 +155,7 @@ final class Whereabouts {
     private int lastLatE7;
     private int lastLonE7;
     private float lastAltM;
- private long lastCameByMs;
+    private long lastCameByMs;
 
     Whereabouts(Pose pose) {
         this.pose = pose;
@@ -237,7 +238,7 @@ final class Whereabouts {
             lastLatE7 = judged.latE7;
             lastLonE7 = judged.lonE7;
             lastAltM = judged.altM;
- lastCameByMs = judged.timeMs + Verdict.LATE_AFTER_MS;
+            lastCameByMs = judged.timeMs + Verdict.LATE_AFTER_MS;
         }
     }
 

@@ -84,7 +84,10 @@ public final class Rulebook {
             if (zone.equals(former)) {
                 return Stream.empty();
             }
-            List<Rule> had = former != null && former.shape().box(0).intersects(zone.shape().box(0)) ? former.rules() : List.of();
+            List<Rule> had = former != null
+                            && former.shape().box(0).intersects(zone.shape().box(0))
+                    ? former.rules()
+                    : List.of();
             return zone.rules().stream().filter(rule -> had.stream().noneMatch(old -> old.on() == rule.on()));
         });
     }

@@ -15,7 +15,6 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Cause;
-import harborwatch.testing.KnownBug;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;

@@ -45,9 +45,9 @@ final class Lookout implements Alerter {
     final Set<Occurrence> active = new HashSet<>();
 
     /** By which reports are late. */
- double lagS;
+    double lagS;
 
- private final Tables tables = new Tables(List.of());
+    private final Tables tables = new Tables(List.of());
     private final TrackTable committed = new TrackTable();
     private final TrackedObservations applied = new TrackedObservations();
     private final List<Track> tracks = new ArrayList<>();

@@ -394,6 +394,7 @@ final class Composer {
             tracksBorn = Math.max(tracksBorn, logTime * IDS_PER_SKIPPED_RECORD);
         }
         outgoing.beginRecord(record.sequence);
+        shipping.beginRecord();
         received = received.raise(record.repair.confirmed());
     }
 
@@ -473,6 +474,7 @@ final class Composer {
                 for (int row = 0; row < parcel.tracks().size(); row++) {
                     record.arrivals.add(
                             new Arrival(delivery.fromShard(), parcel.tracks().id(row)));
+                    tables.forgetDeparture(parcel.tracks().id(row));
                 }
                 taker.accept(parcel);
                 noteForwarded(record, delivery, parcel.forwarded());
@@ -544,8 +546,8 @@ final class Composer {
                 released.add(parcel.tracks().id(row));
             }
             ShardCounters causes = causesOf(record, parcel.tracks().size() > 0);
-            record.transfers.add(
-                    outgoing.compose(neighbour, new Cargo.Tracks(parcel, causes, shipping.takeOn(parcel.tracks()))));
+            record.transfers.add(outgoing.compose(
+                    neighbour, new Cargo.Tracks(parcel, causes, shipping.takeOn(parcel.tracks(), neighbour))));
         });
         step.ghosts()
                 .forEach((neighbour, ghosts) ->

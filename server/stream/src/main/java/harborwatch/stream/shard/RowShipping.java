@@ -1,10 +1,15 @@
 package harborwatch.stream.shard;
 
+import com.google.common.collect.Multimaps;
+import harborwatch.alerts.Table;
 import harborwatch.model.CellSet;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
@@ -17,25 +22,52 @@ final class RowShipping {
     /** In one move, or among one record's strays. More wait for the next record. */
     private static final int MOST_BYTES = 1 << 20;
 
+    /** Of the rows on the tracks that leave in one record. The rest follow as strays. */
+    private static final int MOST_BYTES_ON_TRACKS = 8 << 20;
+
     private final Tables tables;
     private final ShardTerritory territory;
 
     /** The rows that may be anchored to another shard or its cells. */
-    private final SortedSet<TableRow.Key> suspects = new TreeSet<>();
+    private final SortedSet<TableRow.Key> suspects = new TreeSet<>(TableRow.Key.BY_ID);
 
     private long checkedRevision = -1;
+    private long bytesOnTracks;
 
     RowShipping(Tables tables, ShardTerritory territory) {
         this.tables = tables;
         this.territory = territory;
     }
 
-    List<TableRow> takeOn(TrackRows tracks) {
-        var rows = new ArrayList<TableRow>();
+    void beginRecord() {
+        bytesOnTracks = 0;
+    }
+
+    /** Rows with one id go together. Those with the track's own always go with it, and distress goes before all others. */
+    List<TableRow> takeOn(TrackRows tracks, int receiver) {
+        var all = new ArrayList<TableRow>();
         for (int row = 0; row < tracks.size(); row++) {
-            rows.addAll(takeOn(tracks.id(row)));
+            all.addAll(tables.onTrack(tracks.id(row)));
         }
-        return rows;
+        var groups = new ArrayList<>(
+                Multimaps.index(all, row -> row.key().id()).asMap().values());
+        groups.sort(Comparator.comparing(
+                group -> group.stream().noneMatch(row -> row.key().table() == Table.CASES)));
+        var left = new HashSet<TableRow.Key>();
+        var departed = new TreeSet<Long>();
+        for (Collection<TableRow> group : groups) {
+            bytesOnTracks += group.stream().mapToLong(TableRow::bytes).sum();
+            for (TableRow row : group) {
+                if (bytesOnTracks > MOST_BYTES_ON_TRACKS && row.key().id() != row.track()) {
+                    left.add(row.key());
+                    departed.add(row.track());
+                }
+            }
+        }
+        all.removeIf(row -> left.contains(row.key()));
+        List<TableRow> taken = take(all);
+        departed.forEach(track -> tables.sendAfter(track, territory.self(), receiver));
+        return taken;
     }
 
     List<TableRow> takeOn(long track) {
@@ -77,6 +109,9 @@ final class RowShipping {
             }
         }
         strays.values().forEach(this::take);
+        if (suspects.isEmpty()) {
+            tables.forgetDepartures();
+        }
         return strays;
     }
 

@@ -17,9 +17,9 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Receipt;
-import harborwatch.testing.KnownBug;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.pipeline.Tracker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -127,9 +127,31 @@ final class TablesTest {
     }
 
     @Test
-    @KnownBug("handoff-of-heavy-alerts-has-no-bound")
     void soDoesOneTrackThatHasThemAll() {
         assertThat(tracksLeftAfterAMove(1, 40)).isZero();
+        assertThat(rig.replica.snapshot().tables()).isEmpty();
+        assertThat(rig.commits.stream()
+                        .flatMap(commit -> commit.ledger().transfers().stream())
+                        .mapToInt(sent -> Cargo.decode(sent.cargo()) instanceof Cargo.Tracks cargo
+                                ? cargo.rows().size()
+                                : 0)
+                        .sum())
+                .isEqualTo(40);
+    }
+
+    @Test
+    void theNextWorkerSendsOnTheRowsThatATrackHasLeftBehind() {
+        var tables = new Tables(List.of(onTrack(1, 11)));
+        tables.sendAfter(11, 0, 3);
+        var committed = new ArrayList<>(tables.takeChanges().puts());
+        // As if the record had had no room for its new anchor.
+        committed.replaceAll(row -> row.key().table() == TABLE ? onTrack(1, 11) : row);
+
+        var next = new Tables(committed);
+        next.followOn(0, _ -> 0);
+        next.put(onTrack(2, 11));
+
+        assertThat(next.rows(TABLE)).extracting(TableRow::shard).containsExactly(3, 3);
     }
 
     private int tracksLeftAfterAMove(int tracks, int mebibytesEach) {
