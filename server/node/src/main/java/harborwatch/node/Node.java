@@ -74,6 +74,7 @@ public final class Node implements Closeable {
     private final Gossip gossip;
     private final ControllerClient ownRequests;
     private final Contact contact;
+    private final RulesLag rulesLag = new RulesLag();
     private final Provenance provenance;
     private final Membership membership;
     private final WarmUp warmUp;
@@ -280,7 +281,7 @@ public final class Node implements Closeable {
                 // A cold node is the last choice. But once it has had to take a worker, a second takeover would only
                 // add to the delay.
                 boolean isTooCold = warmUp.isColdAmidLoad() && !data.shards().hasWorker();
-                return contact.canServe() && !gossip.isSlow() && !isTooCold;
+                return contact.canServe() && !gossip.isSlow() && !isTooCold && !rulesLag.isLong();
             }
 
             @Override
@@ -340,6 +341,14 @@ public final class Node implements Closeable {
             gossip.beat();
         }
         contact.review();
+        ClusterState state = copy.get();
+        long highestVersion = state.topology().members().keySet().stream()
+                .filter(gossip::isUp)
+                .flatMap(node -> gossip.current(node).stream())
+                // Another history's version says nothing of this one's zones.
+                .mapToLong(heartbeat -> copy.hasRival() ? 0 : heartbeat.stateVersion())
+                .reduce(state.version(), Math::max);
+        rulesLag.review(data.rules().get().version(), highestVersion, Timers.monotonicMs());
     }
 
     private void reconcile() {
