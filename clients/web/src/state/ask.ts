@@ -1,6 +1,6 @@
 /** Requests that an officer makes once, and what the page says of them. */
 import { signal, type Signal } from '@preact/signals';
-import { request, requestAny } from '../server/request';
+import { NOT_UPGRADED, request, requestAny, requestIf } from '../server/request';
 import { cluster } from './remote';
 import { token } from './session';
 import { status } from './store';
@@ -35,7 +35,7 @@ export async function askForCopy<T>(path: string): Promise<{ copy: T; ifUnchange
   const asker = token.peek();
   const response = await requestAny(nodesInOrder(), async (node) => {
     const reply = await request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS));
-    if (!reply.headers.has('ETag')) throw new Error('This cannot be changed until the nodes have been upgraded.');
+    if (!reply.headers.has('ETag')) throw new Error(NOT_UPGRADED);
     return reply;
   });
   return { copy: (await response.json()) as T, ifUnchanged: { 'If-Match': response.headers.get('ETag') ?? '' } };
@@ -45,7 +45,7 @@ export async function askForCopy<T>(path: string): Promise<{ copy: T; ifUnchange
 export async function tellAny(method: string, path: string, posted?: object, condition?: Condition): Promise<void> {
   const asker = token.peek();
   await requestAny(nodesInOrder(), (node) =>
-    request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS), posted, method, condition),
+    (condition ? requestIf : request)(node + path, asker, AbortSignal.timeout(TIMEOUT_MS), posted, method, condition),
   );
 }
 

@@ -79,7 +79,7 @@ test('two supervisors who add to a list at once both have their entry', async ()
   const pages = [await openLists(1), await openLists(2)];
   const held: (() => void)[] = [];
   for (const [index, page] of pages.entries()) {
-    await page.route('**/v1/watchlists/console', async (route) => {
+    await page.route('**/v1/watchlists/console*', async (route) => {
       if (route.request().method() === 'PUT' && held.length < 2) await new Promise<void>((go) => held.push(go));
       await route.continue();
     });

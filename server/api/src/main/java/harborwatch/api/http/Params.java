@@ -97,10 +97,14 @@ public final class Params {
         }
     }
 
-    public static void refuseParameters(RoutingContext request) {
-        if (!request.queryParams().isEmpty()) {
-            String name = request.queryParams().names().iterator().next();
-            throw new ApiException(400, "unknown parameter \"" + name + "\"; this request takes none in its address");
+    public static void refuseParameters(RoutingContext request, String... known) {
+        for (String name : request.queryParams().names()) {
+            if (!List.of(known).contains(name)) {
+                throw new ApiException(
+                        400,
+                        "unknown parameter \"%s\"; this request takes %s in its address"
+                                .formatted(name, known.length == 0 ? "none" : "only " + String.join(" and ", known)));
+            }
         }
     }
 

@@ -17,10 +17,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /** Keeps a node's rulebook up with its copy of the cluster's state. Shapes are indexed in the background. Thread-safe. */
 public final class Editions implements Supplier<Edition> {
@@ -34,13 +36,17 @@ public final class Editions implements Supplier<Edition> {
     private volatile Compiled compiled = new Compiled(Table.EMPTY, Edition.BLANK);
 
     public Editions(StateCopy copy, Names names) {
+        this(copy::get, onChange -> copy.listen((_, _) -> onChange.run()), names);
+    }
+
+    Editions(Supplier<ClusterState> state, Consumer<Runnable> listen, Names names) {
         this.names = names;
-        state = copy::get;
+        this.state = state;
         // Before any worker starts, which would wait only briefly for many zones.
         catchUp();
         Executor background = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("zones").daemon().factory());
-        copy.listen((_, _) -> background.execute(this::catchUp));
+        listen.accept(() -> background.execute(this::catchUp));
         background.execute(this::catchUp);
     }
 
@@ -54,9 +60,16 @@ public final class Editions implements Supplier<Edition> {
         return new Upgrade(state.get()).level() >= Levels.SECOND;
     }
 
-    /** An earlier release would give a rule another key, and an order another ETag. */
-    boolean mayStoreMoreThanJson() {
-        return new Upgrade(state.get()).level() >= Levels.THIRD;
+    /** The value to store for an order. It throws unless that is valid. */
+    String pack(Shelf shelf, String id, JsonNode json, @Nullable String former) {
+        if (former == null) {
+            Shelf.checkNew(id);
+        }
+        // A node of an earlier release would give the rule another key, and its alerts would begin anew at each
+        // handoff.
+        boolean mayKeepKeys = new Upgrade(state.get()).level() >= Levels.THIRD
+                || new Upgrade(state.get()).membersWithout(Levels.THIRD).isEmpty();
+        return Shelf.stamped(shelf.pack(id, json, former, mayKeepKeys));
     }
 
     /** True also for a zone that has yet to be indexed. */

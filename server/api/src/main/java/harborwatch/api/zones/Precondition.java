@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a write says of the copy that it rests on, in the headers {@code If-Match} and {@code If-None-Match}. */
 record Precondition(@Nullable String ifMatch, @Nullable String ifNoneMatch) {
+    /** It does nothing here. Earlier releases pass over the headers, but refuse a write whose address has this. */
+    static final String PARAMETER = "conditional";
+
     static Precondition of(RoutingContext request) {
         return new Precondition(
                 request.request().getHeader(HttpHeaders.IF_MATCH),

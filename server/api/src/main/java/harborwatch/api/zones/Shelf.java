@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The kinds of standing order. All are in one table of the registry, each as the JSON that was put, deflated and in base 64.
- * From level 3 more follows the deflated bytes, where earlier releases pass over it: the keys that a zone's rules have kept, if any,
+ * More follows the deflated bytes, where earlier releases pass over it: the keys that a zone's rules have kept, if any,
  * and a {@linkplain #stamped stamp}.
  */
 enum Shelf {

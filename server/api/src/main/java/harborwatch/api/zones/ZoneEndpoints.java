@@ -147,13 +147,7 @@ public final class ZoneEndpoints implements Endpoints {
     }
 
     private String pack(Shelf shelf, String id, JsonNode json) {
-        String former = registry.table(Tables.ORDERS).get(shelf.keyOf(id));
-        if (former == null) {
-            Shelf.checkNew(id);
-        }
-        boolean mayStoreMore = editions.mayStoreMoreThanJson();
-        String value = shelf.pack(id, json, former, mayStoreMore);
-        return mayStoreMore ? Shelf.stamped(value) : value;
+        return editions.pack(shelf, id, json, registry.table(Tables.ORDERS).get(shelf.keyOf(id)));
     }
 
     private void save(RoutingContext request, Supplier<Map<String, String>> checked) {
@@ -172,7 +166,7 @@ public final class ZoneEndpoints implements Endpoints {
 
     private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {
         Routes.checkAgain(request);
-        Params.refuseParameters(request);
+        Params.refuseParameters(request, Precondition.PARAMETER);
         if (!editions.areAllowed()) {
             throw new ApiException(409, "zones and watch lists need the upgrade to be finalized");
         }
