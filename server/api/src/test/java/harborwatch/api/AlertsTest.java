@@ -35,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +102,24 @@ final class AlertsTest {
         assertThat(List.of("/v1/alerts?from=1", "/v1/alerts?from=2&to=1", "/v1/alerts/stream?after=x"))
                 .allMatch(path ->
                         server.send(server.request(path, TestServer.ADMIN)).statusCode() == 400);
+    }
+
+    @Test
+    void aMomentWithTooManyAlertsForOneListIsListedInParts() {
+        IntStream.rangeClosed(1, 50_001).forEach(id -> store(id, _ -> {}));
+        String moment = "/v1/alerts?from=%d&to=%1$d".formatted(NOW + 60_000);
+
+        assertThat(List.of(moment, moment + "&parts=2", moment + "&part=2"))
+                .allMatch(path ->
+                        server.send(server.request(path, TestServer.ADMIN)).statusCode() == 400);
+        List<String> listed = Stream.of(1, 2)
+                .flatMap(part -> Replies.JSON
+                        .readTree(server.send(server.request(moment + "&parts=2&part=" + part, TestServer.ADMIN))
+                                .body())
+                        .findValuesAsString("alert")
+                        .stream())
+                .toList();
+        assertThat(listed.stream().distinct().count()).isEqualTo(listed.size()).isEqualTo(50_001);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package harborwatch.api.alerts;
 
+import com.google.common.hash.Hashing;
 import harborwatch.api.access.Access;
 import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.ApiException;
@@ -34,6 +35,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,7 @@ import tools.jackson.databind.JsonNode;
 public final class AlertEndpoints implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(AlertEndpoints.class);
     private static final int MOST_IN_A_SPAN = 50_000;
+    private static final int MOST_PARTS = 10_000;
     private static final int MOST_AT_ONCE = 100;
 
     private static final Comparator<Alert> MOST_URGENT_FIRST = Comparator.comparing(Alert::priority)
@@ -88,13 +91,22 @@ public final class AlertEndpoints implements Endpoints {
         if (from.isPresent() != to.isPresent() || from.orElse(0) > to.orElse(0)) {
             throw new ApiException(400, "give both from and to, or neither; from must not be after to");
         }
+        int parts = (int) Params.number(request, "parts", 1, MOST_PARTS, 1);
+        long part = Params.number(request, "part", 1, parts, 0);
+        if (part == 0 && parts > 1) {
+            throw new ApiException(400, "parts needs part, a whole number from 1 to " + parts);
+        }
+        Predicate<Alert> isWanted = alert -> parts == 1 || Hashing.consistentHash(alert.id(), parts) == part - 1;
         CompletableFuture<OldAlerts.Found> read = from.isEmpty()
-                ? open()
-                : old.openIn(new Period(from.orElse(0), to.orElse(0)), _ -> true, MOST_IN_A_SPAN + 1, alerts);
+                ? open(isWanted)
+                : old.openIn(new Period(from.orElse(0), to.orElse(0)), isWanted, MOST_IN_A_SPAN + 1, alerts);
         Replies.whileWanted(request, read, found -> {
             if (from.isPresent() && found.list().alerts().size() > MOST_IN_A_SPAN) {
                 throw new ApiException(
-                        400, "over " + MOST_IN_A_SPAN + " alerts were open then; ask for a shorter span");
+                        400,
+                        "over " + MOST_IN_A_SPAN
+                                + " alerts were open then; ask for a shorter span, or for more parts, as in parts="
+                                + 2 * parts + "&part=1");
             }
             Replies.after(
                     request,
@@ -105,8 +117,8 @@ public final class AlertEndpoints implements Endpoints {
         });
     }
 
-    private CompletableFuture<OldAlerts.Found> open() {
-        CompletableFuture<AlertList> read = alerts.read(alert -> !alert.isClosed());
+    private CompletableFuture<OldAlerts.Found> open(Predicate<Alert> isWanted) {
+        CompletableFuture<AlertList> read = alerts.read(alert -> !alert.isClosed() && isWanted.test(alert));
         CompletableFuture<OldAlerts.Found> found = read.thenApply(list -> new OldAlerts.Found(list, List.of()));
         var _ = found.whenComplete((_, _) -> read.cancel(false));
         return found;

@@ -87,6 +87,14 @@ public final class WebhookSender {
                 deliveries.values().stream().map(Delivery::goOn).toArray(CompletableFuture[]::new));
     }
 
+    /** The time from which some webhook may still lack changes. */
+    public static long owedSinceMs(Registry registry) {
+        return registry.table(Webhook.TABLE).entrySet().stream()
+                .mapToLong(hook -> savedProgress(registry, hook.getKey(), Webhook.decode(hook.getValue())) - OVERLAP_MS)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     static long savedProgress(Registry registry, String name, Webhook hook) {
         String saved = registry.table(Webhook.PROGRESS).get(name);
         return saved == null ? hook.sinceMs() : Long.parseLong(saved);

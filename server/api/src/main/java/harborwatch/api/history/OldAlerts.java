@@ -1,6 +1,7 @@
 package harborwatch.api.history;
 
 import com.google.common.cache.CacheBuilder;
+import harborwatch.api.alerts.WebhookSender;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.Archiver;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * once the registry says so, so that every reader can find it or knows that it is lost. Thread-safe, and no call blocks.
  */
 public final class OldAlerts {
-    /** A node's workers keep so many more while the archive fails. */
+    /** A node's workers keep so many more while the archive fails or, if there is none, a webhook. */
     static final int MOST_AWAITED = 40_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(OldAlerts.class);
@@ -133,23 +134,29 @@ public final class OldAlerts {
         List<Alert> asked = List.copyOf(offered.values());
         asked.forEach(alert -> offered.remove(new Version(alert)));
         if (archiver.isEmpty()) {
-            clear(LOST, asked);
+            long owedSinceMs = WebhookSender.owedSinceMs(registry);
+            Predicate<Alert> isOwed = alert -> alert.origin().timeMs() >= owedSinceMs;
+            clear(
+                    LOST,
+                    Stream.concat(
+                                    asked.stream().filter(isOwed.negate()),
+                                    surplusOf(asked.stream().filter(isOwed)))
+                            .toList());
             return;
         }
         Set<Alert> awaited = new HashSet<>(awaitedBy(archiver.get(), asked));
         clear(ARCHIVED, asked.stream().filter(alert -> !awaited.contains(alert)).toList());
         Archiver.Report report = archiver.get().report(nowMs);
         if (report.problem() != null && !report.isInDoubt()) {
-            // Those of rules go first, and of each kind the oldest.
-            clear(
-                    LOST,
-                    awaited.stream()
-                            .sorted(Comparator.comparing(
-                                            (Alert alert) -> alert.on().isRule())
-                                    .thenComparingLong(alert -> -alert.origin().timeMs()))
-                            .skip(MOST_AWAITED)
-                            .toList());
+            clear(LOST, surplusOf(awaited.stream()).toList());
         }
+    }
+
+    /** Those of rules go first, and of each kind the oldest. */
+    private static Stream<Alert> surplusOf(Stream<Alert> awaited) {
+        return awaited.sorted(Comparator.comparing((Alert alert) -> alert.on().isRule())
+                        .thenComparingLong(alert -> -alert.origin().timeMs()))
+                .skip(MOST_AWAITED);
     }
 
     private static List<Alert> awaitedBy(Archiver archive, List<Alert> some) {

@@ -6,6 +6,8 @@ paths:
       parameters:
         - {name: from, in: query, description: 'With `to`, gives all that were open in that span, closed ones too.', schema: {type: string}}
         - {name: to, in: query, description: Milliseconds or RFC 3339., schema: {type: string}}
+        - {name: parts, in: query, description: 'Divides the alerts by their ids into so many lists of about equal length, since a span''s list holds at most 50,000.', schema: {type: integer, minimum: 1, maximum: 10000}}
+        - {name: part, in: query, description: 'Which of those to give, from 1.', schema: {type: integer, minimum: 1}}
       responses:
         '200':
           description: By priority, then the unacknowledged first, then the oldest first.

@@ -43,6 +43,7 @@ class WebhookSenderTest {
     private final List<JsonNode> posts = new CopyOnWriteArrayList<>();
     private final Alert dropped = FakeShards.closedAt(0xabc, START + 1);
     private final HttpServer receiver;
+    private int laterAlerts;
     private volatile String rejected = "";
     private volatile Runnable duringFirstPost = () -> {};
 
@@ -130,7 +131,19 @@ class WebhookSenderTest {
     }
 
     @Test
+    void withNoArchiveAShardKeepsAnAlertUntilItHasArrived() {
+        senderWith(Optional.empty()).send(true).join();
+        assertThat(received()).contains("abc");
+        assertThat(posts).noneMatch(post -> post.has("gaps"));
+
+        shards.alerts.remove(dropped);
+        var _ = senderWith(Optional.empty());
+        assertThat(shards.alerts).doesNotContain(dropped);
+    }
+
+    @Test
     void withNoArchiveTheLossIsStated() {
+        laterAlerts = 40_000;
         senderWith(Optional.empty()).send(true).join();
         assertThat(posts.getFirst().at("/gaps/0/to").asLong(0)).isEqualTo(START + 1);
     }
@@ -138,15 +151,21 @@ class WebhookSenderTest {
     @Test
     @KnownBug("closed-alerts-lost-without-archive")
     void withNoArchiveEveryAlertArrives() {
+        laterAlerts = 40_000;
         senderWith(Optional.empty()).send(true).join();
         assertThat(received()).contains("abc");
     }
 
-    /** After a worker has dropped an alert. */
+    /** After a worker has asked to drop an alert, and some later ones. */
     private WebhookSender senderWith(Optional<Archiver> archiver) {
         var old = new OldAlerts(registry, archiver);
-        while (!old.mayDrop(dropped)) {
-            old.review(NOW).join();
+        assertThat(old.mayDrop(dropped)).isFalse();
+        assertThat(LongStream.range(0, laterAlerts))
+                .noneMatch(n -> old.mayDrop(FakeShards.closedAt(10_000 + n, START + 2)));
+        old.review(NOW).join();
+        if (!old.mayDrop(dropped)) {
+            assertThat(archiver).isEmpty();
+            shards.alerts.add(dropped);
         }
         return new WebhookSender(shards, old, registry, _ -> null, () -> Instant.ofEpochMilli(NOW));
     }
