@@ -1,9 +1,9 @@
 # A boat that drifts through an anchorage at under a knot raises `drag`, though it never anchored
 
-- State: open
+- State: unavoidable
 - Kind: rules
 - Found by: a reading of the rules
-- Test: `EvidenceTest.aBoatThatDriftsThroughHasNotAnchored`
+- Test: `EvidenceTest.aShipThatDragsFromTheFirstIsCalledForAsLongAsItDoes`
 
-A minute under 0.5 m/s counts as anchoring. A stricter test [missed ships that swing](swinging-ship-drags-without-alarm.md), and those that drag from the moment they anchor.
-Motion alone cannot tell the latter from a drifter, so the alarm is kept.
+A boat that drifts at 0.4 m/s, and a ship whose anchor never bites and that drags at 0.4 m/s, give the very same reports. The second must be called, so both are.
+A stricter test of anchoring [missed such ships](swinging-ship-drags-without-alarm.md). A stated status cannot decide it either: radar and class B give none, and crews forget to set it.

@@ -14,4 +14,4 @@ An alert is written whole, so ending 19,600 with a long note each made a record 
 
 Putting off the work itself would have needed a queue for each kind of change. The cost is that many alerts end over a second or two, and that a repair admits no report until its alerts are saved.
 The first version released a row without committing its new anchor, which the cluster simulation caught. Three real nodes that 0.12.0 had left in the loop started on this build, and closed all 19,600 alerts with their notes.
-[One handoff](handoff-of-heavy-alerts-has-no-bound.md) still has no bound.
+[Handoffs](handoff-of-heavy-alerts-has-no-bound.md) have a bound of their own.

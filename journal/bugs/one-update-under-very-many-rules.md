@@ -1,9 +1,11 @@
 # Many thousands of rules over one place can stall its shard, or fill its heap
 
-- State: open
+- State: fixed
 - Kind: stalls
 - Found by: a review of the code
-- Test: `RuleAlertsTest.oneShipsUpdateUnderThousandsOfRulesKeepsToTheBudget`
+- Test: `RuleAlertsTest.oneShipsUpdateUnderThousandsOfRulesKeepsToTheBudget`, `RuleAlertsTest.theWatchIsToldOnceOfRulesThatFindNoRoom`
 
-The budget is checked between tracks, so one track's way is judged by all its rules in one step, in a time that grows with the square of their number. Nothing bounds a shard's holds but its tracks times their rules.
-Rules that overlap so deeply should be refused when they are put. Counting them by their zones' boxes would also refuse sound sets, such as many long cables.
+The budget was checked between tracks, so one track's way was judged by all its rules in one step. Nothing bounded a shard's holds but its tracks times their rules.
+
+An update is now judged over as many steps as it needs, and its row says how far that has got (`Progress`). `Quota` bounds the holds of a track and of a shard, and the bearings that are kept. A rule that finds no room does not judge that track, and an alert says so.
+Such rules are not refused when they are put: whether they fit depends on the traffic, and counting by boxes would refuse sound sets, such as many long cables.

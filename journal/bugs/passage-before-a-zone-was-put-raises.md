@@ -1,8 +1,9 @@
 # A ship that passed a place between two reports is called by a zone that was put after it had left
 
-- State: open
+- State: fixed
 - Kind: rules
 - Found by: an independent test of the watch's work
 - Test: `EvidenceTest.aPassageBeforeItsZoneWasPutRaisesNothing`
 
-A new zone judges the whole way since each track's last update, since it does not know when it was put. That time would have to be stored with it.
+A new zone judged the whole way since each track's last update. Each shard now keeps when it first had a rule (`Debuts`), and the rule judges a way that began earlier only from then on.
+A time stored with the zone would have let one gateway's fast clock blind it. Late reports that are sent after the put are still judged in full. [Some such alerts remain](passage-before-a-zone-was-redrawn-raises.md).

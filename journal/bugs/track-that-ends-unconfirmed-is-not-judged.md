@@ -1,9 +1,11 @@
 # What a track does in its last unconfirmed seconds raises no alert
 
-- State: open
+- State: fixed
 - Kind: rules
 - Found by: a review of the promises
-- Test: `EvidenceTest.aTrackThatEntersWhileUnconfirmedAndIsNotHeardAgainIsCalled`
+- Test: `EvidenceTest.aTrackThatEntersWhileUnconfirmedAndIsNotHeardAgainIsCalled`, `EvidenceTest.aTrackThatStaysUnconfirmedIsPairedUnlessItMayBeTheOthersDouble`
 
-A track that ends before it is live again or [believed](unconfirmed-track-never-judged.md) takes its unjudged way with it. `collision` and `meet` also begin only between live tracks.
-Judging such ways would call stray doubles, as one did in the planted events. The rules would need to know why the tracker doubts a track.
+A track that ended before it was live again or [believed](unconfirmed-track-never-judged.md) took its unjudged way with it. `collision` and `meet` also began only between live tracks.
+
+That way is now judged when the track ends, if the track had been judged before, has an identity, or had ten updates. Fewer nameless plots are what clutter gives. A stray double is known by another track that was at its place then, and has no other identity.
+If that track is on another shard, both are called. A believed track is paired too, unless it may be the other's double.

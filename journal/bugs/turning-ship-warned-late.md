@@ -1,10 +1,9 @@
-# `collision` warns late or never of a ship that is turning
+# `collision` warns late or never of a ship in a steady turn
 
-- State: open
+- State: fixed
 - Kind: rules
 - Found by: a measurement on recorded traffic
 - Test: `EvidenceTest.aShipInASteadyTurnIsWarnedOfWhatLiesOnItsCircle`
 
-It looks ahead along straight lines. With reports a minute apart it missed 34 of 100 planted collisions with manoeuvring ships, and raised 11 false alerts an hour; [wider limits](../zones.md#pairs) traded one for the other.
-Following the rate of turn has not been tried, and must be measured with `zones.FalseCalls`, since ships in a harbor turn to avoid each other.
-One `spoof` that [ended early](../rivals-by-pair.md) in 450 has not been traced either.
+It looked ahead along straight lines only. It now also follows a turn that has been steady over three stretches of 5 s or more, for as long again as that has lasted (`Helm`).
+On recordings from New York, California and Denmark, `zones.FalseCalls` counts the same 11, 4 and 0 alerts as before. It is no help where [reports are a minute apart](turn-between-reports-is-not-foreseen.md).

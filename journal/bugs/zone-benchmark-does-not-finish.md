@@ -1,10 +1,11 @@
-# With 10,000 zones over a whole coast, the rules may be far slower than in 0.12.0
+# With thousands of zones over a coast, alerts come seconds late
 
-- State: open
+- State: fixed
 - Kind: rules
 - Found by: a timing of the fixes
-- Test: none yet
+- Test: `RuleAlertsTest.routineUpdatesDoNotQueueBehindWhatAStepHadNoRoomFor`
 
-In three runs of three, `zones.ZoneCost 1` did not finish its first round of zones before it was stopped after 108 s. 0.12.0 finished one or two, at 1.8 to 2.2 µs an update. Its set-up takes about half of that time.
+`zones.ZoneCost 1` did not finish a round in 108 s. Once one update had to wait for the rules' budget, all later ones queued behind it, though most need no work. Each became two rows, and was then measured against all its zones afresh. So the queue fed itself. No release had this bug.
 
-Samples of its stack show it in `Docket.catchUp`, so the rules' new budget is putting updates off at this load. How late their alerts then come was not measured.
+Routine updates now pass the queue, the queue is served first, and a track that has waited keeps its bearings.
+The benchmark finishes, at 4.7 to 5.0 µs an update on a crowded machine. On one real node with 49,912 zones and 10,000 objects, alerts came up to 6.6 s after their reports, and now within 0.5 s.

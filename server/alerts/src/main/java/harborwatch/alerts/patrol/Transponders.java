@@ -129,6 +129,10 @@ final class Transponders {
         Hold hold = contact.hold(rule.key(), 0);
         // The mark can lapse until the tracker is sure again, so the fixes must agree for longer than that takes.
         boolean isHeardSince = hold != null && hold.doubtMs != 0 && contact.pose.heardMs > hold.doubtMs + AGREED_MS;
+        if (hold != null && hold.isRaised && hold.doubtMs != 0 && !contact.pose.hasParted && !isHeardSince) {
+            // Silence is no agreement, however long it lasts.
+            return;
+        }
         Truth unmarked = isHeardSince ? Truth.NO : Truth.DOUBTFUL;
         Truth truth = !contact.pose.hasParted ? unmarked : bearing.isInside() ? Truth.YES : Truth.AT_THE_EDGE;
         holds.follow(contact, rule, null, truth, contact.pose.timeMs, rule.afterMs(0));

@@ -15,6 +15,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Cause;
+import harborwatch.testing.KnownBug;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -350,6 +351,21 @@ final class EvidenceTest {
         assertAlerts(alerts, 0);
     }
 
+    @Test
+    @KnownBug("passage-before-a-zone-was-redrawn-raises")
+    void norDoesOneBeforeItWasEnlarged() {
+        lookout.order(zone(circle(10, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())));
+        ship.eastM = -300;
+        ship.northM = 70;
+        lookout.runUntil(0, 180, _ -> {});
+        orderASmallCircle(Map.of());
+        lookout.idleAt(100);
+        ship.eastM = 1_500;
+        lookout.runUntil(180, 180, _ -> {});
+
+        assertAlerts(0, 0);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void neitherALaterChangeOfItsZoneNorAFastClockHidesAPassage(boolean isClockFast) {
@@ -373,6 +389,45 @@ final class EvidenceTest {
         lookout.lagS = 25;
         lookout.runUntil(10, 10, second -> ship.eastM = 60 * second - 300);
 
+        assertAlerts(1, 0);
+    }
+
+    @Test
+    void aRuleAboutPairsHidesNoPassageThatWaitsToBeJudged() {
+        lookout.order(
+                zone(circle(100, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())),
+                zone(circle(100, 1e6), rule(Cause.MEET, Schedule.ALWAYS, Map.of())));
+        lookout.runUntil(120, 60, second -> {
+            ship.eastM = second == 0 ? -300 : 300;
+            ship.flags = second == 60 ? TrackRows.FLAG_UNCONFIRMED : 0;
+        });
+
+        assertAlerts(1, 0);
+    }
+
+    /** Until then, one that passes clear gives the same reports. */
+    @Test
+    void aShipThatTurnsBetweenTwoReportsIsWarnedOfAtTheNext() {
+        order(Cause.COLLISION, Map.of(Limit.CPA_M, 100.0));
+        lookout.track().northM = 400;
+        ship.eastMps = 5;
+        lookout.runUntil(180, 60, second -> ship.eastM = 5 * (second - 240));
+        assertAlerts(0, 0);
+
+        ship.eastM = 0;
+        ship.eastMps = 0;
+        ship.northMps = 5;
+        lookout.runUntil(240, 60, _ -> {});
+        assertAlerts(1, 1);
+    }
+
+    @Test
+    void aSpoofEndsWhenTheFixesAgreeAndNotWhenTheTrackerIsMerelyUnsure() {
+        order(Cause.SPOOF, Map.of());
+        lookout.runUntil(100, 2, second -> ship.hasParted = second < 10);
+        assertAlerts(1, 1);
+
+        lookout.runUntil(110, 2, _ -> ship.sendsAFix());
         assertAlerts(1, 0);
     }
 

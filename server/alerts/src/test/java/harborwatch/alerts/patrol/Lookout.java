@@ -67,6 +67,7 @@ final class Lookout implements Alerter {
         float eastMps;
         float northMps;
         boolean hasEnded;
+        boolean hasParted;
         private long heardMs;
 
         /** In the next step. */
@@ -92,7 +93,7 @@ final class Lookout implements Alerter {
                     altM);
             rows.setIdentity(row, Identity.keyOf(identity), identity);
             rows.setVelocity(row, eastMps, northMps);
-            Sources.set(rows, row, heardMs, msAt(second), false);
+            Sources.set(rows, row, heardMs, msAt(second), hasParted);
         }
     }
 

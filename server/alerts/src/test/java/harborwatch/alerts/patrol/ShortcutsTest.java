@@ -35,9 +35,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What spares the rules work must give what the long way does. */
 final class ShortcutsTest {
@@ -81,9 +81,16 @@ final class ShortcutsTest {
     }
 
     /** A new rulebook, even an equal one, has every track measured and judged afresh. */
-    @Test
-    void settledTracksRaiseAndEndWhatTracksThatAreAlwaysJudgedDo() {
-        List<Zone> zones = IntStream.range(0, 60).mapToObj(this::zone).toList();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void settledTracksRaiseAndEndWhatTracksThatAreAlwaysJudgedDo(boolean updatesWait) {
+        var zones = new ArrayList<>(IntStream.range(0, 60).mapToObj(this::zone).toList());
+        if (updatesWait) {
+            // Its rounds take bearings ahead of the updates that wait.
+            zones.add(Lookout.zone(zones.getFirst().shape(), Lookout.rule(Cause.MEET, Schedule.ALWAYS, Map.of())));
+            // That one has the same key.
+            zones.remove(Cause.MEET.ordinal() - 1);
+        }
         var quick = new ArrayList<String>();
         var thorough = new ArrayList<String>();
         var book = new Edition(new Rulebook(zones, Names.NONE), 0);
@@ -99,7 +106,7 @@ final class ShortcutsTest {
                                 0),
                         thorough));
         for (int second = 1; second <= 300; second++) {
-            TrackRows rows = circling(second);
+            TrackRows rows = circling(second, updatesWait && second % 10 != 0);
             for (Patrol patrol : patrols) {
                 patrol.step(rows, new TrackedObservations(), new Heirs(rows, List.of(), Fleet.UNKNOWN), 1000L * second);
             }
@@ -110,13 +117,18 @@ final class ShortcutsTest {
                 .isEqualTo(thorough.stream().sorted().toList());
     }
 
-    private static TrackRows circling(int second) {
+    private static TrackRows circling(int second, boolean isUnconfirmed) {
         var rows = new TrackRows();
         for (int track = 1; track <= 30; track++) {
             double angle = track + second * track / 2_000.0;
             double radius = 0.0008 * track;
             int row = rows.add(track);
-            rows.setHead(row, second, Status.LIVE, Kind.of((track + second / 100) % 4), 0);
+            rows.setHead(
+                    row,
+                    second,
+                    isUnconfirmed ? Status.TENTATIVE : Status.LIVE,
+                    Kind.of((track + second / 100) % 4),
+                    isUnconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
             rows.setPosition(
                     row,
                     1000L * second,

@@ -65,7 +65,7 @@ class WebhookSenderTest {
     void newDistressGoesAheadOfABacklog() {
         duringFirstPost = () -> shards.alerts.add(
                 new AlertDraft(0xfff, Cause.DISTRESS, Priority.EMERGENCY, NOW, new Alert.Origin(0, 2, NOW)).toAlert());
-        senderWith(Optional.empty()).send(true).join();
+        senderOver(new OldAlerts(registry, Optional.empty())).send(true).join();
         assertThat(posts.get(1).findValuesAsString("alert")).startsWith("fff");
         assertThat(received()).hasSize(451).doesNotHaveDuplicates();
     }
@@ -167,6 +167,10 @@ class WebhookSenderTest {
             assertThat(archiver).isEmpty();
             shards.alerts.add(dropped);
         }
+        return senderOver(old);
+    }
+
+    private WebhookSender senderOver(OldAlerts old) {
         return new WebhookSender(shards, old, registry, _ -> null, () -> Instant.ofEpochMilli(NOW));
     }
 
