@@ -138,10 +138,19 @@ final class Coast {
 
         /** Only between steps. */
         void crossesTo(int other) {
+            crossesTo(other, true);
+        }
+
+        void crossesTo(int other, boolean hasRoomForAlerts) {
             Tables from = shards.get(shard).tables;
             for (TableRow row : from.onTrack(id)) {
-                from.release(row.key());
-                shards.get(other).inbox.add(row);
+                if (hasRoomForAlerts || row.key().id() == id) {
+                    from.release(row.key());
+                    shards.get(other).inbox.add(row);
+                }
+            }
+            if (!hasRoomForAlerts) {
+                from.sendAfter(id, shard, other);
             }
             shards.get(shard).released.add(id);
             shard = other;

@@ -266,6 +266,25 @@ final class RuleAlertsTest {
                 .isEqualTo(400);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alertsThatFollowTheirTrackInALaterRecordJoinItAgain(boolean forgets) {
+        order(zone(0, Cause.ENTER));
+        Ship ship = sailing(1, SHIP, 0);
+        ship.reports("ais", Emergency.SART);
+        coast.pass(3_000);
+        List<Long> before = Lists.transform(coast.active(), Alert::id);
+        coast.forgets = forgets;
+        ship.crossesTo(0, false);
+        coast.pass(5_000);
+
+        assertThat(coast.active())
+                .hasSize(2)
+                .allMatch(alert -> before.contains(alert.id()) && alert.track() == ship.id && !alert.isLost());
+        sail(ship, 2_000);
+        assertThat(coast.active()).extracting(Alert::on).containsExactly(Cause.DISTRESS);
+    }
+
     @Test
     void occurrencesThatComeInOneStepAllHaveAlerts() {
         order(zones(10, Cause.ENTER));

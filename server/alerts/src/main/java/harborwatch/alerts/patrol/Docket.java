@@ -1,6 +1,5 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
@@ -118,11 +117,10 @@ final class Docket {
         }
     }
 
-    /** For a track that ends in doubt. Clutter is never confirmed, has no identity, and gives few plots. */
+    /** For a track that ends in doubt. Clutter, and a fix that has missed its ship, are never confirmed and have few updates. */
     private static boolean wasAnObject(Contact over) {
         return !over.way.isEmpty()
                 && (over.whereabouts.lastJudged() != null
-                        || over.pose.identity != Identity.NONE
                         || over.way.getLast().doubt().updates() >= STEADY_UPDATES);
     }
 

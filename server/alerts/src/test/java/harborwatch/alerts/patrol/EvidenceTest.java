@@ -319,9 +319,19 @@ final class EvidenceTest {
         Track stray = lookout.track();
         stray.identity = ship.identity;
         stray.flags = TrackRows.FLAG_UNCONFIRMED;
-        lookout.runUntil(10, 2, second -> stray.hasEnded = second == 10);
+        lookout.runUntil(24, 2, second -> stray.hasEnded = second == 24);
 
         assertAlerts(1, 1);
+    }
+
+    @Test
+    @KnownBug("briefly-heard-ship-is-not-judged")
+    void aListedShipThatIsHeardTooBrieflyToBeConfirmedIsCalled() {
+        list(WANTED);
+        ship.flags = TrackRows.FLAG_UNCONFIRMED;
+        lookout.runUntil(6, 2, second -> ship.hasEnded = second == 6);
+
+        assertThat(lookout.raised).hasSize(1);
     }
 
     @ParameterizedTest
