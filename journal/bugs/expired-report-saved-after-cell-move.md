@@ -3,6 +3,6 @@
 - State: open
 - Kind: data
 - Found by: a developer
-- Test: none yet
+- Test: `WrongClockTest.whatHasExpiredStaysSoThoughAnAttemptIsHeldForElevenMinutes`
 
 [The refused deadlines](expired-report-saved-after-clock-step.md) stay with the shard that refused them, and are bounded. This comes from reading. They would have to travel in the cell's cargo.

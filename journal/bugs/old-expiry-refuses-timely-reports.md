@@ -1,8 +1,11 @@
 # After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: an independent test of the logs' fixes
-- Test: none yet
+- Test: `WrongClockTest.itBindsNoOtherReportOnceItsTimeComesAgain`
 
-With clocks that had been 25 s fast, 25 of 44 reports with a deadline got `overload`. 0.12.0 refuses none. `Expiries` keeps ranges of times with no sensor. It stays, since without it a report that was refused for good can be saved.
+With clocks that had been 25 s fast, 25 of 44 reports with a deadline got `overload`. `Expiries` kept ranges of times with no sensor. It now also keeps the
+highest `seq` that it refused, in 512 buckets of sensors, and binds no report above that. The same case refuses none.
+
+**What it costs.** The row can reach 6 KB. A sensor that shares a bucket with one of higher numbers is still refused, explicitly, until the refused times have passed.

@@ -3,6 +3,8 @@
 - State: open
 - Kind: stalls
 - Found by: a developer
-- Test: none yet
+- Test: `CalmLogTest.aGrowingLogOutlastsThatLossBetweenItsPromotions`
 
-Voters change one at a time, so a log passes through an even number, as a rule for one commit. This comes from reading. Only joint consensus would close the gap.
+Voters change one at a time, so a log passes through an even number, as a rule for one commit. No order helps: any four of 2+2+1 nodes have two in
+one site. [Waiting for all newcomers](site-loss-while-growing-stops-shard.md) shortened the gap from minutes to that commit. Only joint consensus would close it, and the
+vote gate's counts of witnesses would have to learn it too.

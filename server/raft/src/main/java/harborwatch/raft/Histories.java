@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Which replicas give way, where reports show two histories of one log. That follows when the log has gone on from old
@@ -36,7 +37,13 @@ record Histories(List<Integer> placed, Map<Integer, Report> reports) {
 
     /** Whether a rival has the better claim. If neither has, only an operator can choose. */
     boolean isStray(int node) {
-        return rivalsOf(node).stream().anyMatch(rival -> claim(rival, node) > claim(node, rival));
+        return betterRivalsOf(node).findAny().isPresent();
+    }
+
+    Stream<Report> betterRivalsOf(int node) {
+        return rivalsOf(node).stream()
+                .filter(rival -> claim(rival, node) > claim(node, rival))
+                .map(this::of);
     }
 
     /** The rival whose history a vouch for that node lets go on: one that is running, or else its own. */

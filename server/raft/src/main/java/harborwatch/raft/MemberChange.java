@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The last membership entry is committed first. The leader's term begins with one, so no change comes before a
  *       commit in that term, which the thesis's erratum requires.
  *   <li>A newcomer is a learner until it has caught up and its vote gate is open. Only the leader knows of learners.
+ *   <li>A log that grows waits for all its newcomers, since half of an even number of voters may be in one site.
  *   <li>A leader never removes itself, and never sends a voter the entry that removes it. So no replica has to
  *       stand or lead while its own log leaves it out.
  * </ul>
@@ -91,12 +92,15 @@ final class MemberChange {
     }
 
     private void promoteOneOf(List<Replication> learners) {
-        for (Replication learner : learners) {
-            if (learner.isCaughtUp() && learner.isWhole()) {
-                append(Stream.concat(log.voters().stream(), Stream.of(learner.node))
-                        .toList());
-                return;
-            }
+        List<Integer> ready = learners.stream()
+                .filter(learner -> learner.isCaughtUp() && learner.isWhole())
+                .map(learner -> learner.node)
+                .toList();
+        boolean waitsForAll = goal.size() > log.voters().size() && log.voters().size() % 2 == 1;
+        if (ready.size() >= (waitsForAll ? learners.size() : 1)) {
+            append(Stream.concat(log.voters().stream(), Stream.of(ready.getFirst()))
+                    .toList());
+            return;
         }
         if (learners.stream()
                 .anyMatch(learner -> learner.stalledForMs() > GIVE_UP_AFTER_STALL_MS

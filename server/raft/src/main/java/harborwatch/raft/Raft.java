@@ -303,7 +303,8 @@ public final class Raft {
                 log.voters(),
                 role instanceof Leader leader ? leader.caughtUp() : List.of(),
                 role instanceof Leader leader && leader.isChangingMembers(),
-                gate.waitingFor());
+                gate.waitingFor(),
+                role.leader() == 0 ? vetting.rivalry() : "");
     }
 
     private void readClock() {
@@ -410,7 +411,7 @@ public final class Raft {
     }
 
     boolean wouldVoteFor(LogEnd theirs) {
-        return (gate.isAstray() || !theirs.isBefore(log.end())) && gate.admits(theirs);
+        return (gate.isAstray() || !theirs.isBefore(log.end()) || vetting.givesWayTo(theirs)) && gate.admits(theirs);
     }
 
     /** Leaves the next election to the others, which it would otherwise win with the entries that it could not send. */

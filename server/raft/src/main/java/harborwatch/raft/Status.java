@@ -11,6 +11,7 @@ import java.util.List;
  * @param caughtUp on a leader, the other voters that answer and are close behind
  * @param changingMembers on a leader, whether a change has yet to be finished or given up
  * @param waitingFor why the vote gate is shut; empty if it is open
+ * @param rivalry why another history of the log keeps it from having a leader; else empty
  */
 public record Status(
         boolean leads,
@@ -22,7 +23,8 @@ public record Status(
         List<Integer> voters,
         List<Integer> caughtUp,
         boolean changingMembers,
-        String waitingFor) {
+        String waitingFor,
+        String rivalry) {
     /**
      * Whether a checkpoint that was asked of that node at this status, and has come by {@code now}, is of the leader's
      * history. Any peer may have a disk from a lost stretch. Only a leader that has yet to commit has none of its era.

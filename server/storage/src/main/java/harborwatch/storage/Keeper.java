@@ -137,6 +137,9 @@ final class Keeper implements RunningLog.Owner {
         if (folder.store().damage() != null) {
             return "its store is damaged, and is replaced once the log has a leader";
         }
+        if (!raft.rivalry().isEmpty()) {
+            return raft.rivalry();
+        }
         if (!room.takesLoad()) {
             return "its disk is nearly full";
         }

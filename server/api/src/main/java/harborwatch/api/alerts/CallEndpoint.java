@@ -34,7 +34,9 @@ import tools.jackson.databind.JsonNode;
 public final class CallEndpoint implements Endpoints {
     private static final int MOST_CALLS = 50;
     private static final int MOST_BYTES = 256 << 10;
-    private static final int POSTS_AT_ONCE = 16;
+    /** A call can wait for a takeover, so some seconds' worth must fit. */
+    private static final int POSTS_AT_ONCE = 128;
+
     private static final String CANCELLED = "cancelled";
     private static final String MENTIONED = "mentioned";
     private static final String UNDATED = "undated";
@@ -45,7 +47,7 @@ public final class CallEndpoint implements Endpoints {
     private final Predicate<String> isMuted;
     private final InstantSource clock;
     private final Pauses pauses;
-    private final Permits posts = new Permits(POSTS_AT_ONCE);
+    private final Permits posts = new Permits(POSTS_AT_ONCE, 503);
 
     public CallEndpoint(AlertDesk desk, Predicate<String> isMuted, InstantSource clock, Pauses pauses) {
         this.pauses = pauses;

@@ -2,9 +2,7 @@ package harborwatch.api.alerts;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
@@ -20,11 +18,13 @@ import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -95,6 +95,11 @@ public final class WebhookSender {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** A text that only mentions distress has that cause too. */
+    private static boolean isDistress(Alert alert) {
+        return alert.on() == Cause.DISTRESS && alert.priority() == Priority.EMERGENCY;
+    }
+
     static long savedProgress(Registry registry, String name, Webhook hook) {
         String saved = registry.table(Webhook.PROGRESS).get(name);
         return saved == null ? hook.sinceMs() : Long.parseLong(saved);
@@ -118,8 +123,10 @@ public final class WebhookSender {
         private final String setting;
         private final Webhook hook;
         private final Map<Long, Alert> sent = new HashMap<>();
-        /** An alert is here once for each post with it that was rejected. */
-        private final Multiset<Long> rejected = HashMultiset.create();
+        /** By alert, the number of the last post with it that was rejected. */
+        private final Map<Long, Long> rejected = new HashMap<>();
+        /** When distress, and when anything else, was last rejected. */
+        private final Map<Boolean, Long> rejectedMs = new HashMap<>();
 
         private CompletableFuture<Void> round = CompletableFuture.allOf();
         /** It is not waited for, since new distress must go out while the archive is slow. */
@@ -127,7 +134,7 @@ public final class WebhookSender {
 
         private long untilMs;
         private long failedMs;
-        private long rejectedMs;
+        private long rejections;
 
         Delivery(String name, String setting) {
             this.name = name;
@@ -154,8 +161,8 @@ public final class WebhookSender {
 
         /** Each post is chosen from what holds now, so distress waits behind no backlog. True if more is waiting. */
         private boolean postNext(long nowMs) throws IOException, InterruptedException {
-            // The clock may have been set back.
-            untilMs = Math.min(untilMs, nowMs);
+            // The clock may have been set back, which the next sender must know too.
+            advanceTo(Math.min(untilMs, nowMs));
             var due = new Period(untilMs - OVERLAP_MS, Long.MAX_VALUE);
             AlertList changed =
                     alerts.read(alert -> due.contains(alert.origin().timeMs())).join();
@@ -173,7 +180,7 @@ public final class WebhookSender {
                     return !next.isEmpty();
                 }
                 next.forEach(alert -> sent.put(alert.id(), alert));
-                next.forEach(alert -> rejected.setCount(alert.id(), 0));
+                next.forEach(alert -> rejected.remove(alert.id()));
                 if (news.size() > next.size()) {
                     return true;
                 }
@@ -194,18 +201,25 @@ public final class WebhookSender {
             return false;
         }
 
-        /** Those that were rejected have a turn of their own, in ever smaller posts, so they and the others cannot hold each other up. */
+        /** Rejected distress has a turn of its own, and so have the other rejected alerts, so none can hold the rest up. */
         private List<Alert> nextAmong(List<Alert> news, long nowMs) {
-            boolean isRetryDue = Math.abs(nowMs - rejectedMs) >= RETRY_MS;
-            int rejections = news.stream()
-                    .mapToInt(alert -> rejected.count(alert.id()))
-                    .filter(count -> count > 0 && isRetryDue)
-                    .min()
-                    .orElse(0);
+            for (boolean isDistress : List.of(true, false)) {
+                var byPost = new TreeMap<Long, List<Alert>>();
+                for (Alert alert : news) {
+                    Long post = rejected.get(alert.id());
+                    if (post != null && isDistress == isDistress(alert)) {
+                        byPost.computeIfAbsent(post, _ -> new ArrayList<>()).add(alert);
+                    }
+                }
+                if (!byPost.isEmpty() && Math.abs(nowMs - rejectedMs.getOrDefault(isDistress, 0L)) >= RETRY_MS) {
+                    List<Alert> oldest = byPost.firstEntry().getValue();
+                    return oldest.stream()
+                            .collect(Comparators.least(Math.ceilDiv(oldest.size(), 2), MOST_URGENT_FIRST));
+                }
+            }
             return news.stream()
-                    .filter(alert -> rejected.count(alert.id()) == rejections)
-                    .collect(Comparators.least(
-                            Math.max(1, (int) Math.scalb((double) ALERTS_AT_ONCE, -rejections)), MOST_URGENT_FIRST));
+                    .filter(alert -> !rejected.containsKey(alert.id()))
+                    .collect(Comparators.least(ALERTS_AT_ONCE, MOST_URGENT_FIRST));
         }
 
         private List<Alert> newsAmong(List<Alert> kept, List<Alert> archived) {
@@ -241,9 +255,13 @@ public final class WebhookSender {
                     client.get().send(hook.requestWith(body), HttpResponse.BodyHandlers.ofInputStream());
             reply.body().close();
             if (REJECTIONS.contains(reply.statusCode())) {
-                some.forEach(alert -> rejected.add(alert.id()));
-                rejectedMs = clock.millis();
-                if (rejected.count(some.getFirst().id()) > 1) {
+                boolean isRetry = rejected.containsKey(some.getFirst().id());
+                rejections++;
+                for (Alert alert : some) {
+                    rejected.put(alert.id(), rejections);
+                    rejectedMs.put(isDistress(alert), clock.millis());
+                }
+                if (isRetry) {
                     return false;
                 }
             }

@@ -10,10 +10,16 @@ import io.vertx.ext.web.RoutingContext;
  */
 public final class Permits {
     private final int limit;
+    private final int refusalStatus;
     private final Multiset<String> holders = HashMultiset.create();
 
     public Permits(int limit) {
+        this(limit, 429);
+    }
+
+    public Permits(int limit, int refusalStatus) {
         this.limit = limit;
+        this.refusalStatus = refusalStatus;
     }
 
     /** Returns what gives the permit back, to be run once. Refuses the request if there is none. */
@@ -21,7 +27,8 @@ public final class Permits {
         String token = Routes.caller(request).hash();
         if (holders.size() >= (holders.contains(token) ? limit : 2 * limit)) {
             throw new ApiException(
-                    429, "this node works on its limit of " + limit + " such requests; ask again, on any node");
+                    refusalStatus,
+                    "this node works on its limit of " + limit + " such requests; ask again, on any node");
         }
         holders.add(token);
         return () -> release(token);

@@ -96,6 +96,35 @@ class WebhookSenderTest {
         assertThat(posts.getFirst().findValuesAsString("alert")).contains("1");
     }
 
+    @Test
+    void distressThatSharedARejectedPostArrivesThoughNewAlertsKeepBeingRejected() {
+        rejected = "ba..";
+        shards.alerts.clear();
+        shards.alerts.add(
+                new AlertDraft(0xfff, Cause.DISTRESS, Priority.EMERGENCY, NOW, new Alert.Origin(0, 2, NOW)).toAlert());
+        var nowMs = new AtomicLong(NOW);
+        WebhookSender sender = senderAt(nowMs);
+        for (int round = 0; round < 2; round++, nowMs.addAndGet(5_000)) {
+            shards.alerts.add(FakeShards.closedAt(0xba00 + round, NOW));
+            sender.send(true).join();
+        }
+
+        assertThat(received()).containsExactly("fff");
+    }
+
+    @Test
+    void whatASlowClockRaisedWhileTheReceiverWasDownIsSentOnceTheClockIsRight() {
+        long slowMs = START - 3_600_000;
+        shards.alerts.clear();
+        shards.alerts.add(FakeShards.closedAt(0xfff, slowMs));
+        rejected = "fff";
+        senderAt(new AtomicLong(slowMs)).send(true).join();
+        rejected = "";
+        senderAt(new AtomicLong(NOW)).send(true).join();
+
+        assertThat(received()).containsExactly("fff");
+    }
+
     private WebhookSender senderAt(AtomicLong nowMs) {
         return new WebhookSender(
                 shards,
@@ -183,7 +212,7 @@ class WebhookSenderTest {
     private void receive(HttpExchange exchange) throws IOException {
         try (exchange) {
             JsonNode post = Replies.JSON.readTree(exchange.getRequestBody().readAllBytes());
-            if (post.findValuesAsString("alert").contains(rejected)) {
+            if (post.findValuesAsString("alert").stream().anyMatch(id -> id.matches(rejected))) {
                 exchange.sendResponseHeaders(400, -1);
                 return;
             }

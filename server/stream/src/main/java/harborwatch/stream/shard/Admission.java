@@ -121,7 +121,7 @@ final class Admission {
         if (mayBeKnown && isUsedElsewhere(batch.seq[row], fingerprint)) {
             return Verdict.REUSED;
         }
-        if (expiries.refuses(submit.deadline(), time) && !DistressLane.isDistress(batch, row)) {
+        if (expiries.refuses(submit.deadline(), batch, row) && !DistressLane.isDistress(batch, row)) {
             return Verdict.EXPIRED;
         }
         meter.noteOffered(leaf);

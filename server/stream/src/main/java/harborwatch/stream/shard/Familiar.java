@@ -7,6 +7,7 @@ import harborwatch.model.Thinning;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /** The ships and the water that a shard already shows. It is read from committed tracks, so a takeover does not change it. */
@@ -61,6 +62,10 @@ final class Familiar {
 
     void expectTrackAt(long leaf) {
         places.add(Cells.parent(leaf, PLACE_LEVEL));
+    }
+
+    IntSet areas() {
+        return tracksByArea.keySet();
     }
 
     int tracksIn(int area) {

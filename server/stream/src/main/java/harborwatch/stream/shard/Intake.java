@@ -109,6 +109,7 @@ final class Intake {
     private Plan plan = Plan.OPEN;
     private long familiarUntilMs;
     private long plannedAtMs;
+    private boolean areDisksFull;
     private boolean isStrained;
     private long strainedAtMs;
     /** As the strain began. With none, there is nothing that births could take time from, and they are not rationed. */
@@ -188,6 +189,11 @@ final class Intake {
     /** Only those who are about to refuse reports ask for repeats. */
     void onAskedForRepeats(long nowMs) {
         questionedAtMs = nowMs;
+    }
+
+    /** Rows that are refused at once make no queue, so nothing else would tell the officers. */
+    void setDisksFull(boolean areFull) {
+        areDisksFull = areFull;
     }
 
     boolean isEmpty() {
@@ -388,7 +394,7 @@ final class Intake {
         boolean isPassing = putsRowsFirst(nowMs) && births > SETTLED_BIRTHS_A_ROW * servedRows;
         boolean isStanding = !isPassing && backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
         boolean isExcused = nowMs < warmAtMs && waitMs + foreseenMs() <= (isStanding ? BURST_MS : COLD_WAIT_MS);
-        boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;
+        boolean isStarved = areDisksFull || (slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS);
         if (!isStrained && (((isGrowing || isTooLate) && !isExcused) || isStarved || slowMs > STANDING_AFTER_MS)) {
             beginStrain(waitMs + aheadMs, nowMs);
         }
@@ -424,7 +430,9 @@ final class Intake {
                     backloggedMs > PLAN_EVERY_MS,
                     nowMs - strainedAtMs,
                     familiar);
-            plan = isStrained ? Triage.plan(load, plan) : Triage.order(load, plan);
+            plan = areDisksFull
+                    ? Triage.closeAll(load)
+                    : isStrained ? Triage.plan(load, plan) : Triage.order(load, plan);
         } else {
             plan = Plan.OPEN;
             familiar = Familiar.NOTHING;

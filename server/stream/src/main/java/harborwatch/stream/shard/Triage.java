@@ -158,6 +158,15 @@ final class Triage {
         return new Plan(new Thinning(halvings, closed), limited, spared, births.keySet(), areas);
     }
 
+    /** For a worker that can save only distress. No sender is limited, so all are heard again at once when that ends. */
+    static Plan closeAll(Load load) {
+        IntSet closed = new IntOpenHashSet(load.familiar().areas());
+        load.flows().forEach(flow -> closed.add(flow.area()));
+        closed.remove(Flow.ANYWHERE);
+        var thinning = new Thinning(Thinning.NONE.halvings(), closed);
+        return new Plan(thinning, IntSet.of(), IntSet.of(), IntSet.of(), new StrainedAreas(List.of(), shown(closed)));
+    }
+
     /** For a worker that refuses nothing yet: one sender's births must not hold up the senders that need little. */
     static Plan order(Load load, Plan last) {
         Int2DoubleMap work = workBySender(load);

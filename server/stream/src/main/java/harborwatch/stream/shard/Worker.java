@@ -453,7 +453,7 @@ final class Worker {
                     stepper.composer().tracksBorn() - bornBefore,
                     context.monotonicMs());
         }
-        boolean lacksTime = !queue.plan().thinning().isEmpty() && !record.meetsFullLinks;
+        boolean lacksTime = !queue.plan().thinning().isEmpty() && !record.meetsFullLinks && log.hasRoom();
         meter.noteStep(tookMs, lacksTime, context.monotonicMs());
         tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.busyFraction());
     }
@@ -465,6 +465,7 @@ final class Worker {
         long lagMs = publishingLagMs();
         boolean isHopeless = lagMs > HOPELESS_PUBLISHING_LAG_MS;
         queue.allow(room.rows(), log.areLinksFull());
+        queue.setDisksFull(!log.hasRoom());
         queue.expectDeliveryIn(msToAScreen());
         List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
         if (queue.isStrained() || !queue.isEmpty()) {

@@ -42,6 +42,7 @@ final class ShardRig implements ReplicatedLog {
     final ShardReplica replica;
     long nowMs = 1_800_000_000_000L;
     long clockErrorMs;
+    boolean hasRoom = true;
     long deadline = NO_DEADLINE;
     long publishingLagMs;
     long deliveryLagMs;
@@ -190,6 +191,11 @@ final class ShardRig implements ReplicatedLog {
 
     int appliedObservations() {
         return commits.stream().mapToInt(commit -> commit.lineage().size()).sum();
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return hasRoom;
     }
 
     @Override

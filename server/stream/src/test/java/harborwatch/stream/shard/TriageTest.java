@@ -7,12 +7,32 @@ import harborwatch.stream.shard.LoadRig.Feed;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one sender loses when it wants more than the worker's 10,000 rows a second, and what stays on the screen. */
 class TriageTest {
+    @Test
+    void officersAreToldThatFullDisksHaveClosedTheirWater() {
+        var rig = new LoadRig(1);
+        Feed coast = rig.feed(48, 0, 4);
+        rig.run(15_000);
+        rig.shard.hasRoom = false;
+        for (long ms : List.of(3_000L, 200_000L)) {
+            rig.run(ms);
+            assertThat(strained(rig).closed()).hasSizeGreaterThanOrEqualTo(4);
+        }
+
+        rig.shard.hasRoom = true;
+        rig.run(1_000);
+        rig.resetCounts();
+        rig.run(10_000);
+        assertThat(strained(rig).closed()).isEmpty();
+        assertThat(coast.refused()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 15000, false, true", "2, 30000, false, false", "3, 100000, true, true"})
     void moreReportsOfTheSameShipsAreThinnedAndEveryShipIsShownOnce(

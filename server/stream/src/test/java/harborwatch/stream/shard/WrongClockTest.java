@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Verify;
 import harborwatch.model.Aside;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
@@ -79,6 +80,30 @@ final class WrongClockTest {
 
         assertThat(send(held)).containsOnly(Verdict.EXPIRED);
         assertThat(send(rig.reports("radar", 3, 3, 0))).containsOnly(Verdict.SAVED);
+    }
+
+    @Test
+    void itBindsNoOtherReportOnceItsTimeComesAgain() {
+        runWithError(20_000, 1_000);
+        rig.deadline = rig.nowMs + 18_000;
+        assertThat(send(rig.reports("radar", 0, 1, -12_000))).containsOnly(Verdict.EXPIRED);
+        assertThat(send(rig.reports("radar", 1, 1, -17_000))).containsOnly(Verdict.EXPIRED);
+        runWithError(0, 14_000);
+
+        assertThat(send(rig.reports("radar", 2, 3, 0))).containsOnly(Verdict.SAVED);
+        assertThat(send(rig.reports("drone", 0, 3, 0))).containsOnly(Verdict.SAVED);
+    }
+
+    @Test
+    @KnownBug("expired-report-saved-after-cell-move")
+    void whatHasExpiredStaysSoThoughAnAttemptIsHeldForElevenMinutes() {
+        runWithError(660_000, 1_000);
+        Observations held = rig.reports("radar", 0, 3, -650_000);
+        rig.deadline = rig.nowMs + 658_000;
+        Verify.verify(send(held).contains(Verdict.EXPIRED));
+        runWithError(0, 650_000);
+
+        assertThat(send(held)).containsOnly(Verdict.EXPIRED);
     }
 
     @Test

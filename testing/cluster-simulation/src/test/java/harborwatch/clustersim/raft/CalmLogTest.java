@@ -245,24 +245,14 @@ class CalmLogTest {
     @CsvSource({"3, 0", "3, 200", "200, 0", "200, 100", "200, 400"})
     void aReplicaThatWasWronglyVouchedAwayNeverOutranksTheOthersAndLearnsThatItDiffers(int lost, int since) {
         RaftSimulation log = RaftSimulation.calm(1, 3);
-        log.invariants.excuse();
-        Disk old = Objects.requireNonNull(log.server(2).disk).copy();
-        for (int term = 0; term < 6; term++) {
-            Objects.requireNonNull(log.leader())
-                    .tell(raft -> raft.resign(raft.status().term(), "to spend a term"));
-            log.scheduler.runFor(500);
-        }
-        write(log, lost);
-        log.server(1).pause();
-        for (Server server : List.of(log.server(2), log.server(3))) {
-            server.cutPower();
-            server.setDisk(old.copy());
-            log.network.cut(server.node, 1, false);
-            server.start();
-            server.tell(Raft::vouch);
-        }
-        log.scheduler.runFor(3000);
-        log.forgetWhatWasApplied();
+        vouchAwayNodeOne(log, () -> {
+            for (int term = 0; term < 6; term++) {
+                Objects.requireNonNull(log.leader())
+                        .tell(raft -> raft.resign(raft.status().term(), "to spend a term"));
+                log.scheduler.runFor(500);
+            }
+            write(log, lost);
+        });
         write(log, since);
         log.network.heal();
         log.server(1).resume();
@@ -337,7 +327,6 @@ class CalmLogTest {
     }
 
     @Test
-    @KnownBug("site-loss-while-growing-stops-shard")
     void aGrowingLogOutlastsTheLossOfAMemberAndANewcomerWhileAnotherIsSlow() {
         RaftSimulation log = RaftSimulation.calm(1, 3);
         log.operator.moveTo(List.of(1, 2, 3, 4, 5));
@@ -348,6 +337,66 @@ class CalmLogTest {
         log.server(4).kill();
 
         assertThat(log.runUntil(() -> log.leader() != null, 3000)).isTrue();
+    }
+
+    @Test
+    @KnownBug("site-loss-between-two-promotions")
+    void aGrowingLogOutlastsThatLossBetweenItsPromotions() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.operator.moveTo(List.of(1, 2, 3, 4, 5));
+        Server leader = Objects.requireNonNull(log.leader());
+        log.runUntil(() -> Objects.requireNonNull(leader.status()).voters().size() == 4, 5000);
+
+        log.server(Objects.requireNonNull(leader.status()).voters().getLast()).kill();
+        leader.kill();
+
+        assertThat(log.runUntil(() -> log.leader() != null, 3000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aReplicaThatWasVouchedAwayGivesWayThoughItsVoteIsNeeded(int seed) {
+        RaftSimulation log = RaftSimulation.calm(seed, 3);
+        vouchAwayNodeOne(log, () -> {
+            for (int reboot = 0; reboot < 3; reboot++) {
+                IntStream.rangeClosed(1, 3).forEach(node -> log.server(node).cutPower());
+                IntStream.rangeClosed(1, 3).forEach(node -> log.server(node).start());
+                log.scheduler.runFor(3000);
+            }
+        });
+        log.server(2).kill();
+        log.scheduler.runFor(3000);
+        log.network.heal();
+        log.server(1).resume();
+
+        assertThatThrownBy(() -> log.scheduler.runFor(5000)).isInstanceOf(DivergedException.class);
+        assertThat(Objects.requireNonNull(log.leader()).node).isEqualTo(3);
+    }
+
+    @Test
+    void twoRunningHistoriesThatWereBothVouchedForSayWhyTheyWaitUntilOneIsTakenAway() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        vouchAwayNodeOne(log, () -> {
+            IntStream.rangeClosed(1, 3).forEach(node -> log.server(node).cutPower());
+            for (Server server : List.of(log.server(1), log.server(2))) {
+                server.start();
+                server.tell(Raft::vouch);
+            }
+            log.scheduler.runFor(3000);
+        });
+        log.server(2).kill();
+        log.scheduler.runFor(3000);
+        log.network.heal();
+        log.server(1).resume();
+        log.scheduler.runFor(3000);
+        assertThat(Objects.requireNonNull(log.server(1).status()).rivalry() + Objects.requireNonNull(log.server(3).status()).rivalry())
+                .contains("nodes [1, 3] run different histories");
+
+        log.server(1).cutPower();
+        log.server(1).setDisk(new Disk());
+        log.server(1).start();
+        log.server(1).tell(Raft::vouch);
+        assertThat(log.runUntil(() -> log.leader() != null, 5000)).isTrue();
     }
 
     @Test
@@ -367,6 +416,22 @@ class CalmLogTest {
 
         log.operator.placeOn(moved);
         assertThat(log.runUntil(() -> log.leader() != null, 3000)).isTrue();
+    }
+
+    private static void vouchAwayNodeOne(RaftSimulation log, Runnable lostStretch) {
+        log.invariants.excuse();
+        Disk old = Objects.requireNonNull(log.server(2).disk).copy();
+        lostStretch.run();
+        log.server(1).pause();
+        for (Server server : List.of(log.server(2), log.server(3))) {
+            server.cutPower();
+            server.setDisk(old.copy());
+            log.network.cut(server.node, 1, false);
+            server.start();
+            server.tell(Raft::vouch);
+        }
+        log.scheduler.runFor(3000);
+        log.forgetWhatWasApplied();
     }
 
     private static void write(RaftSimulation log, int entries) {
