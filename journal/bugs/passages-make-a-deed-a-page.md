@@ -1,8 +1,8 @@
 # Each page of a search for passages is a deed of its own
 
-- State: open
+- State: fixed
 - Kind: access
 - Found by: an independent test of access
-- Test: none yet
+- Test: `DeedsTest.aSearchForPassagesIsOneDeedForEachShape`
 
-Its shape comes by POST, so [the list of granted exports](export-missing-from-audit.md) would have to compare bodies too. This comes from reading.
+Its shape comes by POST. [The list of granted exports](export-missing-from-audit.md) now compares the bodies' hashes too.

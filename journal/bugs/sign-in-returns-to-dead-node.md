@@ -1,8 +1,8 @@
 # After the page's own node has died, signing in returns to that node and fails
 
-- State: open
+- State: fixed
 - Kind: access
 - Found by: an independent test of the console
-- Test: none yet
+- Test: `people.test.ts`
 
-The provider is told to return to the page's own address. It could be given the node that is in use. No fix has been tried.
+The provider returns to the page's own address. Giving it another node's would not do, since the verifier is in this address's storage. The page now asks its own node first, and if that is silent, moves to a living one and begins there.

@@ -1,12 +1,14 @@
 /** Sign-in through the cluster's OpenID Connect provider, which ends in a token like any other. */
 import { signal } from '@preact/signals';
-import { explain, request } from '../server/request';
-import { tellAny } from './ask';
+import { explain, request, requestAny } from '../server/request';
+import { nodesInOrder, tellAny } from './ask';
 import { noteSession, resumeLeaving } from './leaving';
 import { signIn, signInProblem, token } from './session';
 
 const KEY = 'harbor-watch-sign-in';
 const TIMEOUT_MS = 20_000;
+const PROBE_MS = 5000;
+const GO_ON = 'sign-in';
 const RENEW_EVERY_MS = 600_000;
 const PAGE = `${location.origin}/`;
 
@@ -31,7 +33,22 @@ async function ask<T>(posted?: object): Promise<T> {
   return (await (await request('/v1/sign-in', '', AbortSignal.timeout(TIMEOUT_MS), posted)).json()) as T;
 }
 
-export async function goToProvider(url: string): Promise<void> {
+const showProblem = (error: unknown) => (signInProblem.value = explain(error));
+
+export const goToProvider = () => void leaveForProvider().catch(showProblem);
+
+async function leaveForProvider(): Promise<void> {
+  // The provider returns to the page's own address, whose node may have died since the page was loaded.
+  const living = await requestAny([location.origin, ...nodesInOrder()], (node) =>
+    request(`${node}/v1/sign-in`, '', AbortSignal.timeout(PROBE_MS)),
+  );
+  const { origin } = new URL(living.url);
+  if (origin !== location.origin) {
+    location.assign(`${origin}/?${GO_ON}${location.hash}`);
+    return;
+  }
+  const { url } = (await living.json()) as { url?: string };
+  if (!url) throw new Error('This cluster has no provider to sign in with.');
   const attempt: Attempt = { state: secret(), verifier: secret(), view: location.hash };
   const digest = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(attempt.verifier));
   const challenge = base64Url(new Uint8Array(digest));
@@ -66,8 +83,11 @@ export function startSignIn(): void {
   if (answer.has('state')) {
     isFinishing.value = true;
     comeBack(answer)
-      .catch((error: unknown) => (signInProblem.value = explain(error)))
+      .catch(showProblem)
       .finally(() => (isFinishing.value = false));
+  } else if (answer.has(GO_ON)) {
+    history.replaceState(null, '', `/${location.hash}`);
+    goToProvider();
   }
   // Without an answer, the last offer stands, and so does the field for a token.
   token.subscribe(() => void ask<{ url?: string }>().then(({ url }) => (providerUrl.value = url), console.warn));

@@ -21,7 +21,7 @@ export function SignIn() {
           </p>
         )}
         {url && (
-          <button type="button" class="primary" onClick={() => void goToProvider(url)}>
+          <button type="button" class="primary" onClick={goToProvider}>
             Sign in at {new URL(url).hostname}
           </button>
         )}

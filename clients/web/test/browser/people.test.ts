@@ -24,10 +24,14 @@ const statusOf = (token: string, path: string, method?: string, body?: object) =
 
 async function signInAs(name: string, node = 1, profile?: BrowserContext): Promise<Page> {
   const page = await (profile ?? (await desk.profile(LAPTOP))).newPage();
-  // The provider has another form for someone whom it remembers.
-  await page.context().clearCookies();
   page.setDefaultTimeout(90_000);
   await page.goto(`${desk.cluster.url(node)}/#at=39,23,12`);
+  return enterAs(name, page);
+}
+
+async function enterAs(name: string, page: Page): Promise<Page> {
+  // The provider has another form for someone whom it remembers.
+  await page.context().clearCookies();
   await click(page, 'Sign in at 127.0.0.1');
   await page.locator('#username').fill(name);
   await page.locator('#password').fill(PASSWORD);
@@ -159,6 +163,9 @@ test('a watch goes on without the provider and without its node, but a person wh
   await provider.order('PUT', '/users/watcher', { enabled: false });
   await soon(() => tokenOf(page)).toBe('');
   await soon(statusOf(token, '/v1/tracks')).toBe(401);
+
+  await enterAs('relief', page);
+  await soon(levelOf(page)).toBe('live');
 });
 
 test('the audit log has all that, from the dead node too, and no secret', async () => {

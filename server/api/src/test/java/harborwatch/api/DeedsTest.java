@@ -71,6 +71,30 @@ final class DeedsTest {
     }
 
     @Test
+    void aTokenThatIsGivenInPlaceOfItsIdIsNotLogged() throws IOException {
+        try (TestServer server = start()) {
+            server.send(server.request("/v1/tokens/" + "abc123".repeat(10), TestServer.ADMIN)
+                    .DELETE());
+            server.send(server.post(PATH + "/a", TestServer.ADMIN, "{\"name\":\"hw_-" + "abc123".repeat(7) + "\"}"));
+            server.send(
+                    server.request("/v1/tokens/0123456789ab", TestServer.ADMIN).DELETE());
+
+            assertThat(saved()).contains("/v1/tokens/0123456789ab").doesNotContain("abc123");
+        }
+    }
+
+    @Test
+    void aSearchForPassagesIsOneDeedForEachShape() throws IOException {
+        try (TestServer server = start()) {
+            server.send(server.post("/v1/passages?from=1&to=9", TestServer.ADMIN, "{\"shape\":1}"));
+            server.send(server.post("/v1/passages?from=5&to=9", TestServer.ADMIN, "{\"shape\":1}"));
+            assertThat(controller.table("audit")).hasSize(1);
+            server.send(server.post("/v1/passages?from=7&to=9", TestServer.ADMIN, "{\"shape\":2}"));
+            assertThat(controller.table("audit")).hasSize(2);
+        }
+    }
+
+    @Test
     void theStartOfALargeChangeIsLogged() throws IOException {
         try (TestServer server = start()) {
             String body = " ".repeat(70_000) + "{\"id\":\"wreck\"}";
@@ -89,6 +113,7 @@ final class DeedsTest {
         "observations?from=0, 503, observations?from=0&after=x, 2",
         "history?from=5&to=9, 200, history?from=7&to=9, 1",
         "history?from=5&to=9, 200, history?from=1&to=9, 2",
+        "history?from=1970-01-01T00:00:05Z&to=9000, 200, history?from=1&to=9000, 2",
         "backup, 200, backup/trails-1?version=7, 1",
         "backup, 200, backup, 2"
     })
@@ -133,6 +158,7 @@ final class DeedsTest {
                     routes.get(PATH + "/:name", Access.HISTORY, handler);
                     routes.post(PATH + "/:name", Access.CORRECT, handler);
                     routes.delete(PATH + "/:name", Access.CORRECT, handler);
+                    routes.post("/v1/passages", Access.HISTORY, handler);
                     routes.put(PATH, Access.CORRECT, 1 << 20, handler);
                     routes.post("/v1/webhooks/:name", Access.MANAGE, handler);
                     for (String path : List.of("/v1/observations", "/v1/history", "/v1/backup", "/v1/backup/:item")) {

@@ -1,5 +1,6 @@
 package harborwatch.api.access;
 
+import static harborwatch.control.registry.Tables.ENDED_SESSIONS;
 import static harborwatch.control.registry.Tables.FOUNDING_TOKEN;
 import static harborwatch.control.registry.Tables.REVOKED_FOUNDING_TOKENS;
 import static harborwatch.control.registry.Tables.TOKENS;
@@ -83,10 +84,14 @@ public final class Tokens {
         Map<String, String> founders = Maps.filterKeys(
                 before.table(REVOKED_FOUNDING_TOKENS),
                 hash -> !after.table(REVOKED_FOUNDING_TOKENS).containsKey(hash));
+        Set<String> sessions = before.table(ENDED_SESSIONS).keySet().stream()
+                .filter(hash ->
+                        now.containsKey(hash) && !after.table(ENDED_SESSIONS).containsKey(hash))
+                .collect(Collectors.toSet());
         return Stream.of(
-                        new Change.TableEdit(TOKENS, issued, Set.of()),
+                        new Change.TableEdit(TOKENS, issued, sessions),
                         new Change.TableEdit(REVOKED_FOUNDING_TOKENS, founders, Set.of()))
-                .filter(edit -> !edit.puts().isEmpty())
+                .filter(edit -> !edit.puts().isEmpty() || !edit.removals().isEmpty())
                 .toList();
     }
 
@@ -191,8 +196,14 @@ public final class Tokens {
                 List.of(new Expected(TOKENS, before.hash(), before.encode())));
     }
 
-    /** Sessions end too often for each to leave a mark. */
+    /** Its mark is kept apart, since sessions end so often that they would push revocations out. It ends even with no room for that. */
     public CompletableFuture<Void> endSession(String hash) {
+        Set<String> oldest = registry.table(ENDED_SESSIONS).entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .skip(REVOKED_KEPT - 1)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        var _ = registry.update(ENDED_SESSIONS, Map.of(hash, Long.toString(clock.millis())), oldest);
         return registry.update(TOKENS, Map.of(), Set.of(hash));
     }
 

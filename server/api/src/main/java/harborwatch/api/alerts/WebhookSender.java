@@ -10,6 +10,7 @@ import harborwatch.history.gaps.Period;
 import harborwatch.model.Names;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.PublishedAlert;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;

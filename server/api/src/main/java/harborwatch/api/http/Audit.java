@@ -80,11 +80,19 @@ final class Audit {
         }
         String route = context.currentRoute().getPath();
         // Any other method's deed is noted once its body has come.
-        if (request.method().equals(HttpMethod.GET) && !LOOKS.contains(route) && !exports.isContinuedBy(context)) {
-            exports.addOnceGranted(context);
-            noteDeed(context, caller, context::next);
+        if (request.method().equals(HttpMethod.GET) && !LOOKS.contains(route)) {
+            noteExport(context);
         } else {
             context.next();
+        }
+    }
+
+    void noteExport(RoutingContext context) {
+        if (exports.isContinuedBy(context)) {
+            context.next();
+        } else {
+            exports.addOnceGranted(context);
+            noteDeed(context, Routes.caller(context), context::next);
         }
     }
 }

@@ -36,6 +36,10 @@ final class DeedText {
             .asMatchPredicate()
             .negate();
 
+    /** One that was issued, or whatever stands where only an id should: a founding token can have any form. */
+    private static final Pattern TOKEN =
+            Pattern.compile("hw_[\\w-]{43}|(?<=^DELETE /v1/tokens/)(?!\\p{XDigit}{12}(\\?|$))[^?]+");
+
     private DeedText() {}
 
     static String lineOf(HttpServerRequest request) {
@@ -77,7 +81,8 @@ final class DeedText {
         }
     }
 
-    private static String shortened(String text) {
+    private static String shortened(String whole) {
+        String text = TOKEN.matcher(whole).replaceAll("…");
         return text.codePointCount(0, text.length()) <= LONGEST
                 ? text
                 : text.substring(0, text.offsetByCodePoints(0, LONGEST)) + "…";

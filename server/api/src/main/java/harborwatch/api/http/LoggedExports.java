@@ -2,18 +2,19 @@ package harborwatch.api.http;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Longs;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 
 /** An export is one deed, however many pages or parts it has. This knows those that are on record as granted. Thread-safe. */
 final class LoggedExports {
     private static final String BACKUP = "/v1/backup";
     private static final String PLAYBACK = "/v1/history";
+    private static final String PASSAGES = "/v1/passages";
 
-    private record Export(String token, String path, List<String> parameters) {}
+    private record Export(String token, String path, List<String> parameters, HashCode body) {}
 
     private final Cache<Export, Long> starts = CacheBuilder.newBuilder()
             .maximumSize(2_000)
@@ -25,7 +26,7 @@ final class LoggedExports {
         Export export = exportOf(request);
         request.addHeadersEndHandler(_ -> {
             if (request.response().getStatusCode() == 200) {
-                starts.put(export, startOf(request));
+                starts.put(export, isPagedByTime(request) ? startOf(request) : 0);
             }
         });
     }
@@ -35,7 +36,7 @@ final class LoggedExports {
         return start != null
                 && switch (request.currentRoute().getPath()) {
                     case BACKUP + "/:item" -> true;
-                    case PLAYBACK -> startOf(request) > start;
+                    case PLAYBACK, PASSAGES -> startOf(request) > start;
                     case "/v1/observations" ->
                         !request.request().getParam("after", "").isEmpty();
                     default -> false;
@@ -45,20 +46,26 @@ final class LoggedExports {
     private static Export exportOf(RoutingContext request) {
         String token = Routes.caller(request).id();
         String route = request.currentRoute().getPath();
+        HashCode body = Hashing.sha256().hashBytes(request.get(Routes.BODY, new byte[0]));
         if (route.startsWith(BACKUP)) {
-            return new Export(token, BACKUP, List.of());
+            return new Export(token, BACKUP, List.of(), body);
         }
-        String page = route.equals(PLAYBACK) ? "from" : "after";
+        String page = isPagedByTime(request) ? "from" : "after";
         return new Export(
                 token,
                 route,
                 request.queryParams().entries().stream()
                         .filter(parameter -> !parameter.getKey().equals(page))
                         .map(parameter -> parameter.getKey() + "=" + parameter.getValue())
-                        .toList());
+                        .toList(),
+                body);
+    }
+
+    static boolean isPagedByTime(RoutingContext request) {
+        return List.of(PLAYBACK, PASSAGES).contains(request.currentRoute().getPath());
     }
 
     private static long startOf(RoutingContext request) {
-        return Objects.requireNonNullElse(Longs.tryParse(request.request().getParam("from", "")), 0L);
+        return Params.time(request, "from").orElse(0);
     }
 }

@@ -127,7 +127,13 @@ public final class Routes {
     private Route noteDeeds(Route route, Access access) {
         return !access.isForDeeds()
                 ? route
-                : route.handler(request -> noteDeed(request, caller(request), request::next));
+                : route.handler(request -> {
+                    if (LoggedExports.isPagedByTime(request)) {
+                        audit.noteExport(request);
+                    } else {
+                        noteDeed(request, caller(request), request::next);
+                    }
+                });
     }
 
     /** Tells the listener of each deed before it is done, and again once it is answered. It must not block or fail. */

@@ -103,6 +103,16 @@ final class TokensTest {
     }
 
     @Test
+    void endedSessionsLeaveABoundedNumberOfMarks() {
+        Tokens tokens = start(1, NEW);
+        for (int session = 0; session <= 1010; session++) {
+            tokens.endSession("session-" + session).join();
+        }
+
+        assertThat(cluster.table(Tables.ENDED_SESSIONS)).hasSize(1000).containsKey("session-1010");
+    }
+
+    @Test
     void aTokenThatIsAddedAgainStaysRevoked() {
         Tokens tokens = start(1, NEW);
         tokens.add(admin(0)).join();

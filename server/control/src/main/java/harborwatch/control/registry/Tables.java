@@ -5,6 +5,7 @@ import java.util.Set;
 /** The {@link Registry}'s tables that the controller or a node treats specially. */
 public final class Tables {
     public static final String TOKENS = "tokens";
+    public static final String ENDED_SESSIONS = "ended-sessions";
     public static final String FOUNDING_TOKEN = "founding-token";
     public static final String REVOKED_FOUNDING_TOKENS = "revoked-founding-tokens";
     public static final String NODE_KEYS = "node-keys";

@@ -389,7 +389,8 @@ class CalmLogTest {
         log.network.heal();
         log.server(1).resume();
         log.scheduler.runFor(3000);
-        assertThat(Objects.requireNonNull(log.server(1).status()).rivalry() + Objects.requireNonNull(log.server(3).status()).rivalry())
+        assertThat(Objects.requireNonNull(log.server(1).status()).rivalry()
+                        + Objects.requireNonNull(log.server(3).status()).rivalry())
                 .contains("nodes [1, 3] run different histories");
 
         log.server(1).cutPower();
