@@ -3,7 +3,7 @@
 - State: open
 - Kind: data
 - Found by: a reading of the backups
-- Test: none yet
+- Test: `BackupRunTest.anEditBetweenARewindAndTheNextRunIsWhatIsRestored`
 
 A backup [keeps the rows that a rewind cost](backup-forgets-notes-and-zones-after-rewind.md), but rows have no versions, so one that was
 edited or deleted just after the rewind looks lost too. The run names it, the folder has both, and putting it again mends it. Likewise,

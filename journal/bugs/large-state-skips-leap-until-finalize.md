@@ -3,7 +3,7 @@
 - State: open
 - Kind: data
 - Found by: a reading of the controller
-- Test: none yet
+- Test: `ControllerTest.aLargeStateLeapsAtARestartBeforeTheUpgradeIsFinalized`
 
 Such a state [skips its leap](many-zones-crash-every-node.md), since 0.12.0 reads no leap but the whole state. A newer disk that
 returns then shares versions with the others. Only 0.12.0 lets zones grow so far below level 3.

@@ -3,7 +3,7 @@
 - State: open
 - Kind: data
 - Found by: a developer
-- Test: none yet
+- Test: `ErasTest.soDoThoseWhoseClocksReadTheSameSecondBeforeTheUpgradeIsFinalized`
 
 Below level 3, eras keep to the clock, so that a node of 0.12.0 ranks them as before. Both boots then use the same terms, which matters if a disk of the first comes back. This comes from reading.
 `finalize` ends it for all later snapshots.

@@ -3,6 +3,6 @@
 - State: open
 - Kind: data
 - Found by: an independent test of the logs' fixes
-- Test: none yet
+- Test: `ErasTest.untilThenASlowClockDrawsNoEraBeyondTheTrueTime`
 
 With a clock over a minute behind the log's era, a replica draws an era up to 28 days ahead. This comes from reading.

@@ -30,7 +30,8 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "backup",
-        description = "Copy a running cluster's observations, history, names and tokens into a folder.",
+        description =
+                "Copy a running cluster's observations, history, alerts, tokens and all that people have entered into a folder.",
         footer = {
             "",
             "Run again on the same folder, it checks what is there and adds what is new. It exits with 1 if",

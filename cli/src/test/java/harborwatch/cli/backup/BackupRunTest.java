@@ -22,6 +22,7 @@ import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.stream.segment.Lanes;
 import harborwatch.stream.segment.Span;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -126,6 +127,18 @@ final class BackupRunTest {
 
         assertThat(rowsAfterRun(name, Map.of("edited", "first"))).isEqualTo(whole);
         assertThat(rowsAfterRun(name, Map.of())).containsOnlyKeys("added");
+    }
+
+    @Test
+    @KnownBug("edit-just-after-rewind-restored-older")
+    void anEditBetweenARewindAndTheNextRunIsWhatIsRestored() throws Exception {
+        ClusterState oldDisk = registry;
+        run(table("orders", Map.of("zone", "first")));
+        registry = new Leaps(registry).to(100);
+        run(table("orders", Map.of("zone", "lost")));
+        registry = new Leaps(oldDisk).to(200);
+
+        assertThat(rowsAfterRun("orders", Map.of("zone", "newest"))).containsEntry("zone", "newest");
     }
 
     @Test

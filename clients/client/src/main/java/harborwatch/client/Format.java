@@ -1,6 +1,6 @@
 package harborwatch.client;
 
-/** How observations and updates travel. Both carry the same data; the binary form costs less CPU. */
+/** How observations and updates travel. The binary form costs less CPU, but its updates have no names and no {@code formerly}. */
 public enum Format {
     BINARY,
     JSON

@@ -21,6 +21,7 @@ import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.shard.ShardReport;
+import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -232,6 +233,16 @@ final class ControllerTest implements ReplicatedLog, Workers {
         assertThat(beside.get().table(Tables.ORDERS).keySet()).hasSize(40);
         assertThat(beside.get().version()).isEqualTo(copy.get().version());
         assertThat(entryBytes).allMatch(bytes -> bytes < 1 << 20);
+    }
+
+    @Test
+    @KnownBug("large-state-skips-leap-until-finalize")
+    void aLargeStateLeapsAtARestartBeforeTheUpgradeIsFinalized() {
+        ClusterState old = stateAt(Levels.SECOND, Map.of(Tables.ORDERS, mebibytes(40)));
+        StateCopy restarted = restartFrom(old.toBytes());
+        make(put("key", ""));
+
+        assertThat(restarted.get().version()).isGreaterThan(old.version() + 1000);
     }
 
     @Test

@@ -124,7 +124,7 @@ paths:
   /v1/webhooks/{name}:
     post:
       operationId: setWebhook
-      summary: Has every change of an alert posted to an address, at least once
+      summary: Has the newest version of every alert that changes posted to an address, at least once
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       requestBody:
@@ -251,7 +251,7 @@ paths:
   /v1/calls:
     post:
       operationId: postCalls
-      summary: Distress calls that have no position, or are too late to be observations. It is safe to repeat.
+      summary: Distress calls that have no position, or are too late to be observations. It is safe to repeat if each has its `time`.
       requestBody:
         required: true
         content:

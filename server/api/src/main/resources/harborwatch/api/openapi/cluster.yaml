@@ -62,7 +62,7 @@ paths:
   /v1/exports:
     post:
       operationId: noteExport
-      summary: Puts an export in the node's log, with the query as its description. The console calls it before it saves a file
+      summary: Puts an export in the audit log, with the query as its description. The console calls it before it saves a file
       responses:
         '200': {description: It is logged., content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}

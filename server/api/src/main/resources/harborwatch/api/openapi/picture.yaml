@@ -31,6 +31,8 @@ paths:
                     required: [cursor]
                     properties:
                       cursor: {type: string}
+                      log_time: {type: integer, format: int64}
+                      missing_shards: {type: array, items: {type: integer}, description: The stream began without these.}
                       behind_ms:
                         type: integer
                         format: int64

@@ -2,7 +2,7 @@ paths:
   /v1/bearings:
     get:
       operationId: listBearings
-      summary: Each sensor's last 16 bearings of the last two minutes
+      summary: Each sensor's last 16 bearings of the last two minutes, or since the node started
       responses:
         '200':
           description: The newest first.
