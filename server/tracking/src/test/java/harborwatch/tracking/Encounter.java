@@ -46,6 +46,8 @@ final class Encounter {
         return count;
     }
 
+    private record Place(double eastM, double northM, double eastMps, double northMps) {}
+
     final class Craft {
         boolean givesEcho = true;
         private double eastM;
@@ -57,12 +59,20 @@ final class Encounter {
         private int steersUntilS;
         private String identity = "";
         private int intervalS;
+        private int lateS;
+        private final List<Place> wake = new ArrayList<>();
         private Kind kind = Kind.VESSEL;
         private float altM = Float.NaN;
 
         Craft sending(String name, int everyS) {
             identity = name;
             intervalS = everyS;
+            return this;
+        }
+
+        /** Its fixes are so old, though dated now. */
+        Craft lateBy(int seconds) {
+            lateS = seconds;
             return this;
         }
 
@@ -107,24 +117,26 @@ final class Encounter {
             northMps += second < steersUntilS ? northMps2 : 0;
             eastM += eastMps;
             northM += northMps;
+            wake.add(new Place(eastM, northM, eastMps, northMps));
             if (givesEcho && second % 2 == 0) {
-                Observations batch = report("radar", 15, 15);
+                Observations batch = report("radar", wake.getLast(), 15, 15);
                 batch.scan[batch.size() - 1] = second / 2;
             }
-            if (intervalS > 0 && second % intervalS == 0) {
-                Observations batch = report("receiver of " + kind, 2, 10);
+            if (intervalS > 0 && second % intervalS == 0 && wake.size() > lateS) {
+                Place said = wake.get(wake.size() - 1 - lateS);
+                Observations batch = report("receiver of " + kind, said, 2, 10);
                 int row = batch.size() - 1;
                 batch.setIdentity(row, identity);
                 batch.kind[row] = kind.code();
                 batch.altM[row] = altM;
-                batch.speedMps[row] = (float) Math.hypot(eastMps, northMps);
-                batch.courseDeg[row] = (float) (Math.toDegrees(Math.atan2(eastMps, northMps)) + 360) % 360;
+                batch.speedMps[row] = (float) Math.hypot(said.eastMps, said.northMps);
+                batch.courseDeg[row] = (float) (Math.toDegrees(Math.atan2(said.eastMps, said.northMps)) + 360) % 360;
             }
         }
 
-        private Observations report(String sensor, double noiseM, float statedM) {
+        private Observations report(String sensor, Place at, double noiseM, float statedM) {
             Observations batch = desk.report(
-                    sensor, eastM + noiseM * random.nextGaussian(), northM + noiseM * random.nextGaussian());
+                    sensor, at.eastM + noiseM * random.nextGaussian(), at.northM + noiseM * random.nextGaussian());
             desk.stateError(statedM);
             return batch;
         }

@@ -45,6 +45,89 @@ class EncountersTest {
         assertShown(sea -> ferryCrosses(sea, 180));
     }
 
+    @Test
+    void aShipIsStillShownAfterATakeoverWhileABoatLiesAlongside() {
+        assertShown(sea -> {
+            Craft ship = sea.launch(0, 0, 4, 0);
+            Craft boat = sea.launch(0, -330, 4, 3).sending(MMSI, 10).withNoEcho();
+            sea.play(100);
+            boat.steer(4, 0, 5);
+            sea.play(90);
+            sea.desk.failOver(0);
+            return sea.secondsWith(150, () -> !ship.isShown());
+        });
+    }
+
+    @Test
+    void aShipIsShownWhenABoatCreepsUpToIt() {
+        assertShown(sea -> {
+            Craft ship = sea.launch(0, 0, 4, 0);
+            Craft boat = sea.launch(0, -330, 4, 1).sending(MMSI, 10).withNoEcho();
+            sea.play(300);
+            boat.steer(4, 0, 5);
+            return sea.secondsWith(150, () -> !ship.isShown());
+        });
+    }
+
+    @Test
+    void aDroneThatIsFirstHeardWellBelowAHelicopterIsShown() {
+        assertShown(sea -> {
+            sea.launch(0, 0, 0, 0)
+                    .sending("icao:46b801", 1)
+                    .flying(Kind.AIRCRAFT, 250)
+                    .withNoEcho();
+            sea.play(20);
+            Craft drone = sea.launch(0, 0, 0, 0)
+                    .sending(DRONE, 1)
+                    .flying(Kind.DRONE, 80)
+                    .withNoEcho();
+            return sea.secondsWith(100, () -> !drone.isShown());
+        });
+    }
+
+    @Test
+    void lateFixesThatCatchUpWithTheirShipAreNoSecondCraft() {
+        assertShown(sea -> {
+            Craft ship = sea.launch(0, 0, 8, 0).sending(MMSI, 10).lateBy(45);
+            sea.play(200);
+            ship.steer(0, 0, 60);
+            sea.play(150);
+            return sea.secondsWith(
+                    100,
+                    () -> sea.desk.liveRows().size()
+                                    + sea.desk.unconfirmedRows().size()
+                            > 1);
+        });
+    }
+
+    @Test
+    void aShipThatHoistsABoatAboardAsSheLeavesAShadowIsLiveOnce() {
+        assertShown(sea -> {
+            shipHoistsBoat(sea);
+            return sea.secondsWith(100, () -> sea.desk.liveRows().size() != 1);
+        });
+    }
+
+    @KnownBug("craft-side-by-side-are-one-or-two")
+    @Test
+    void andTheBoatLeavesTheScreen() {
+        assertShown(sea -> {
+            shipHoistsBoat(sea);
+            return sea.secondsWith(100, () -> !sea.desk.unconfirmedRows().isEmpty());
+        });
+    }
+
+    @KnownBug("craft-side-by-side-are-one-or-two")
+    @Test
+    void aBoatIsShownWhileADroneThatItLaunchedHoversOverIt() {
+        assertShown(sea -> {
+            Craft boat = sea.launch(0, 0, 0, 0);
+            sea.play(60);
+            sea.launch(0, 0, 0, 0).sending(DRONE, 1).flying(Kind.DRONE, 30).withNoEcho();
+            return sea.secondsWith(100, () -> !boat.isShown());
+        });
+    }
+
     @KnownBug("ship-replaced-during-outage")
     @Test
     void aNewcomerOnTheBerthOfAShipThatLeftInAnOutageIsNotLiveUnderHerName() {
@@ -127,6 +210,16 @@ class EncountersTest {
         boat.steer(1, -8, 20);
         sea.play(60);
         return sea.secondsWith(150, () -> !ship.isShown());
+    }
+
+    private static void shipHoistsBoat(Encounter sea) {
+        Craft ship = sea.launch(0, 0, 4, 0).sending(MMSI, 10).withNoEcho();
+        Craft boat = sea.launch(0, -306, 4, 3);
+        sea.play(100);
+        boat.steer(4, 0, 5);
+        sea.play(30);
+        boat.givesEcho = false;
+        ship.givesEcho = true;
     }
 
     /** The radar cannot tell her from the quays. */

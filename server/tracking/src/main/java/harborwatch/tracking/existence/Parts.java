@@ -125,6 +125,12 @@ final class Parts {
             if (other == null || other == track) {
                 continue;
             }
+            if (Encounters.hasComeTo(track, other)) {
+                isInQuestion = true;
+                if (touches(track, other)) {
+                    doubt(track, other);
+                }
+            }
             boolean otherYields = other.isLive() && !yields(track, other);
             Track junior = otherYields ? other : track;
             Track peer = otherYields ? track : other;
@@ -138,6 +144,11 @@ final class Parts {
             }
         }
         return isInQuestion;
+    }
+
+    private boolean touches(Track track, Track ship) {
+        pair.of(ship, track);
+        return pair.isTouching() || pair.isClose() || (Hull.isStatedLong(ship) && Hull.covers(ship, pair.gap, 1));
     }
 
     /** Makes one track of a named ship and a nameless one that scans see in its place, and then returns true. */

@@ -2,10 +2,14 @@ package harborwatch.tracking.pairs;
 
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Acquaintance;
+import harborwatch.tracking.track.Acquaintance.Proof;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -34,19 +38,23 @@ public final class Encounters {
     /** Half of what a trail holds. */
     private static final long LEG_MS = 14_000;
 
+    /** For so long after a radar's bias has been corrected, its echoes seem to have sailed up to their ships. */
+    private static final long REALIGNED_MS = 45_000;
+
     private static final double CLOSED_M = 12;
     private static final double APART_M = 2 * Pair.TOUCHING_M;
     private static final double ERRORS = 2;
 
     // Of a sensor's last 32 scans, those that must have seen both: of any two, and of two that may be a hull's ends.
     private static final int SCANS_TOGETHER = 10;
-    private static final int SCANS_TOGETHER_IN_LINE = 24;
+    private static final int SCANS_TOGETHER_IN_LINE = 18;
 
     private record Neighbour(Acquaintance known, double distanceM) {}
 
     private final Tracks tracks;
     private final Room room;
     private final Pair pair;
+    private final Position place = new Position();
 
     public Encounters(Tracks tracks) {
         this.tracks = tracks;
@@ -58,16 +66,19 @@ public final class Encounters {
         return knows(track, other) || knows(other, track);
     }
 
-    /** Where each had an echo, a track that has come to the ship's very place may have passed to the ship's. */
     private static boolean knows(Track named, Track other) {
         Acquaintance known = Acquaintance.of(named, other);
-        return known != null && (known.cameFromElsewhere() || Course.of(named).distanceTo(other) > APART_M);
+        return known != null && known.proof() == Proof.TWO;
     }
 
     /** True if a plot that fits both is the other's, since that had the only echo while they were apart. */
     public static boolean leavesPlotsTo(Track named, Track other) {
-        Acquaintance known = Acquaintance.of(named, other);
-        return known != null && known.cameFromElsewhere() && !other.hasIdentity();
+        return !other.hasIdentity() && knows(named, other);
+    }
+
+    /** True for a track whose echo may have become a ship's, if the two touch: its own boat may have been hoisted aboard. */
+    public static boolean hasComeTo(Track track, Track ship) {
+        return !flies(ship) && leavesPlotsTo(ship, track) && ship.isPublishedLive();
     }
 
     public boolean isDue(Track track) {
@@ -75,17 +86,17 @@ public final class Encounters {
             return false;
         }
         return !track.acquaintances.isEmpty()
-                || (track.isLive()
+                || (track.isOnScreen()
                         && !track.isFlying()
                         && (flies(track)
                                 || ((hasFaded(track) || hasNoEcho(track)) && tracks.radarCover.exists(track))));
     }
 
-    /** Renews what one of our tracks remembers. Returns true if that has changed. */
+    /** Renews what one of our tracks remembers. Returns true if it has a new proof, which its row must have at once. */
     public boolean review(Track named) {
         named.looksAboutAwakeMs = tracks.clock.awakeMs() + (flies(named) ? FLIGHT_LOOKS_MS : SHIP_LOOKS_MS);
         var neighbours = new ArrayList<Neighbour>();
-        IntArrayList around = room.around(named, REACH_M);
+        IntArrayList around = room.around(named.positionAt(tracks.clock.nowMs(), place), tracks.clock.nowMs(), REACH_M);
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null && other != named && Acquaintance.of(named, other) == null) {
@@ -96,11 +107,16 @@ public final class Encounters {
             Track other = tracks.withId(known.id());
             if (other != null && other.identity == known.identity()) {
                 add(renew(known, named, other), named, other, neighbours);
+                if (hasComeTo(other, named) && Course.of(named).distanceTo(other) < Hull.HALF_LONGEST_M) {
+                    tracks.timers.alert(other);
+                }
             }
         }
         List<Acquaintance> before = named.acquaintances;
         named.acquaintances = neighbours.isEmpty() ? List.of() : nearest(neighbours);
-        return !named.acquaintances.equals(before);
+        return !neighbours.isEmpty()
+                && named.acquaintances.stream()
+                        .anyMatch(known -> known.proof() == Proof.TWO && !before.contains(known));
     }
 
     private static void add(@Nullable Acquaintance known, Track named, Track other, List<Neighbour> neighbours) {
@@ -123,21 +139,66 @@ public final class Encounters {
     }
 
     private @Nullable Acquaintance meet(Track named, Track other) {
-        if (!other.isLive() || other.leap != null || (other.hasIdentity() && !mayPassForOne(named, other))) {
+        if (!other.isLive() || (other.hasIdentity() && !mayPassForOne(named, other))) {
             return null;
         }
-        if ((other.hasIdentity() || hasNoEcho(named)) && haveClosed(named, other)) {
-            return new Acquaintance(other.id, other.identity, true);
+        if (!other.hasIdentity() && !hasNoEcho(named)) {
+            return hasFaded(named) && hadAnEchoEach(named, other) ? proven(other, Proof.TWO) : null;
         }
-        return !other.hasIdentity() && hasFaded(named) && !hasNoEcho(named) && hadAnEchoEach(named, other)
-                ? new Acquaintance(other.id, other.identity, false)
-                : null;
+        if (!isSure(named) || !isSure(other) || mayHaveItsEcho(other, named)) {
+            return null;
+        }
+        if (followsInTheWake(named, other)) {
+            return proven(other, Proof.LEADS);
+        }
+        if (haveClosed(named, other)) {
+            return proven(other, Proof.TWO);
+        }
+        // Since its last fix, a ship may have gone anywhere.
+        long fixMs = Math.max(named.transponder.heardMs, other.birthMs);
+        boolean wereApart = fixMs - named.transponder.heardMs < LEG_MS
+                && areClear(named, other, fixMs)
+                && areClear(named, other, lastKnownMs(named, other));
+        return wereApart ? new Acquaintance(other.id, other.identity, Proof.NONE, (int) pair.gap.length()) : null;
     }
 
-    /** Once scans see the named one too, they tell the two apart. */
     private @Nullable Acquaintance renew(Acquaintance known, Track named, Track other) {
-        boolean isSeen = named.missesInARow == 0 && tracks.detections.isSeldomMissed(named);
-        return isSeen && !other.hasIdentity() ? null : known;
+        // Once scans see the named one too, they tell the two apart.
+        if (!other.hasIdentity() && named.missesInARow == 0 && tracks.detections.isSeldomMissed(named)) {
+            return null;
+        }
+        if (known.proof() != Proof.NONE) {
+            return known;
+        }
+        if (!isSure(named) || !isSure(other)) {
+            return null;
+        }
+        if (haveClosed(named, other)) {
+            return proven(other, Proof.TWO);
+        }
+
+        double closedM = known.firstM() - gapM(named, other, lastKnownMs(named, other));
+        return closedM > APART_M + ERRORS * other.errM ? proven(other, Proof.TWO) : known;
+    }
+
+    private static Acquaintance proven(Track other, Proof proof) {
+        return new Acquaintance(other.id, other.identity, proof, 0);
+    }
+
+    /** True for a track that began as scans ceased to see the named one, whose fixes may have drifted off. */
+    private static boolean mayHaveItsEcho(Track other, Track named) {
+        return !other.hasIdentity()
+                && named.sight.count > STRAY_PLOTS
+                && Math.abs(other.birthMs - named.sight.timeMs) < EchoSearch.LONGEST_GAP_MS;
+    }
+
+    private boolean followsInTheWake(Track named, Track other) {
+        return !flies(named)
+                && named.speedMps() > Motion.ANCHORED_MPS
+                && Math.sqrt(pair.of(named, other).partingSquared())
+                        < Math.max(Tuning.OFF_COURSE_SHARE * named.speedMps(), ERRORS * other.errMps)
+                && pair.gap.east * named.eastMps + pair.gap.north * named.northMps > 0
+                && Hull.liesOnKeel(named, pair.gap, false);
     }
 
     /** Ships of two names are never merged, and flights whose names one craft has sent are left to {@link Partners}. */
@@ -145,28 +206,47 @@ public final class Encounters {
         return flies(named) && flies(other) && named.identity != other.identity && !Partners.wereOne(named, other);
     }
 
-    /** They must close on both legs, since a radar that is aligned anew moves an echo towards its ship in one leap. */
+    /** By their trails. They must have closed on both legs, since a track that was wrong is put right in one leap. */
     private boolean haveClosed(Track named, Track other) {
-        long timeMs = named.speedMps() < Tuning.AT_REST_MPS ? other.timeMs : Math.min(named.timeMs, other.timeMs);
-        if (Math.max(named.birthMs, other.birthMs) > timeMs - 2 * LEG_MS || !isSure(named) || !isSure(other)) {
+        long timeMs = lastKnownMs(named, other);
+        if (Math.max(named.birthMs, other.birthMs) > timeMs - 2 * LEG_MS) {
             return false;
         }
-        double errorM = ERRORS * other.errM;
-        double nowM = pair.at(named, other, timeMs).gap.length();
-        double betweenM = pair.at(named, other, timeMs - LEG_MS).gap.length();
-        if (betweenM - nowM < CLOSED_M + errorM) {
-            return false;
-        }
-        double firstM = pair.at(named, other, timeMs - 2 * LEG_MS).gap.length();
-        return firstM - betweenM > CLOSED_M + errorM && firstM > 2 * (APART_M + errorM) && !mayBeOnItsHull(named);
+        double leastM = CLOSED_M + ERRORS * other.errM;
+        double betweenM = gapM(named, other, timeMs - LEG_MS);
+        return betweenM - gapM(named, other, timeMs) > leastM
+                && areClear(named, other, timeMs - 2 * LEG_MS)
+                && pair.gap.length() - betweenM > leastM;
     }
 
-    /** True if a track is where its craft is, as far as is known. */
+    /** It leaves the pair set. */
+    private boolean areClear(Track named, Track other, long timeMs) {
+        return gapM(named, other, timeMs) > 2 * (APART_M + ERRORS * other.errM) && !mayBeOnItsHull(named);
+    }
+
+    private double gapM(Track named, Track other, long timeMs) {
+        return pair.at(named, other, timeMs).gap.length();
+    }
+
+    private static long lastKnownMs(Track named, Track other) {
+        return named.speedMps() < Tuning.AT_REST_MPS ? other.timeMs : Math.min(named.timeMs, other.timeMs);
+    }
+
+    /** True if a track has lately been where its craft was, as far as is known. */
     private boolean isSure(Track track) {
         long nowMs = tracks.clock.nowMs();
-        return track.hasIdentity()
-                ? Identities.isBeingHeard(track, nowMs) && track.transponder.isRoutine() && track.believesVelocities()
-                : track.isSeenAt(nowMs);
+        if (track.hasIdentity()) {
+            return Identities.isBeingHeard(track, nowMs)
+                    && track.transponder.isRoutine()
+                    && track.believesVelocities()
+                    && (track.transponder.intervalS == 0
+                            || track.transponder.movesAsSaid
+                            || track.transponder.hasFitted);
+        }
+        Sensor sensor = tracks.sensors.withKey(track.lastSensorKey);
+        return track.isSeenAt(nowMs)
+                && track.leap == null
+                && (sensor == null || nowMs - sensor.realignedMs() > REALIGNED_MS);
     }
 
     private boolean hadAnEchoEach(Track named, Track other) {
@@ -176,7 +256,7 @@ public final class Encounters {
             return false;
         }
         pair.at(named, other, named.sight.timeMs);
-        return pair.gap.length() > APART_M
+        return !pair.isTouching()
                 && tracks.detections
                                 .overlap(named, other, tracks.sensors, 0, Integer.SIZE)
                                 .resolved()

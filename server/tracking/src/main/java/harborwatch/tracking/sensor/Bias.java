@@ -14,6 +14,7 @@ public final class Bias {
     private double variance;
     private double information;
     private double pull;
+    private double notedValue;
 
     /** The drift keeps the estimate moving while the tracks, which share the error at first, shed it. */
     Bias(double priorVariance, double driftPerSecond, double largest) {
@@ -60,6 +61,13 @@ public final class Bias {
         variance = Math.max(variance, priorVariance / 16);
     }
 
+    /** True once each time that it has moved so far. */
+    boolean hasMovedBy(double amount) {
+        boolean hasMoved = Math.abs(value - notedValue) > amount;
+        notedValue = hasMoved ? value : notedValue;
+        return hasMoved;
+    }
+
     void reopen() {
         variance = priorVariance;
     }
@@ -78,7 +86,7 @@ public final class Bias {
     }
 
     void read(ByteReader in) {
-        value = in.getFloat();
+        notedValue = value = in.getFloat();
         variance = in.getFloat();
     }
 }

@@ -27,6 +27,8 @@ public final class Sensor {
     private static final double CLOCK_DRIFT_S2 = 3e-5;
     private static final double LARGEST_CLOCK_S = 2.32;
     private static final double CLOCK_JITTER_S2 = 0.002;
+    private static final double REALIGNED_RAD = 0.003;
+    private static final double REALIGNED_M = 30;
     private static final double SILENCE_MS = 2_500;
     private static final long STEADY_WITHIN_MS = 2_000;
     private static final long STEADY_FOR_MS = 5_000;
@@ -98,6 +100,7 @@ public final class Sensor {
     private boolean hasShownItsDelay;
     private long steadySinceMs;
     private long flowingSinceMs;
+    private long realignedMs;
 
     Sensor(String name, int key) {
         this.name = name;
@@ -191,6 +194,7 @@ public final class Sensor {
     /** What is left of its biases is learnt afresh. */
     public void align(Alignment alignment) {
         bearings.alignment = alignment;
+        noteRealigned();
         bearings.restUntil(0);
         lastJump = null;
         siting.restart();
@@ -253,7 +257,19 @@ public final class Sensor {
         clockS.age(elapsedMs * 1e-3);
         if (radar != null) {
             radar.age(elapsedMs * 1e-3);
+            if (radar.bearingRad.hasMovedBy(REALIGNED_RAD) || radar.rangeM.hasMovedBy(REALIGNED_M)) {
+                noteRealigned();
+            }
         }
+    }
+
+    public void noteRealigned() {
+        realignedMs = progressMs;
+    }
+
+    /** When a change in its biases last moved its plots by much. */
+    public long realignedMs() {
+        return realignedMs;
     }
 
     boolean hasHeavyClutter() {

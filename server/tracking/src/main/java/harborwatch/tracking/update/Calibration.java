@@ -107,6 +107,7 @@ public final class Calibration {
         BiasJump.Shift shift = sample == null ? null : model.jump().offer(sample, known, clock.awakeMs());
         if (shift != null) {
             model.shift(shift, clock.awakeMs());
+            plot.sensor.noteRealigned();
             plot.sensor.bearings.restUntil(clock.awakeMs() + FRESH_MS);
         }
     }
