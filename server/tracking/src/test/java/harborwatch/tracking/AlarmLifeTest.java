@@ -8,7 +8,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -389,7 +388,6 @@ class AlarmLifeTest {
         assertAlarmOutlastsASplit(lengthM);
     }
 
-    @KnownBug("lifeboat-beside-casualty-has-no-track")
     @Test
     void aLifeboatThatKeepsCloseToItsCasualtyIsOnTheScreen() {
         for (int seed = 0; seed < 10; seed++) {
@@ -412,7 +410,7 @@ class AlarmLifeTest {
     }
 
     private void assertAlarmOutlastsASplit(double lengthM) {
-        for (int seed = 0; seed < 10; seed++) {
+        for (int seed = 0; seed < 40; seed++) {
             desk = new Desk();
             random = new Random(seed * 7919L);
             desk.play(0, 300, second -> {

@@ -7,7 +7,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -108,7 +107,6 @@ class OutageTest {
         assertLostShipIsNotMerged(speedMps, apartM, radars, 16);
     }
 
-    @KnownBug("id-passes-to-neighbour-after-a-gap")
     @Test
     void norIsItAfterALongerOutage() {
         assertLostShipIsNotMerged(4, 250, 1, 28);

@@ -201,7 +201,9 @@ public final class Associator {
             if (both.middle() != null) {
                 updater.apply(both.track(), both.middle(), contest.unopposed(Straddles.EVIDENCE));
             }
-            updater.list(both.track(), both.spare());
+            if (both.spare() != null) {
+                updater.list(both.track(), both.spare());
+            }
         }
         for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
             applyRows(from, Math.min(from + REPORTS_AT_ONCE, plots.size()));
@@ -268,7 +270,10 @@ public final class Associator {
                 && births.startsFlight(plot, contest)) {
             return;
         }
-        if (winner != null) {
+        int casualtysEdge = winner == null || winner.wasEverLive ? Assignment.NONE : edgeOfUnservedHull(row, winner);
+        if (casualtysEdge != Assignment.NONE) {
+            applyChoice(row, casualtysEdge, columns.track(assignment.column(casualtysEdge)));
+        } else if (winner != null) {
             int chosen = winner.isInDistress() ? sparingTheCasualty(row, winner) : assignment.chosenEdge(row);
             Track taker = columns.track(assignment.column(chosen));
             if (taker == winner && Company.isMissing(winner, plot, tracks) && !hasServedRival(row)) {
@@ -284,6 +289,19 @@ public final class Associator {
         } else {
             strays.add(row);
         }
+    }
+
+    /** A casualty's only plot is its own, though a track on one of its ends may fit that better. */
+    private int edgeOfUnservedHull(int row, Track winner) {
+        for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+            Track hull = columns.track(assignment.column(edge));
+            if (!assignment.isTaken(assignment.column(edge))
+                    && Casualties.mayBeItsEnd(winner, hull)
+                    && !tracks.detections.isTaken(hull, plots.get(row))) {
+                return edge;
+            }
+        }
+        return Assignment.NONE;
     }
 
     /** Where two objects give one plot, the casualty may have sunk. Returns the edge that is to have it. */

@@ -54,7 +54,8 @@ final class Straddles {
     private static final double NEWCOMERS_PER_M2 = 3e-7;
 
     /** The plots of one hull. The first has been moved to the middle, or is missing. */
-    record Straddle(Track track, @Nullable Report middle, Report spare) {}
+    record Straddle(
+            Track track, @Nullable Report middle, @Nullable Report spare) {}
 
     /** A plot as an end of a hull. The other end is a plot of this batch, one that the track already has, or missing. */
     private record Reading(
@@ -153,7 +154,7 @@ final class Straddles {
                 .spread(residual.ee - end.ee, residual.en - end.en, residual.nn - end.nn);
         // A scan that was not fused has drawn the track towards one end.
         expected.widenAlong(track.ends.east(), track.ends.north(), square(SLID_SHARE));
-        double scale = longShare / otherwise(row);
+        double scale = longShare / otherwise(row, track);
         if (tracks.detections.isTaken(track, plot)) {
             int mate = track.looks == null ? Track.NONE : track.looks.mateOf(plot);
             if (track.looks != null && mate != Track.NONE) {
@@ -181,7 +182,7 @@ final class Straddles {
                     && !isClaimed(other)
                     && !hasSenior(other, track)
                     && takeAsOtherEnd(other, row)) {
-                weighBoth(track, keel, plot, plots.get(other), scale / (MISSED * otherwise(other)));
+                weighBoth(track, keel, plot, plots.get(other), scale / (MISSED * otherwise(other, track)));
             }
         }
     }
@@ -225,10 +226,10 @@ final class Straddles {
     }
 
     /** The density of a plot, if it is no end. Its winner, if that is real, was otherwise missed. */
-    private double otherwise(int row) {
+    private double otherwise(int row, Track hull) {
         Track winner = winner(row);
         double chance = plots.get(row).clutterPerM2() + NEWCOMERS_PER_M2;
-        if (winner == null) {
+        if (winner == null || Casualties.mayBeItsEnd(winner, hull)) {
             return chance;
         }
         double real = winner.hasIdentity() || winner.isInDistress()
@@ -251,10 +252,30 @@ final class Straddles {
             return new Straddle(track, null, plot);
         }
         Looks.note(track, reading.mate);
+        if (Casualties.isAlone(track) && !plot.signals() && !reading.mate.signals()) {
+            return leaveOne(track, plot, reading.mate, reading.span);
+        }
         reading.mate.isFused = true;
         plot.position.move(reading.span.east / 2, reading.span.north / 2);
         plot.fit.slot = Track.NONE;
         return new Straddle(track, plot, reading.mate);
+    }
+
+    /** A casualty's other end may be its lifeboat, so that plot also feeds a track of its own. */
+    private Straddle leaveOne(Track casualty, Report plot, Report mate, Measurement span) {
+        boolean leavesMate = hitsOfOtherWinner(mate, casualty) > hitsOfOtherWinner(plot, casualty);
+        Report middle = leavesMate ? plot : mate;
+        double share = leavesMate ? 0.5 : -0.5;
+        plot.isFused = leavesMate;
+        mate.isFused = !leavesMate;
+        middle.position.move(share * span.east, share * span.north);
+        middle.fit.slot = Track.NONE;
+        return new Straddle(casualty, middle, null);
+    }
+
+    private int hitsOfOtherWinner(Report plot, Track casualty) {
+        Track winner = winner(plots.indexOf(plot));
+        return winner == null || winner == casualty ? 0 : winner.hits;
     }
 
     /** A track that scans often miss may itself be living on a hull's end. */

@@ -44,6 +44,15 @@ public final class Blindness {
                 && !track.isCoarse();
     }
 
+    public static boolean isOffCourse(Track lost, double missM) {
+        return missM > Math.max(2 * NAMED_REACH_M, ERRORS * lost.errM);
+    }
+
+    /** True if what is found so far off a lost track's course may as well be the neighbour whose course leads so far from it. */
+    public static boolean fitsANeighbour(Track lost, double missM, double neighboursMissM) {
+        return isOffCourse(lost, missM) && neighboursMissM < 2 * missM;
+    }
+
     /** True for a ship that scans have long missed, and whose transponder is silent too. It takes only its own fixes. */
     public static boolean isOnlyAName(Track track, long timeMs) {
         return Score.isHopeless(track)

@@ -43,6 +43,18 @@ public final class Casualties {
         return track.isInDistress() && !track.hasCompany && track.spanMs() > LATEST_LOST_MS;
     }
 
+    /**
+     * True for a new track that lives on what is taken for one end of a casualty. It may be a lifeboat, so it is shown, but it is neither
+     * live nor company until it draws off.
+     */
+    public static boolean mayBeItsEnd(Track track, Track casualty) {
+        return isAlone(casualty)
+                && !track.wasEverLive
+                && !track.hasIdentity()
+                && track.timeMs - casualty.ends.timeMs() < SOONEST_LOST_MS
+                && Course.of(casualty).distanceTo(track) < casualty.ends.apartM() + ERRORS * track.errM;
+    }
+
     /** True if the report, however well it fits, could put an alarm on the wrong object. */
     public static boolean excludes(Track track, Report report) {
         if (!(track.isInDistress() || report.signals())

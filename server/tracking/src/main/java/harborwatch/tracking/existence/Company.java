@@ -85,6 +85,7 @@ public final class Company {
         if (other.isInDistress()
                 || other.isCandidate()
                 || other.part != null
+                || Casualties.mayBeItsEnd(other, casualty)
                 || other.isFlying()
                 || (other.hasIdentity() && other.identity == casualty.identity)) {
             return false;

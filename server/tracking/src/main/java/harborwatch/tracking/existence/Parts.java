@@ -103,6 +103,9 @@ final class Parts {
         room.note(track, around);
         for (int i = 0; i < around.size(); i++) {
             Track peer = tracks.at(around.getInt(i));
+            if (peer != null && Casualties.mayBeItsEnd(track, peer)) {
+                return true;
+            }
             Match match = peer == null ? Match.NONE : test(track, peer);
             if (peer != null && (match == Match.SURE || (match == Match.POSSIBLE && !track.wasEverShown))) {
                 hide(track, peer);

@@ -12,6 +12,7 @@ import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Removal;
 import harborwatch.tracking.track.Roll;
 import harborwatch.tracking.track.Track;
@@ -141,13 +142,19 @@ public final class Tracing {
         return false;
     }
 
-    /** True if a closed area has hidden a ship for so long that a neighbour can have steered to where a plot finds it again. */
+    /**
+     * True if an outage or a closed area has hidden a ship for so long that the plot which finds it again may be a neighbour's: one that
+     * it fits about as well, or, since no backlog follows a closure, any that can have steered there.
+     */
     boolean mayBeSwapped(Track track, Report plot) {
-        if (!Blindness.isLongUnseen(track, plot)
-                || !isOnlyAPlace(track)
-                || track.isSuppressed()
-                || !(closures.hid(track, track.latE7, track.lonE7)
-                        || closures.hid(track, plot.position.latE7, plot.position.lonE7))) {
+        if (!Blindness.isLongUnseen(track, plot) || !isOnlyAPlace(track) || track.isSuppressed()) {
+            return false;
+        }
+        boolean wasClosed = closures.hid(track, track.latE7, track.lonE7)
+                || closures.hid(track, plot.position.latE7, plot.position.lonE7);
+        double missM = missM(track, plot);
+        boolean isOffCourse = Blindness.isOffCourse(track, missM);
+        if (!wasClosed && !(isOffCourse && track.downtimeBy(clock) > Blindness.DOUBTFUL_MS)) {
             return false;
         }
         long foundMs = plot.timeMs;
@@ -166,12 +173,17 @@ public final class Tracing {
                     && !isAtRest(other)) {
                 other.positionAt(foundMs, otherPlace);
                 gap.between(place.latE7, place.lonE7, otherPlace.latE7, otherPlace.lonE7);
-                if (gap.length() < ERRORS * track.errM + SWERVE_SHARE * other.speedMps() * seconds) {
+                if ((wasClosed && gap.length() < ERRORS * track.errM + SWERVE_SHARE * other.speedMps() * seconds)
+                        || Blindness.fitsANeighbour(track, missM, missM(other, plot))) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private static double missM(Track track, Report plot) {
+        return Course.of(track).distanceTo(plot.timeMs, plot.position.latE7, plot.position.lonE7);
     }
 
     /** True for a named ship that is slow but free to move, so that a neighbour may have come to its place in a downtime. */

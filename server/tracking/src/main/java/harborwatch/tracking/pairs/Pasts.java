@@ -2,6 +2,7 @@ package harborwatch.tracking.pairs;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Gaussian;
+import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.geometry.Offset;
@@ -58,7 +59,7 @@ public final class Pasts {
             return true;
         }
         if (later.birthMs > last.timeMs()) {
-            return false;
+            return lost.downtimeBy(tracks.clock) > Blindness.DOUBTFUL_MS && fitsAnotherLostShip(later, lost);
         }
         boolean isOnItsTrail = tracks.trails.locate(later, last.timeMs(), 0, then);
         if (!isOnItsTrail) {
@@ -66,6 +67,20 @@ public final class Pasts {
         }
         double runM = isOnItsTrail ? 0 : later.speedMps() * (later.timeMs - last.timeMs()) * 1e-3;
         return Math.hypot(gap.east - then.x, gap.north - then.y) > marginM + Tuning.OFF_COURSE_SHARE * runM;
+    }
+
+    private boolean fitsAnotherLostShip(Track later, Track lost) {
+        double missM = Course.of(lost).distanceTo(later);
+        return Blindness.isOffCourse(lost, missM)
+                && room.around(later, 2 * missM)
+                        .intStream()
+                        .mapToObj(tracks::at)
+                        .anyMatch(other -> other != null
+                                && other != lost
+                                && other.wasEverLive
+                                && other.timeMs < later.birthMs
+                                && Blindness.fitsANeighbour(
+                                        lost, missM, Course.of(other).distanceTo(later)));
     }
 
     /**
