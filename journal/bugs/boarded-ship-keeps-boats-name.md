@@ -7,4 +7,4 @@
 
 The boat sends AIS and gives no echo. The two are merged alongside. When the boat leaves, `Partings` sees an echo that keeps its course, and takes the boat's true fixes for false ones.
 
-It has [the same root](drone-over-boat-takes-its-track.md) as the other wrong merges. The methods were read, not traced, and no fix has been tried.
+It has the same root as the other wrong merges, and [the same fix](../encounters.md). While the two touch, the ship is shown unconfirmed.

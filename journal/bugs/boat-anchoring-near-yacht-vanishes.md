@@ -7,4 +7,4 @@
 
 At 170 m, the boat was absent for about 500 s. `Echoes.standsFor` takes the only echo within half a long hull for the yacht's own, though it was seen to arrive while her fixes stood still.
 
-It has [the same root](drone-over-boat-takes-its-track.md) as the other wrong merges. The methods were read, not traced, and no fix has been tried.
+It has the same root as the other wrong merges, and [the same fix](../encounters.md).

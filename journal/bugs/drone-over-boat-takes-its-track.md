@@ -9,5 +9,5 @@ A drone that only Remote ID reports followed 40 m astern, at a height of 120 m. 
 
 A plot has no kind or height, so `Pair.areKnownApart` sees nothing between the two, and they are merged. When the drone leaves, `Partings` takes its true fixes for false ones.
 
-The root is that a merge forgets that two tracks were long reported at once, and far apart. Thirteen places merge, each with guards of its own. No fix has been tried.
-The plan is to note such a pair as it closes, keep that in the memo, and ask it in `Pair.areKnownApart` and `Partings.mayJoin`.
+The root is that a merge forgot that two tracks had been reported at once, and far apart. A named track that scans do not see now remembers such neighbours, is never merged with them, and leaves them
+their plots. [Encounters](../encounters.md) has the account, the figures and the costs. Craft that were [never seen apart](craft-side-by-side-are-one-or-two.md) are still taken for one.

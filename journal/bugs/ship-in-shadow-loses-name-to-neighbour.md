@@ -7,4 +7,4 @@
 
 It shows in about half of the runs, and lasts for minutes. Once the recent scans no longer show both, the boat is merged as the ship's echo, though it is 150 m off on another course.
 
-It has [the same root](drone-over-boat-takes-its-track.md) as the other wrong merges. The methods were read, not traced, and no fix has been tried.
+It has the same root as the other wrong merges, and [the same fix](../encounters.md).

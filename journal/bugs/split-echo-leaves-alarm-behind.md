@@ -30,4 +30,4 @@ A trace showed the track sliding to one end of the hull, and the other end passi
 | The first change alone, of 200 | 0 | 0 | 84 | 92 | 0 |
 | Both, of 200 | 0 | 0 | 0 | 0 | 0 |
 
-The cost: a boat that radar first sees within 80 m of a lone casualty, such as its lifeboat, has no track of its own until it draws off.
+The cost was that [a lifeboat had no track](lifeboat-beside-casualty-has-no-track.md).

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleFunction;
 import java.util.function.IntConsumer;
@@ -112,6 +114,54 @@ class OutageTest {
         assertLostShipIsNotMerged(4, 250, 1, 28);
         assertLostShipIsNotMerged(9, 250, 3, 28);
         assertLostShipIsNotMerged(14, 250, 3, 28);
+    }
+
+    /** The backlog begins 20 s after the ship was last seen. By then she has turned north, and a boat crosses her old course. */
+    @Test
+    void aRadarsBacklogDoesNotLeadANamedShipOffAfterALongOutage() {
+        Desk desk = namedShipBeforeALongOutage();
+
+        for (int second = 78; second <= 106; second += 2) {
+            desk.report("radar", 8 * second, 2 * (78 - second));
+            desk.backdate(desk.nowMs - Desk.START_MS - 1_000L * second);
+            desk.step(10);
+        }
+
+        TrackRows rows = desk.picture.rows();
+        assertThat(IntStream.range(0, rows.size()).filter(row -> rows.identity(row) != Identity.NONE))
+                .singleElement()
+                .matches(row -> desk.missM(row, 8 * 58, 0) < 30);
+    }
+
+    @Test
+    void norDoesItBendHerTrailOnceHerFixHasCome() {
+        Desk desk = namedShipBeforeALongOutage();
+        desk.fix("ais", "mmsi:240000001", 8 * 106, 0, 8, 90);
+        desk.step();
+
+        for (int second = 78; second <= 100; second += 2) {
+            desk.report("radar", 8 * second, -120);
+            desk.stateError(10);
+            desk.backdate(desk.nowMs - Desk.START_MS - 1_000L * second);
+            desk.step(10);
+        }
+        desk.play(0, 4, _ -> {});
+
+        assertThat(desk.revisedTrails.getOrDefault(1L, new TreeMap<>()))
+                .allSatisfy((timeMs, place) -> assertThat(desk.missM(place, 8e-3 * (timeMs - Desk.START_MS), 0))
+                        .isLessThan(50));
+    }
+
+    private static Desk namedShipBeforeALongOutage() {
+        var desk = new Desk();
+        desk.play(0, 60, second -> {
+            if (second % 2 == 0) {
+                desk.report("radar", 8 * second, 0);
+                desk.fix("ais", "mmsi:240000001", 8 * second, 0, 8, 90);
+            }
+        });
+        desk.failOver(46_000);
+        return desk;
     }
 
     private static void assertLostShipIsNotMerged(double speedMps, double apartM, int radars, int downS) {

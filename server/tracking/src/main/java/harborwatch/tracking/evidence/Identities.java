@@ -282,7 +282,9 @@ public final class Identities {
     public static boolean awaitsFix(Track track, long timeMs) {
         double seconds = (timeMs - track.timeMs) * 1e-3;
         return track.hasIdentity()
-                && Blindness.holds(track, timeMs)
+                // A backlog brings only the end of a long outage.
+                && (Blindness.holds(track, timeMs)
+                        || (track.mayHaveDrifted && !track.isFlying() && timeMs - track.timeMs > Blindness.DOUBTFUL_MS))
                 && (track.mayHaveDrifted || Tuning.OFF_COURSE_SHARE * track.speedMps() * seconds > UNSEEN_M);
     }
 

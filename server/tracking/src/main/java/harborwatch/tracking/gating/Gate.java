@@ -1,6 +1,7 @@
 package harborwatch.tracking.gating;
 
 import harborwatch.model.Kind;
+import harborwatch.model.Verdict;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Fit;
 import harborwatch.tracking.estimation.Gaussian;
@@ -12,6 +13,7 @@ import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.pairs.Dormancy;
+import harborwatch.tracking.sensor.Outage;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
@@ -105,7 +107,9 @@ public final class Gate {
             return NO_FIT;
         }
         compare(track, report);
-        if (isDriftedOutOfReach(track, report) || isBeyondBlindReach(track, report)) {
+        if (isDriftedOutOfReach(track, report)
+                || isBeyondBlindReach(track, report)
+                || isOffItsWayInAnOutage(track, report)) {
             return NO_FIT;
         }
         double cost = costWithin(track, report, widestSquared);
@@ -163,6 +167,19 @@ public final class Gate {
                 && residual.length()
                         > Blindness.reachM(track, report.timeMs)
                                 + BLIND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn);
+    }
+
+    /** A trail is so vague across a long outage that any neighbour's backlog fits it. A named ship's own fixes will draw it. */
+    private boolean isOffItsWayInAnOutage(Track track, Report report) {
+        Outage outage = tracks.clock.outage();
+        return report.timeMs < outage.untilMs()
+                && outage.lengthMs() > Verdict.LATE_AFTER_MS
+                && track.timeMs > report.timeMs
+                && track.hasIdentity()
+                && !report.hasIdentity()
+                && !track.isFlying()
+                && residual.length() > FOUND_AGAIN_M
+                && predicted.spreadM() > report.errorM;
     }
 
     private double costWithin(Track track, Report report, double widestSquared) {
