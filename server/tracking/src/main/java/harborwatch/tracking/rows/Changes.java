@@ -330,7 +330,7 @@ public final class Changes {
         }
         to.transponder.carryOn(from.transponder);
         to.outline = from.outline;
-        to.acquaintances = to.acquaintances.isEmpty() ? from.acquaintances : to.acquaintances;
+        to.acquaintances = from.acquaintances;
         to.wake = to.wake == null ? from.wake : to.wake;
         to.statedVelocity = from.statedVelocity;
         to.memoIsDue();

@@ -36,6 +36,7 @@ import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Leap;
 import harborwatch.tracking.track.StatedVelocity;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 
 /** Applies a report to the track that has won it. */
 public final class Updater {
@@ -239,6 +240,7 @@ public final class Updater {
         }
         track.leap = null;
         track.isBehind = false;
+        track.acquaintances = List.of();
         tracks.filters.start(
                 track, belief.start(report.error, eastMps, northMps, velocityVariance), Filters.USUAL_AGILITY, 0);
 
