@@ -148,7 +148,7 @@ class PlantedBugTest {
             new Bug(
                     "a track is handed over without its rows",
                     "stream/shard/RowShipping.java",
-                    "rows.addAll(takeOn(tracks.id(row)));",
+                    "all.addAll(tables.onTrack(tracks.id(row)));",
                     "takeOn(tracks.id(row));",
                     "ROWS_KEPT"),
             new Bug(
