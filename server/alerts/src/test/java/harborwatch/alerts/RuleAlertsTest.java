@@ -333,6 +333,22 @@ final class RuleAlertsTest {
     }
 
     @Test
+    @KnownBug("takeover-loses-way-of-ended-track")
+    void soIsTheWayOfATrackThatEndedWhileItWaited() {
+        Ship ship = sailing(0, SHIP, -3_000);
+        order(zone(0, Cause.ENTER));
+        coast.tell(0, new AlertCommand.Heed(edition));
+        coast.rules[0] = Edition.BLANK;
+        coast.forgets = true;
+        sail(ship, 0);
+        ship.ends();
+        coast.step();
+        order(zone(0, Cause.ENTER));
+
+        assertThat(coast.alerts).hasSize(1);
+    }
+
+    @Test
     void theAlertThatCountsForManyRulesIsAsGraveAsTheGravest() {
         Zone[] all = zones(60, Cause.ENTER);
         order(Arrays.stream(all)

@@ -247,7 +247,7 @@ public final class Pose {
                     .putFloat(climbMps)
                     .putByte((isCorrected ? 1 : 0) | (isBelieved ? 2 : 0) | (turn == null ? 0 : 4));
             if (turn != null) {
-                out.putFloat(turn.radiansPerS()).putFloat(turn.forS());
+                out.putFloat(turn.radiansPerS()).putFloat(turn.forS()).putFloat(turn.aheadRadians());
             }
         }
     }
@@ -258,7 +258,7 @@ public final class Pose {
         int flags = in.getByte();
         isCorrected = (flags & 1) != 0;
         isBelieved = (flags & 2) != 0;
-        turn = (flags & 4) == 0 ? null : new Helm.Turn(in.getFloat(), in.getFloat());
+        turn = (flags & 4) == 0 ? null : new Helm.Turn(in.getFloat(), in.getFloat(), in.getFloat());
     }
 
     /** As much as another shard is told. */

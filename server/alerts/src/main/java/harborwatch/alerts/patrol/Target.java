@@ -57,14 +57,15 @@ record Target(
         }
         double turningS = (Math.min(timeMs, turnsUntilMs()) - pose.timeMs) / 1e3;
         double straightS = (timeMs - pose.timeMs) / 1e3 - turningS;
-        double sin = Math.sin(turn.radiansPerS() * turningS);
-        double cos = Math.cos(turn.radiansPerS() * turningS);
+        double first = turn.aheadRadians();
+        double sin = Math.sin(first + turn.radiansPerS() * turningS);
+        double cos = Math.cos(first + turn.radiansPerS() * turningS);
         S2Point toPort = S2Point.crossProd(S2Point.normalize(place), velocity);
         return S2Point.add(
                 place,
                 S2Point.add(
-                        S2Point.mul(velocity, sin / turn.radiansPerS() + cos * straightS),
-                        S2Point.mul(toPort, (1 - cos) / turn.radiansPerS() + sin * straightS)));
+                        S2Point.mul(velocity, (sin - Math.sin(first)) / turn.radiansPerS() + cos * straightS),
+                        S2Point.mul(toPort, (Math.cos(first) - cos) / turn.radiansPerS() + sin * straightS)));
     }
 
     long turnsUntilMs() {

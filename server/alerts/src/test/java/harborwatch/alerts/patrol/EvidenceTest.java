@@ -284,16 +284,18 @@ final class EvidenceTest {
         assertAlerts(alerts, alerts);
     }
 
-    @Test
-    void aShipInASteadyTurnIsWarnedOfWhatLiesOnItsCircle() {
+    /** The tracker's course lags in a turn. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.16})
+    void aShipInASteadyTurnIsWarnedOfWhatLiesOnItsCircle(double lagRadians) {
         order(Cause.COLLISION, Map.of());
         lookout.track().northM = 600;
         lookout.runUntil(180, 2, second -> {
             double turned = second * 5 / 300;
             ship.eastM = 300 * Math.sin(turned);
             ship.northM = 300 - 300 * Math.cos(turned);
-            ship.eastMps = (float) (5 * Math.cos(turned));
-            ship.northMps = (float) (5 * Math.sin(turned));
+            ship.eastMps = (float) (5 * Math.cos(turned - lagRadians));
+            ship.northMps = (float) (5 * Math.sin(turned - lagRadians));
             // They meet at 188 s.
             if (second == 140) {
                 assertAlerts(1, 1);
