@@ -15,6 +15,8 @@ interface About extends Span {
   exported: number;
   exported_by: string;
   trail_gaps: Span[];
+  alert_gaps: Span[];
+  observation_gaps: Span[];
   holds: { id: string; placed: number }[];
 }
 
@@ -49,6 +51,14 @@ const events = alerts
 
 const timeMs = signal(about.from);
 const rate = signal(0);
+
+function Gaps({ of, spans }: { of: string; spans: Span[] }) {
+  return spans.map(({ from, to }) => (
+    <p class="problem">
+      {of} from {dateText(from)} to {dateText(to)} may be missing.
+    </p>
+  ));
+}
 
 function Transport() {
   useSignalEffect(() => {
@@ -87,11 +97,9 @@ render(
       <p>
         Exported by <bdi>{about.exported_by}</bdi> at {dateText(about.exported)}.
       </p>
-      {about.trail_gaps.map(({ from, to }) => (
-        <p class="problem">
-          Tracks from {dateText(from)} to {dateText(to)} may be missing.
-        </p>
-      ))}
+      <Gaps of="Tracks" spans={about.trail_gaps} />
+      <Gaps of="Alerts" spans={about.alert_gaps} />
+      <Gaps of="Observations" spans={about.observation_gaps} />
       {frozen.map(({ from, to }) => (
         <p class="problem">
           From {dateText(from)} to {dateText(to)}, some of this area was not being updated.

@@ -1,6 +1,6 @@
 /** An inquiry: who was there, a hold, and a bundle that plays with no cluster. */
 import { execFileSync } from 'node:child_process';
-import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { setTimeout as delay } from 'node:timers/promises';
@@ -61,6 +61,17 @@ test('one button saves a bundle, whose page plays with no network', async () => 
   await soon(() => player.locator('svg').textContent()).toBe(`${NAME} DISTRESS`);
   await player.getByRole('button', { name: 'noted: Lifeboat <i>out' }).click();
   await soon(textOf(player, 'figcaption')).toContain('30°00.000′N 020°00.000′E');
+});
+
+test('the page names each kind of gap', async () => {
+  const gaps = [{ from: times.start, to: times.end }];
+  const html = readFileSync(join(folder, 'play.html'), 'utf8').replace(/(?<=text\/plain>)[^<]+/, (about) =>
+    btoa(JSON.stringify({ ...(JSON.parse(atob(about)) as object), alert_gaps: gaps, observation_gaps: gaps })),
+  );
+  writeFileSync(join(folder, 'gaps.html'), html);
+  const player = await desk.open(playback());
+  await player.goto(`file://${folder}/gaps.html`);
+  await soon(textOf(player, 'aside')).toMatch(/Alerts from .* may be missing.*Observations from/s);
 });
 
 test('distress holds its water, and a supervisor places and releases a hold', async () => {

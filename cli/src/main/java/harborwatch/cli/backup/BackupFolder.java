@@ -163,6 +163,16 @@ record BackupFolder(Path path, Consumer<String> warnings) {
         }
     }
 
+    /** It is there, and may be sound. */
+    static boolean isUnreadable(Path file) {
+        try {
+            var _ = Files.readAllBytes(file);
+            return false;
+        } catch (IOException e) {
+            return !(e instanceof NoSuchFileException);
+        }
+    }
+
     static void write(Path file, byte[] content) throws IOException {
         DurableFiles.write(file, Bytes.concat(content, checksum(file, content)));
     }

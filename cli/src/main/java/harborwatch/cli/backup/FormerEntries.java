@@ -19,9 +19,11 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what a backup held of a table and the cluster no longer has, as another version of that table.
+ * Keeps what a backup held of a table and the cluster no longer has, as another version of that table. A version that
+ * cannot be read stays as it is, if it may have the last copy of a row.
  *
  * @param earlier the versions as of the time {@code earlierAt}
  * @param isRewound whether the registry has lost changes since then. If not, what is gone from it was deleted on purpose.
@@ -37,38 +39,61 @@ record FormerEntries(BackupFolder folder, List<BackupItem> earlier, long earlier
             throws IOException {
         BackupTable kind = BackupTable.of(current.id()).orElse(null);
         Map<String, String> now = tableOf(currentParts.stream());
+        BackupItem newest = kind == BackupTable.ALERTS ? earlier.getLast() : earlier.getFirst();
+        var last = new LinkedHashMap<String, String>();
+        var lost = new LinkedHashMap<String, String>();
+        var unread = new ArrayList<BackupItem>();
+        for (BackupItem version : earlier) {
+            List<byte[]> parts = folder.filesOf(version)
+                    .flatMap(file -> folder.read(file).stream())
+                    .toList();
+            (version.equals(newest) ? last : lost).putAll(tableOf(parts.stream()));
+            if (parts.size() < version.parts() && (!version.equals(newest) || mayHaveLastCopies(version, kind))) {
+                unread.add(version);
+            }
+        }
+        var held = new LinkedHashMap<>(last);
+        held.putAll(lost);
         List<Map.Entry<String, String>> former = switch (kind) {
-            case NAMES -> lostNames(held(), earlierAt, now);
-            case ALERTS -> List.copyOf(LostAlerts.between(held(), now).entrySet());
-            case ORDERS, SECTORS, NOTES, HOLDS, AUDIT -> lostRows(now, onLost);
+            case NAMES -> lostNames(held, earlierAt, now);
+            case ALERTS -> List.copyOf(LostAlerts.between(held, now).entrySet());
+            case ORDERS, SECTORS, NOTES, HOLDS, AUDIT -> lostRows(last, lost, now, onLost);
             // It is safer to be without a token or a mute, and the rest is soon learnt again.
             case null, default -> List.of();
         };
-        if (former.isEmpty()) {
-            return List.of(current);
+        var versions = new ArrayList<>(List.of(current));
+        versions.addAll(unread);
+        if (!former.isEmpty()) {
+            versions.add(write(current, former));
         }
         // Of an alert, the version that is loaded first counts. Of any other row, the last does.
-        List<BackupItem> versions = List.of(current, write(current, former));
         return kind == BackupTable.ALERTS ? versions.reversed() : versions;
     }
 
-    private Map<String, String> held() {
-        Map<String, String> rows = earlierRows(false);
-        rows.putAll(earlierRows(true));
-        return rows;
-    }
-
-    private Map<String, String> earlierRows(boolean areFormer) {
-        return tableOf(earlier.stream()
-                .filter(item -> item.version().startsWith(FORMER) == areFormer)
-                .flatMap(folder::filesOf)
-                .flatMap(file -> folder.read(file).stream()));
+    /** A cluster drops old names and alerts with no rewind. The few of one run are not worth a folder that fails for good. */
+    private boolean mayHaveLastCopies(BackupItem newest, @Nullable BackupTable kind) {
+        return switch (kind) {
+            case NAMES, ALERTS -> {
+                if (isRewound || folder.filesOf(newest).anyMatch(BackupFolder::isUnreadable)) {
+                    yield true;
+                }
+                folder.warnings()
+                        .accept(
+                                newest.id()
+                                        + " was damaged, and is copied again. It lacks any rows that the cluster has dropped since the last run.");
+                yield false;
+            }
+            case ORDERS, SECTORS, NOTES, HOLDS, AUDIT -> isRewound;
+            case null, default -> false;
+        };
     }
 
     /** A lost row stays until the cluster changes its key. */
-    private List<Map.Entry<String, String>> lostRows(Map<String, String> now, Consumer<List<String>> onLost) {
-        Map<String, String> last = earlierRows(false);
-        Map<String, String> lost = earlierRows(true);
+    private List<Map.Entry<String, String>> lostRows(
+            Map<String, String> last,
+            Map<String, String> lost,
+            Map<String, String> now,
+            Consumer<List<String>> onLost) {
         Predicate<String> hasChanged = key -> !Objects.equals(last.get(key), now.get(key));
         if (isRewound) {
             Map<String, String> newly = Maps.filterKeys(last, hasChanged::test);

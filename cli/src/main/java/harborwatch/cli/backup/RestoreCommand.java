@@ -1,5 +1,8 @@
 package harborwatch.cli.backup;
 
+import harborwatch.api.history.BackupEndpoints;
+import harborwatch.api.history.BackupTable;
+import harborwatch.api.history.OldAlerts;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
@@ -7,6 +10,7 @@ import harborwatch.client.Retries;
 import harborwatch.history.BackupItem;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Origin;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -74,6 +79,13 @@ public final class RestoreCommand implements Callable<Integer> {
                 } else if (skipsDamaged) {
                     out.println(item.id() + " is damaged or missing.");
                     gaps = gaps.and(manifest.gapsWithout(item));
+                    if (Stream.of(BackupTable.ALERTS, BackupTable.OLD_ALERTS)
+                            .map(BackupTable::itemId)
+                            .anyMatch(item.id()::equals)) {
+                        byte[] lost = BackupEndpoints.partOf(OldAlerts.rowOfLost(new Period(0, manifest.time())), 0, 1);
+                        Retries.patiently(
+                                () -> client.post(requestFor(BackupTable.OLD_ALERTS.itemId(), manifest), lost));
+                    }
                 } else {
                     throw new UserError(
                             item.id() + " can no longer be read; run this again, with --skip-damaged to load the rest");
@@ -129,12 +141,15 @@ public final class RestoreCommand implements Callable<Integer> {
                 .toList();
     }
 
+    private static String requestFor(String id, Manifest manifest) {
+        return "/v1/restore/%s?complete_from=%d&backup_time=%d".formatted(id, manifest.completeFrom(), manifest.time());
+    }
+
     /** Loads the parts that are intact. True if all are. */
     private static boolean load(
             BackupItem item, Manifest manifest, BackupFolder folder, RestoreSource source, HarborClient client)
             throws IOException, InterruptedException {
-        String request = "/v1/restore/%s?complete_from=%d&backup_time=%d"
-                .formatted(item.id(), manifest.completeFrom(), manifest.time());
+        String request = requestFor(item.id(), manifest);
         boolean isWhole = true;
         for (Path file : folder.filesOf(item).toList()) {
             Optional<byte[]> content = source.read(file);

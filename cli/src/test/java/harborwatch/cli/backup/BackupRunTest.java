@@ -265,6 +265,46 @@ final class BackupRunTest {
         assertThat(folder.isIntact(expired)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLastCopyThatCannotBeReadIsNamedAndKept(int runsSinceTheRewind) throws Exception {
+        ClusterState oldDisk = registry;
+        registry = new Leaps(registry).to(100);
+        run(table("orders", Map.of("cable", "")));
+        registry = new Leaps(oldDisk).to(200);
+        for (int each = 0; each < runsSinceTheRewind; each++) {
+            run(table("orders", Map.of()));
+        }
+        BackupItem last = folder.requireManifest().items().getLast();
+        Path file = folder.fileOf(last, 0);
+        byte[] sound = Files.readAllBytes(file);
+        Files.writeString(file, "damaged");
+        for (int again = 0; again < 2; again++) {
+            assertThat(run(table("orders", Map.of("pier", ""))).damaged()).containsExactly(last);
+            assertThat(file).exists();
+        }
+
+        Files.write(file, sound);
+        assertThat(rowsAfterRun("orders", Map.of())).containsOnlyKeys("cable");
+    }
+
+    @Test
+    void aDamagedTableIsCopiedAgainButOneThatMayBeSoundIsKept() throws Exception {
+        BackupItem zones = table("orders", Map.of("cable", ""));
+        BackupItem names = table("names", Map.of("n1", "ARGO"));
+        run(zones, names);
+        Files.writeString(folder.fileOf(zones, 0), "damaged");
+        Path file = folder.fileOf(names, 0);
+        Path aside = Files.move(file, folder.path().resolve("aside"));
+        Files.createSymbolicLink(file, file);
+        assertThat(run(table("orders", Map.of()), table("names", Map.of())).damaged())
+                .containsExactly(names);
+
+        Files.delete(file);
+        Files.move(aside, file);
+        assertThat(namesAfterRun(Map.of())).containsOnlyKeys("n1");
+    }
+
     private BackupRun.Outcome run(BackupItem... items) throws IOException, InterruptedException {
         var listing = new Listing(
                 "coast",

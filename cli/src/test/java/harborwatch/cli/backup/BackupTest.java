@@ -103,6 +103,7 @@ final class BackupTest {
         } finally {
             old.delete();
         }
+        long lostMs = System.currentTimeMillis();
 
         ClusterFolder fresh = create("new", "2");
         try (var cluster = new LocalCluster(fresh, _ -> {})) {
@@ -124,6 +125,9 @@ final class BackupTest {
                 assertThat(end.required("oldest"))
                         .isEqualTo(JSON.readTree(observations.getLast()).required("oldest"));
                 assertThat(end.required("gaps")).hasSize(2);
+                assertThat(JSON.readTree(client.get("/v1/alerts?from=%d&to=%d".formatted(lostMs, lostMs)))
+                                .path("gaps"))
+                        .hasSize(1);
                 JsonNode restored = JSON.readTree(
                         client.get("/v1/tracks/" + trail.required("track").asString()));
                 assertThat(restored.required("status").asString()).isEqualTo("ended");
@@ -133,6 +137,10 @@ final class BackupTest {
             try (var client = new HarborClient(fresh.urls(), oldAdmin)) {
                 assertThat(JSON.readTree(client.get("/v1/audit")).findValuesAsString("request"))
                         .contains("POST /v1/tokens");
+                assertThat(JSON.readTree(client.get("/v1/audit"))
+                                .path("dropped_until")
+                                .asLong(0))
+                        .isGreaterThan(lostMs);
                 startMs = System.currentTimeMillis() - 8_000;
                 report(client, 1);
                 List<String> all = lines(client, "/v1/observations");

@@ -10,6 +10,7 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.api.people.SavedDeeds;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
@@ -275,7 +276,16 @@ public final class BackupEndpoints implements Endpoints {
     private CompletableFuture<Void> load(String id, byte[] content, long completeFrom, long asOf) {
         if (id.equals(GAPS)) {
             Origin origin = Origin.read(new ByteReader(content));
-            return backups.restoreGaps(origin.gaps(), origin.asOf());
+            long now = clock.millis();
+            // Nobody knows for how long the old cluster went on, and its archive had most of its deeds.
+            return CompletableFuture.allOf(
+                    registry.update(OldAlerts.TABLE, OldAlerts.rowOfLost(new Period(origin.asOf() + 1, now)), Set.of()),
+                    SavedDeeds.noteDropped(registry, now),
+                    backups.restoreGaps(origin.gaps(), origin.asOf()));
+        }
+        if (id.equals(BackupTable.OLD_ALERTS.itemId())) {
+            return registry.update(
+                    OldAlerts.TABLE, OldAlerts.restoredRows(Change.readTable(new ByteReader(content))), Set.of());
         }
         if (id.equals(BackupTable.ALERTS.itemId())) {
             return alerts.restore(Change.readTable(new ByteReader(content)));

@@ -21,6 +21,7 @@ public enum BackupTable {
     AUDIT(Tables.AUDIT, Levels.THIRD),
     AUDIT_DROPPED("audit-dropped", Levels.THIRD),
     ENDINGS("endings", Levels.THIRD),
+    OLD_ALERTS(OldAlerts.TABLE, Levels.THIRD),
     HOLDS("holds", Levels.THIRD),
     LAST_KNOWN("last-known", Levels.THIRD);
 

@@ -123,7 +123,7 @@ final class DistressHolds {
     }
 
     private static long startOf(Alert alert) {
-        return Math.clamp(alert.calledMs(), alert.raisedMs() - LATEST_CALL_MS, alert.raisedMs());
+        return Math.clamp(alert.calledMs(), alert.raisedMs() - LATEST_CALL_MS, alert.raisedMs()) - HOUR_MS;
     }
 
     /** A craft whose distress is over is not followed on its voyage. */
@@ -140,7 +140,7 @@ final class DistressHolds {
         long untilMs = alert.closed() == null
                 ? Math.ceilDiv(nowMs, HOUR_MS) * HOUR_MS
                 : alert.closed().timeMs();
-        return new Period(startOf(alert) - HOUR_MS, Math.max(alert.raisedMs(), untilMs) + HOUR_MS);
+        return new Period(startOf(alert), Math.max(alert.raisedMs(), untilMs) + HOUR_MS);
     }
 
     private static List<Bbox> boxesOf(Alert alert, @Nullable Way way) {

@@ -13,6 +13,7 @@ import harborwatch.picture.alerts.AlertSource;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -38,8 +39,8 @@ public final class OldAlerts {
     static final int MOST_AWAITED = 40_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(OldAlerts.class);
-    /** Each of its two rows has a period that spans all such alerts, from their raising to their last change. */
-    private static final String TABLE = "old-alerts";
+    /** Each of its rows has a period that spans all such alerts, from their raising to their last change. */
+    static final String TABLE = "old-alerts";
 
     private static final String ARCHIVED = "archived";
     private static final String LOST = "lost";
@@ -113,8 +114,22 @@ public final class OldAlerts {
 
     /** The parts of a span in which alerts were open or changed that nothing has any more. */
     public List<Period> lostIn(Period span) {
-        return Period.union(Stream.concat(periodOf(LOST), periodOf(ARCHIVED).filter(_ -> archiver.isEmpty()))
+        return Period.union(registry.table(TABLE).keySet().stream()
+                .filter(fate -> archiver.isEmpty() || !fate.equals(ARCHIVED))
+                .flatMap(this::periodOf)
                 .map(span::intersection));
+    }
+
+    /** The row by which a restored cluster knows that it lacks some alerts of a period. */
+    public static Map<String, String> rowOfLost(Period period) {
+        return Map.of(LOST + "-" + period.from() + "-" + period.to(), Replies.JSON.writeValueAsString(period));
+    }
+
+    /** Given another cluster's, whose archive a restored one does not have. */
+    static Map<String, String> restoredRows(Map<String, String> rows) {
+        var lost = new HashMap<String, String>();
+        rows.values().forEach(row -> lost.putAll(rowOfLost(Replies.JSON.readValue(row, Period.class))));
+        return lost;
     }
 
     /** As {@link Archiver#closedAlerts}. */

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -111,13 +112,17 @@ public final class SavedDeeds {
         };
         registry.table(TABLE).values().forEach(take);
         Map<String, String> shelved = registry.table(SHELVED);
-        Multiset<Long> found = archive.map(shelf -> shelf.read(span, take)).orElseGet(HashMultiset::create);
+        LongSupplier end =
+                () -> byId.size() > MOST_IN_A_PAGE ? byId.lastEntry().getValue().time() : span.to();
+        Multiset<Long> found =
+                archive.map(shelf -> shelf.read(span.from(), end, take)).orElseGet(HashMultiset::create);
+        long lastDay = DeedShelf.dayOf(end.getAsLong());
         Long next =
                 byId.size() > MOST_IN_A_PAGE ? byId.pollLastEntry().getValue().time() : null;
-        long missingUntil = LongStream.rangeClosed(DeedShelf.dayOf(span.from()), DeedShelf.dayOf(span.to()))
+        long missingUntil = LongStream.rangeClosed(DeedShelf.dayOf(span.from()), lastDay)
                 .filter(day -> found.count(day) < shelvedOn(day, shelved).objects)
                 .map(day -> shelvedOn(day, shelved).until)
-                .reduce(droppedUntil(), Math::max);
+                .reduce(droppedUntil(registry), Math::max);
         return new Page(List.copyOf(byId.values()), next, missingUntil >= span.from() ? missingUntil : null);
     }
 
@@ -177,15 +182,19 @@ public final class SavedDeeds {
     }
 
     private void noteDropped(long until) {
-        var unchanged =
-                new Registry.Expected(DROPPED, TABLE, registry.table(DROPPED).get(TABLE));
-        if (until > droppedUntil()) {
-            registry.update(DROPPED, Map.of(TABLE, Long.toString(until)), Set.of(), List.of(unchanged))
-                    .join();
-        }
+        noteDropped(registry, until).join();
     }
 
-    private long droppedUntil() {
+    /** From then on, reads say that deeds up to a time may be missing. */
+    public static CompletableFuture<Void> noteDropped(Registry registry, long until) {
+        var unchanged =
+                new Registry.Expected(DROPPED, TABLE, registry.table(DROPPED).get(TABLE));
+        return until > droppedUntil(registry)
+                ? registry.update(DROPPED, Map.of(TABLE, Long.toString(until)), Set.of(), List.of(unchanged))
+                : CompletableFuture.allOf();
+    }
+
+    private static long droppedUntil(Registry registry) {
         return Long.parseLong(registry.table(DROPPED).getOrDefault(TABLE, "-1"));
     }
 
@@ -214,9 +223,9 @@ public final class SavedDeeds {
 
     private void move(DeedShelf shelf, long day, SortedMap<String, String> rows) {
         Shelved before = shelvedOn(day, registry.table(SHELVED));
-        int objects = before.objects + (shelf.add(day, List.copyOf(rows.values())) ? 1 : 0);
-        var after = new Shelved(
-                Math.max(objects, shelf.objectsOf(day).size()), Math.max(before.until, timeOf(rows.lastKey())));
+        var span = new Period(timeOf(rows.firstKey()), timeOf(rows.lastKey()));
+        int objects = before.objects + (shelf.add(span, List.copyOf(rows.values())) ? 1 : 0);
+        var after = new Shelved(Math.max(objects, shelf.objectsOf(day).size()), Math.max(before.until, span.to()));
         registry.update(SHELVED, Map.of(Long.toString(day), Replies.JSON.writeValueAsString(after)), Set.of())
                 .join();
         // One that has got its status meanwhile goes again.
@@ -234,7 +243,7 @@ public final class SavedDeeds {
         if (expiredInHour.getAndSet(nowMs / EXPIRE_EVERY_MS) != nowMs / EXPIRE_EVERY_MS) {
             holds.get().ifPresent(held -> shelf.expire(nowMs, held, this::noteDropped));
             Set<String> over = registry.table(SHELVED).keySet().stream()
-                    .filter(day -> Long.parseLong(day) < DeedShelf.dayOf(droppedUntil()))
+                    .filter(day -> Long.parseLong(day) < DeedShelf.dayOf(droppedUntil(registry)))
                     .collect(Collectors.toSet());
             if (!over.isEmpty()) {
                 registry.update(SHELVED, Map.of(), over).join();

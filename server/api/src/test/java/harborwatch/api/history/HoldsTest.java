@@ -174,6 +174,16 @@ class HoldsTest {
         assertThat(heldAt(RAISED)).hasSize(2);
     }
 
+    @Test
+    void theHourOfFlightBeforeTheCallIsHeld() {
+        call.track = 7;
+        call.place = new Place(Degrees.toE7(39), Degrees.toE7(23), 5);
+        IntStream.rangeClosed(-60, 0)
+                .forEach(minute -> trail.add(pointAt(RAISED + minute * 60_000L, 39 + minute * 0.14, 23)));
+        List<Holds.Hold> held = heldAt(RAISED);
+        assertThat(trail).allMatch(point -> covers(held, point));
+    }
+
     private static Point pointAt(long time, double lat, double lon) {
         return new Point(time, Degrees.toE7(lat) / 10, Degrees.toE7(lon) / 10, 0, 0, 0, null);
     }

@@ -119,8 +119,7 @@ final class AuditLogTest {
     @Test
     void whatAKillLeavesIsPassedOverAndDamageIsNamed() throws IOException {
         passDays(1);
-        Path object = Objects.requireNonNull(Iterables.getLast(
-                MoreFiles.fileTraverser().breadthFirst(archive.folder().resolve("audit"))));
+        Path object = anObject();
         Files.writeString(Path.of(object + ".1.unfinished"), "{\"id\":\"00");
         Path old = Files.writeString(
                 object.resolveSibling(UUID.randomUUID() + ".jsonl"),
@@ -188,6 +187,38 @@ final class AuditLogTest {
             Thread.sleep(10);
         }
         assertThat(read().deeds()).map(Deed::status).containsExactly(200, 200, 200);
+    }
+
+    @Test
+    void aReadFetchesOnlyTheObjectsOfItsSpan() throws IOException {
+        flood("t", "n", 1);
+        log.tidy().join();
+        Files.writeString(anObject(), "damaged");
+        flood("t", "n", 2);
+        log.tidy().join();
+        assertThat(saved.read(new Period(nowMs.get(), nowMs.get())).join().deeds())
+                .hasSize(1);
+    }
+
+    @Test
+    void aFullPageFetchesNoLaterDay() throws IOException {
+        nowMs.addAndGet(DAY_MS);
+        passDays(1);
+        Path later = Files.writeString(anObject(), "damaged");
+        var rows = new ArrayList<String>();
+        for (nowMs.set(START_MS); rows.size() < 10_001; nowMs.incrementAndGet()) {
+            rows.add(Replies.JSON.writeValueAsString(deed("t", "n", 200)));
+        }
+        Files.write(Files.createDirectory(later.resolveSibling("../2027-01-15")).resolve("old.jsonl"), rows);
+        SavedDeeds.Page page =
+                saved.read(new Period(START_MS, START_MS + 2 * DAY_MS)).join();
+        assertThat(page.deeds()).hasSize(10_000);
+        assertThat(page.next()).isEqualTo(START_MS + 10_000);
+    }
+
+    private Path anObject() {
+        return Objects.requireNonNull(Iterables.getLast(
+                MoreFiles.fileTraverser().breadthFirst(archive.folder().resolve("audit"))));
     }
 
     private void startWith(@Nullable FolderArchive shelf) {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -22,7 +24,8 @@ public final class DeedShelf {
     private static final String FOLDER = "audit/";
     private static final String SUFFIX = ".jsonl";
     /** Before 0.13.0, names were random. */
-    private static final Pattern NAMED_BY_HASH = Pattern.compile(".*/\\p{XDigit}{32}\\.jsonl");
+    private static final Pattern BY_SPAN_AND_HASH =
+            Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})-\\p{XDigit}{32}\\.jsonl");
 
     private static final Pattern OF_A_DAY = Pattern.compile(FOLDER + "\\d{4}-\\d\\d-\\d\\d/.*");
 
@@ -40,10 +43,10 @@ public final class DeedShelf {
         return Day.of(time);
     }
 
-    /** False if it had just these already. */
-    public boolean add(long day, List<String> lines) {
+    /** Their span lies in one day. False if it had just these already. */
+    public boolean add(Period span, List<String> lines) {
         byte[] content = (String.join("\n", lines) + "\n").getBytes(UTF_8);
-        String name = folderOf(day) + fileOf(content);
+        String name = folderOf(Day.of(span.from())) + span.from() + "-" + span.to() + "-" + fileOf(content);
         checkThatItIsBegun();
         boolean isNew = archive.store.create(name, content);
         // The share may have gone meanwhile.
@@ -60,17 +63,21 @@ public final class DeedShelf {
     }
 
     /**
-     * Gives the lines of the days that touch a span, and returns each day as often as it has objects. An object counts as damaged if
-     * the reader fails on it.
+     * Gives the lines of the objects that may touch a span, and returns each day of that as often as it has objects. An object counts
+     * as damaged if the reader fails on it.
+     *
+     * @param to the reader may lower it once it has enough
      */
-    public Multiset<Long> read(Period span, Consumer<String> reader) {
+    public Multiset<Long> read(long from, LongSupplier to, Consumer<String> reader) {
         var _ = manifests();
         Multiset<Long> days = HashMultiset.create();
-        for (long day = Day.of(span.from()); day <= Day.of(span.to()); day++) {
-            for (String name : objectsOf(day)) {
-                read(name, reader);
-                days.add(day);
-            }
+        for (long day = Day.of(from); day <= Day.of(to.getAsLong()); day++) {
+            List<String> names = objectsOf(day);
+            days.add(day, names.size());
+            Archive.each(
+                            names.stream().sorted().filter(name -> mayTouch(name, new Period(from, to.getAsLong()))),
+                            name -> Map.entry(name, archive.store.read(name)))
+                    .forEachOrdered(object -> read(object.getKey(), object.getValue(), reader));
         }
         return days;
     }
@@ -110,9 +117,14 @@ public final class DeedShelf {
         }
     }
 
-    private void read(String name, Consumer<String> reader) {
-        byte[] content = archive.store.read(name);
-        if (NAMED_BY_HASH.matcher(name).matches() && !name.endsWith(fileOf(content))) {
+    private static boolean mayTouch(String name, Period span) {
+        Matcher parts = BY_SPAN_AND_HASH.matcher(name);
+        return !parts.matches()
+                || span.overlaps(new Period(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2))));
+    }
+
+    private static void read(String name, byte[] content, Consumer<String> reader) {
+        if (BY_SPAN_AND_HASH.matcher(name).matches() && !name.endsWith(fileOf(content))) {
             throw ArchiveException.damaged(name);
         }
         try {
