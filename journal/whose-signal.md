@@ -12,7 +12,7 @@ Allowing for the time between would bring every namesake within reach in the end
 remembers the tracks that have been too far off.
 
 Costs: a call whose position is wrong by over 12 km has an alert of its own, which only a cancellation from that position or an officer ends.
-While a wild fix's track lasts, it makes a cancellation with no position ambiguous, and a call with none sounds there too.
+While a wild fix's track lasts, it makes a cancellation with no position ambiguous, and a call with none [sounds there too](bugs/old-wild-fix-invents-casualty.md).
 
 ## What has ended
 

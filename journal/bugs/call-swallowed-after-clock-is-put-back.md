@@ -2,9 +2,10 @@
 
 - State: fixed
 - Kind: distress
-- Found by: a reading of the fix for another bug
-- Test: `DistressSignalsTest.aClockThatWasSecondsFastHidesNoCallOnceItIsCorrected`, `DistressSignalsTest.aCancellationThatWasDatedAheadEndsNoLaterCallWhenItsShipChangesShard`
+- Found by: an independent check of a record of clients' requests
+- Test: `DistressSignalsTest.aClockThatWasSecondsFastHidesNoCallOnceItIsCorrected`, `DistressSignalsTest.aClockThatWasAnHourFastHidesNoCallOnceItIsSecondsFast`, `DistressSignalsTest.aCancellationThatWasDatedAheadEndsNoLaterCallWhenItsShipChangesShard`
 
-A cancellation that was dated up to 10 s ahead covered its sensor's next call, which was answered `over`. One dated further ahead ended that call when its ship changed shard. Both trusted the sensor's own order.
+A cancellation that was dated ahead covered its sensor's next call, which was answered `over`, or ended that call when its ship changed shard. Both trusted the sensor's own order.
 
-A call that is on time, and arrives after the ending, now sounds unless that very call has come before. So a case keeps the last eight dates of a fast clock's calls. The cost is an alert with `doubt` if such a clock's cancelled call first arrives just as late as the clock is fast.
+A call that follows the ending by the cluster's clock now sounds, unless that very call has come before. So a case keeps the last eight dates of a fast clock's calls. Asking also that the call be on time missed a clock that was still 3 s fast.
+The cost is an alert with `doubt` if a fast clock's call, with no stated age, first arrives after its cancellation.

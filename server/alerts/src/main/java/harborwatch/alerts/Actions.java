@@ -16,7 +16,8 @@ final class Actions {
     private Actions() {}
 
     static Result apply(Act act, Case on, long nowMs) {
-        if (act.action() != Action.NOTE && act.version() < on.alert.escalatedIn) {
+        long seen = act.via() == 0 || on.alert.on != Cause.DISTRESS ? act.version() : on.versionThatAbsorbed(act.via());
+        if (act.action() != Action.NOTE && seen < on.alert.escalatedIn) {
             return Result.ESCALATED;
         }
         if (act.action() == Action.CLOSE && on.isActive() && on.alert.on != Cause.DISTRESS) {
@@ -26,7 +27,7 @@ final class Actions {
             return Result.TOO_GRAVE;
         }
         // A request that waited in a paused node must not undo a later one, nor a repeat prolong itself.
-        boolean isOvertaken = act.action() == Action.SHELVE && act.version() < on.shelvedIn;
+        boolean isOvertaken = act.action() == Action.SHELVE && seen < on.shelvedIn;
         if (isOvertaken && !isShelvedAs(act, on.alert.shelved, nowMs)) {
             return Result.ESCALATED;
         }

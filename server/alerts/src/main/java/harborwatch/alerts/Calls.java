@@ -3,6 +3,7 @@ package harborwatch.alerts;
 import com.google.common.collect.Comparators;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.AlertOutcome.Result;
+import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Sighting;
@@ -57,6 +58,7 @@ final class Calls {
 
     Ruling hear(Call call, Fleet fleet, long nowMs) {
         Signal signal = call.signal;
+        List<Ending> disputed = canceller.disputeFor(signal, call.caller, nowMs);
         List<Case> related = relatedTo(call, fleet);
         Case current = related.stream()
                 .filter(one -> one.stands() && (one.track == 0 || call.track == 0 || one.track == call.track))
@@ -66,6 +68,7 @@ final class Calls {
                 .orElse(null);
 
         List<Ending> after = endingsAfter(call, related, fleet, nowMs);
+        after.removeAll(disputed);
         // The end of an alert knows the sensors of its calls, and so judges better than the cancellation alone.
         boolean wasShown = after.stream().anyMatch(end -> end.shown() != null);
         List<Ending> surelyAfter = after.stream()
@@ -94,6 +97,7 @@ final class Calls {
             boolean isLesser = priority.compareTo(current.alert.priority) < 0
                     || (current.isCall() && signal.type() == Signal.Type.MENTION);
             if (isLesser || !isBeyondAcknowledgement(current, signal, nowMs)) {
+                noteLabel(current, call, fleet);
                 return join(current, call, priority, nowMs);
             }
         }
@@ -114,6 +118,20 @@ final class Calls {
             }
         }
         return ruling;
+    }
+
+    private static void noteLabel(Case current, Call call, Fleet fleet) {
+        Craft craft = fleet.craft(call.track);
+        if (craft != null) {
+            boolean isByLabel = !call.isOnTrack && craft.isLabelled(call.signal.identityKey());
+            if (isByLabel && !current.isOnlyByLabelOf(craft)) {
+                current.callByLabel = current.callByLabel == null || call.signal.type() == Signal.Type.CALL
+                        ? call.signal
+                        : current.callByLabel;
+            } else if (!isByLabel && current.isOnlyByLabelOf(craft)) {
+                current.callByLabel = current.asSignalOf(craft.identity());
+            }
+        }
     }
 
     /** Those on its track, and those of its identity that are not another craft's. */
@@ -210,7 +228,7 @@ final class Calls {
     private Ruling join(Case current, Call call, Priority priority, long nowMs) {
         Signal signal = call.signal;
         if (current.quote(signal.sensor(), signal.text(), nowMs)) {
-            current.soundForWords(signal.priority(), nowMs);
+            current.soundForWords(signal.text(), nowMs);
         }
         if (signal.type() == Signal.Type.MENTION) {
             current.keepMention(signal);

@@ -9,8 +9,10 @@ import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,6 +24,9 @@ final class Canceller {
 
     /** The longest that a network is taken to hold a request. */
     private static final long IN_TRANSIT_MS = 120_000;
+
+    /** For so long after its alert has ended, a craft that has no track may still be the one that cancels. */
+    private static final long LINGERS_MS = 3_600_000;
 
     private final Cases cases;
     private final Callers callers;
@@ -69,18 +74,65 @@ final class Canceller {
         List<Case> alarms = concernedBy(ending).stream()
                 .filter(one -> one.stands() && isOfCraftOf(ending, one, fleet, nowMs))
                 .toList();
-        if (hear.isUndated() && alarms.stream().anyMatch(one -> mayBeALateCopy(ending, one, fleet, nowMs))) {
-            alarms.forEach(one -> noteUnsure(ending, one, nowMs));
-            return Result.AMBIGUOUS;
-        }
-        announce(ending, fleet, nowMs);
+        // It counts as of its first arrival, and for the craft that it was taken for then.
         Ending first = endings.of(ending.identity()).stream()
-                .filter(ending::repeats)
-                .findAny()
-                .orElse(ending);
-        return alarms.stream().anyMatch(one -> one.stands() && first.orderTo(one) == Order.UNKNOWN)
+                .filter(one -> one.shown() == null
+                        && one.isDatedAs(ending)
+                        && one.craft().mayBe(signal.sighting()))
+                .findFirst()
+                .orElse(null);
+        if (first == null) {
+            boolean isUnsure = alarms.stream()
+                    .anyMatch(one -> mayBeOfAFormerCasualty(signal, sender, one, fleet, nowMs)
+                            || (hear.isUndated() && mayBeALateCopy(ending, one, fleet, nowMs)));
+            if (isUnsure) {
+                alarms.forEach(one -> noteUnsure(ending, one, nowMs));
+                return Result.AMBIGUOUS;
+            }
+            announce(ending, fleet, nowMs);
+        }
+        Ending counted = first == null ? ending : first;
+        return alarms.stream().anyMatch(one -> one.stands() && counted.orderTo(one) != Order.BEFORE)
                 ? Result.AMBIGUOUS
                 : Result.OVER;
+    }
+
+    private boolean mayBeOfAFormerCasualty(Signal cancellation, Sighting sender, Case called, Fleet fleet, long nowMs) {
+        Sighting stated = cancellation.sighting();
+        return endings.of(stated.identity()).stream()
+                .filter(one -> one.shown() != null && nowMs - one.heardMs() < LINGERS_MS)
+                .map(Ending::craft)
+                .anyMatch(former -> stated.match(former).compareTo(stated.match(sender)) <= 0
+                        && !called.trace.fits(former.withoutTrack(), fleet)
+                        && !former.mayBe(sender));
+    }
+
+    /**
+     * A cancellation with no position that came before any call has ended the first one. If it covers a far namesake's too, it ends
+     * neither. Returns those of which that is so.
+     */
+    List<Ending> disputeFor(Signal call, Sighting caller, long nowMs) {
+        List<Ending> known = endings.of(call.identityKey());
+        List<Ending> disputed = known.stream()
+                .filter(one -> one.shown() == null && one.craft().place() == null && one.covers(call, nowMs))
+                .filter(one -> known.stream()
+                        .anyMatch(end -> end.isDatedAs(one) && !end.craft().mayBe(caller)))
+                .toList();
+        for (Ending cancellation : disputed) {
+            for (Case ended : cases.answeringTo(cancellation.identity())) {
+                if (ended.isOpen()
+                        && ended.cancelledMs != 0
+                        && ended.cancellationSaidMs == cancellation.saidMs()
+                        && ended.cancelledBy.equals(cancellation.sensor())) {
+                    ended.cancelledMs = 0;
+                    ended.alert.isActive = true;
+                    ended.soundAgain(nowMs);
+                    noteUnsure(cancellation, ended, nowMs);
+                    cases.touch(ended);
+                }
+            }
+        }
+        return disputed;
     }
 
     /** A sender that gets no answer sends again, and the first attempt may then arrive last. */
@@ -156,7 +208,8 @@ final class Canceller {
 
     private void noteUnsure(Ending cancellation, Case called, long nowMs) {
         if (called.notes.remark(
-                cancellation.sensor() + " heard a cancellation, which may be older than this call.", nowMs)) {
+                cancellation.sensor() + " heard a cancellation, which may be another craft's, or older than this call.",
+                nowMs)) {
             cases.touch(called);
         }
     }
@@ -180,9 +233,18 @@ final class Canceller {
         cases.touch(called);
         announceEndOf(called, fleet, nowMs);
 
-        Signal mention = called.lastMention;
-        if (mention != null && called.isCall() && !cancellation.covers(mention, nowMs)) {
-            var _ = raiser.raise(mention, called.track, called.source, fleet, nowMs);
+        List<Signal> later = called.mentions.stream()
+                .filter(mention -> called.isCall() && !cancellation.covers(mention, nowMs))
+                .sorted(Comparator.comparing(Signal::priority).reversed())
+                .toList();
+        Ruling ruling =
+                later.isEmpty() ? null : raiser.raise(later.getFirst(), called.track, called.source, fleet, nowMs);
+        if (ruling != null && ruling.result() != Result.FULL) {
+            Case raised = Objects.requireNonNull(ruling.on());
+            for (Signal mention : later) {
+                raised.quote(mention.sensor(), mention.text(), nowMs);
+                raised.keepMention(mention);
+            }
         }
     }
 }

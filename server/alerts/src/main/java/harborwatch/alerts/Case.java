@@ -10,15 +10,20 @@ import harborwatch.model.alert.Alert.Note;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.QueryCodec;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
+import harborwatch.model.alert.TroubleWords;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,8 @@ final class Case {
     private static final long MOST_AHEAD_MS = 10_000;
 
     private static final long TURN_MS = 60_000;
+    private static final int MOST_MENTIONS = 8;
+    private static final int MOST_ABSORBED = 16;
     private static final List<Emergency> GRAVEST_FIRST = List.of(
             Emergency.SQUAWK_7500,
             Emergency.MAN_OVERBOARD,
@@ -51,6 +58,8 @@ final class Case {
     private static final int GIST = NOTES + 4;
     private static final int SHELVED_IN = NOTES + 5;
     private static final int RESTORED = NOTES + 6;
+    private static final int ABSORBED = NOTES + 7;
+    private static final int CALL_BY_LABEL = NOTES + 8;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
@@ -91,9 +100,15 @@ final class Case {
     String cancelledBy = "";
     long cancellationSaidMs;
 
-    /** It is no call, so it does not count among their times, and may outlast their cancellation. */
+    /** The oldest first. They are no calls, so they do not count among the times of those, and may outlast their cancellation. */
+    final List<Signal> mentions = new ArrayList<>(0);
+
+    /** A call that shares the alert with its craft's own only because a supervisor has given that craft the caller's identity. */
     @Nullable
-    Signal lastMention;
+    Signal callByLabel;
+
+    /** By each alert that was merged into it, its own version then. */
+    private final SequencedMap<Long, Long> absorbed = new LinkedHashMap<>(0);
 
     /** The last version in which an officer began or ended a shelving. */
     long shelvedIn;
@@ -179,7 +194,8 @@ final class Case {
                 continue;
             }
             all.add(closeOf(identity, craft, saidMs, shown));
-            if (lastMention != null) {
+            if (!mentions.isEmpty()) {
+                Signal lastMention = mentions.getLast();
                 var words = new Ending.Shown(false, gist, new Witnesses());
                 words.witnesses().add(lastMention, lastMention.latestMs());
                 all.add(closeOf(identity, craft, lastMention.madeMs(), words));
@@ -218,10 +234,46 @@ final class Case {
         witnesses.clear();
     }
 
-    void keepMention(@Nullable Signal mention) {
-        if (lastMention == null || (mention != null && mention.saidMs() > lastMention.saidMs())) {
-            lastMention = mention;
+    void keepMention(Signal mention) {
+        mentions.removeIf(one -> Objects.equals(one.text(), mention.text()) && one.saidMs() < mention.saidMs());
+        if (mentions.stream().noneMatch(one -> Objects.equals(one.text(), mention.text()))) {
+            mentions.add(mention);
+            mentions.sort(Comparator.comparingLong(Signal::saidMs));
         }
+        if (mentions.size() > MOST_MENTIONS) {
+            mentions.remove(
+                    Collections.min(mentions.subList(0, MOST_MENTIONS), Comparator.comparing(Signal::priority)));
+        }
+    }
+
+    void noteAbsorbed(Case younger) {
+        absorbed.put(younger.alert.id, alert.version + 1);
+        if (absorbed.size() > MOST_ABSORBED) {
+            var _ = absorbed.pollFirstEntry();
+        }
+    }
+
+    /** An officer who acts on a merged alert knows of nothing that came after the merge. */
+    long versionThatAbsorbed(long merged) {
+        return absorbed.getOrDefault(merged, 0L);
+    }
+
+    /** Nothing ties it to that craft but an identity which a supervisor has given. */
+    boolean isOnlyByLabelOf(Craft craft) {
+        return trace.isByIdentityAlone && callByLabel == null && craft.isLabelled(calledAs);
+    }
+
+    /** What would raise it anew. */
+    Signal asSignalOf(@Nullable String identity) {
+        return new Signal(
+                isCall() ? Signal.Type.CALL : Signal.Type.MENTION,
+                alert.emergency,
+                Objects.requireNonNullElse(alert.sensor, source),
+                identity,
+                saidMs,
+                saidMs,
+                trace.statedPlace(),
+                alert.text);
     }
 
     /** Shows a signal's words. Returns false if they are not new. */
@@ -237,9 +289,9 @@ final class Case {
         return notes.remark("%s heard: %s".formatted(sensor, words), nowMs);
     }
 
-    /** Only a fresh emergency stays quiet for new words: for those of a further call, or routine ones. */
-    void soundForWords(Priority theirs, long nowMs) {
-        if (!isCall() || alert.isStale || alert.shelved != null || theirs == Priority.WARNING) {
+    /** Only a fresh emergency stays quiet for new words, and only for those that tell of no trouble. */
+    void soundForWords(@Nullable String words, long nowMs) {
+        if (!isCall() || alert.isStale || alert.shelved != null || (words != null && TroubleWords.areIn(words))) {
             escalate(alert.priority, nowMs);
         }
     }
@@ -274,12 +326,12 @@ final class Case {
 
     void escalate(Priority priority, long nowMs) {
         alert.priority = priority;
-        alert.escalatedIn = published == null ? 0 : published.version() + 1;
         soundAgain(nowMs);
     }
 
     /** An acknowledgement does not cover what its officer could not know. It stays on record as a note. */
     void soundAgain(long nowMs) {
+        alert.escalatedIn = published == null ? 0 : published.version() + 1;
         alert.shelved = null;
         if (alert.acknowledged != null) {
             notes.add(new Note(
@@ -321,9 +373,17 @@ final class Case {
         }
         out.putSection(GIST, gist::write);
         out.putSection(TRACE, trace::write);
-        if (lastMention != null) {
-            byte[] mention = QueryCodec.encode(lastMention);
-            out.putSection(MENTION, body -> body.putBlob(mention));
+        if (!mentions.isEmpty()) {
+            out.putSection(MENTION, body -> mentions.forEach(one -> body.putBlob(QueryCodec.encode(one))));
+        }
+        if (!absorbed.isEmpty()) {
+            out.putSection(
+                    ABSORBED,
+                    body -> absorbed.forEach((id, version) -> body.putVarint(id).putVarint(version)));
+        }
+        if (callByLabel != null) {
+            byte[] call = QueryCodec.encode(callByLabel);
+            out.putSection(CALL_BY_LABEL, body -> body.putBlob(call));
         }
         if (published == null) {
             out.putSection(HELD, body -> body.putLong(heldUntilMs).putBlob(AlertCodec.encode(alert.toAlert())));
@@ -384,8 +444,15 @@ final class Case {
         if (sections.has(TRACE)) {
             found.trace.read(sections.reader(TRACE));
         }
-        if (sections.has(MENTION)) {
-            found.lastMention = QueryCodec.decodeSignal(sections.reader(MENTION).getBlob());
+        for (ByteReader in = sections.reader(MENTION); in.remaining() > 0; ) {
+            found.mentions.add(QueryCodec.decodeSignal(in.getBlob()));
+        }
+        for (ByteReader in = sections.reader(ABSORBED); in.remaining() > 0; ) {
+            found.absorbed.put(in.getVarint(), in.getVarint());
+        }
+        if (sections.has(CALL_BY_LABEL)) {
+            found.callByLabel =
+                    QueryCodec.decodeSignal(sections.reader(CALL_BY_LABEL).getBlob());
         }
         return found;
     }

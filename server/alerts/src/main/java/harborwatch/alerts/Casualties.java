@@ -5,8 +5,10 @@ import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Priority;
+import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps alerts and tracks in step: a casualty has exactly one active alert, and a track shows the emergency of that. */
@@ -47,13 +49,16 @@ final class Casualties {
                     .filter(older ->
                             older.cancelledMs == one.cancelledMs && older.trace.fits(one.trace.last(fleet), fleet))
                     .findFirst()
-                    .ifPresentOrElse(older -> absorb(older, one, nowMs), () -> kept.add(one));
+                    .ifPresentOrElse(older -> absorb(older, one, fleet, nowMs), () -> kept.add(one));
         }
     }
 
     /** @param isAnswered a signal of this step accounts for the track's emergency, though it has raised nothing */
     void reconcile(long track, boolean isAnswered, Fleet fleet, long nowMs) {
         Craft craft = fleet.craft(track);
+        if (craft != null) {
+            cases.onTrack(track).forEach(one -> splitMistaken(one, craft, fleet, nowMs));
+        }
         if (craft != null && releaseMistaken(craft) && cases.onTrack(track).isEmpty()) {
             fleet.mark(track, Emergency.NONE, 0);
             return;
@@ -74,6 +79,22 @@ final class Casualties {
                     own.stream().filter(one -> signals(one, craft)).findAny().orElse(null);
             fleet.mark(
                     track, shown == null ? Emergency.NONE : shown.alert.emergency, shown == null ? 0 : shown.heardMs);
+        }
+    }
+
+    /** Once a supervisor has taken an identity back, its caller is a casualty of its own again. */
+    private void splitMistaken(Case shared, Craft craft, Fleet fleet, long nowMs) {
+        Signal call = shared.callByLabel;
+        if (call != null
+                && shared.stands()
+                && call.identityKey() != craft.shownIdentity()
+                && call.identityKey() != craft.sentIdentity()) {
+            shared.callByLabel = null;
+            shared.calledAs = craft.sentIdentity();
+            shared.alert.identity = craft.identity();
+            cases.touch(shared);
+            Ruling ruling = raiser.raise(call, 0, shared.source, fleet, nowMs);
+            Objects.requireNonNull(ruling.on()).trace.isByIdentityAlone = true;
         }
     }
 
@@ -119,7 +140,13 @@ final class Casualties {
                 && (one.alert.doubt == null || craft.isOnlyCalled());
     }
 
-    private void absorb(Case older, Case younger, long nowMs) {
+    private void absorb(Case older, Case younger, Fleet fleet, long nowMs) {
+        Craft craft = fleet.craft(older.track);
+        if (craft != null && older.isOnlyByLabelOf(craft) != younger.isOnlyByLabelOf(craft)) {
+            older.callByLabel = (older.isOnlyByLabelOf(craft) ? older : younger).asSignalOf(craft.identity());
+        } else if (older.callByLabel == null) {
+            older.callByLabel = younger.callByLabel;
+        }
         if (younger.isCall() && !older.isCall()) {
             older.becomeCall();
         }
@@ -134,7 +161,7 @@ final class Casualties {
         }
         boolean hasOtherWords = older.quote(younger.alert.sensor, younger.alert.text, nowMs);
         if (hasOtherWords && younger.alert.acknowledged == null) {
-            older.soundForWords(younger.alert.priority, nowMs);
+            older.soundForWords(younger.alert.text, nowMs);
         }
         if (older.alert.acknowledged == null
                 && (older.isCall() || !hasOtherWords)
@@ -148,7 +175,8 @@ final class Casualties {
         older.alert.doubt = younger.alert.doubt == null ? null : older.alert.doubt;
         older.alert.shelved = younger.alert.shelved == null ? null : older.alert.shelved;
         older.gist.addAll(younger.gist);
-        older.keepMention(younger.lastMention);
+        younger.mentions.forEach(older::keepMention);
+        older.noteAbsorbed(younger);
         older.trace.absorb(younger.trace, nowMs);
         older.calledAs = older.calledAs == Identity.NONE ? younger.calledAs : older.calledAs;
         older.heardMs = Math.max(older.heardMs, younger.heardMs);

@@ -125,7 +125,7 @@ record Ending(
 
     /** False if a signal that it covers may be a new one, from a clock that is slow or has been put back. */
     boolean isSurelyAfter(Signal call, long nowMs) {
-        if (isOnTime(call.saidMs(), call.latestMs()) && call.madeMs() > (sensor.isEmpty() ? heardMs : madeMs)) {
+        if (call.madeMs() > (sensor.isEmpty() ? heardMs : madeMs)) {
             return shown != null && shown.witnesses.mayHaveBrought(call);
         }
         if (call.sensor().equals(sensor) || nowMs < call.saidMs() + PROMPT_MS) {
@@ -137,13 +137,15 @@ record Ending(
                         || shown.witnesses.latestMs(call, nowMs) < Math.max(heardMs, call.saidMs() + PROMPT_MS));
     }
 
+    /** Whether both come of one cancellation, or of two that one sensor dated alike. */
+    boolean isDatedAs(Ending other) {
+        return saidMs == other.saidMs && sensor.equals(other.sensor);
+    }
+
     boolean repeats(Ending other) {
         boolean isOneCraft =
                 craft.place() == null || other.craft.place() == null || craft.match(other.craft) == Sighting.Match.SAME;
-        return saidMs == other.saidMs
-                && sensor.equals(other.sensor)
-                && isOneCraft
-                && Arrays.equals(shownBytes(), other.shownBytes());
+        return isDatedAs(other) && isOneCraft && Arrays.equals(shownBytes(), other.shownBytes());
     }
 
     private byte[] shownBytes() {

@@ -7,9 +7,12 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
+import harborwatch.model.alert.QueryCodec;
 import harborwatch.model.alert.Sighting;
+import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -25,6 +28,19 @@ final class Mail {
     /** One that is left out only delays a namesake's alert for a moment. */
     private static final int MOST_SOUGHT_PLACES = 1_000;
 
+    private static final int MOST_CALLS = 500;
+
+    /** A call that the receiver was too slow for, and the craft that it has been taken for. */
+    record MissedCall(Signal signal, String source, Sighting caller) {
+        private void write(ByteWriter out) {
+            caller.write(out.putBlob(QueryCodec.encode(signal)).putString(source));
+        }
+
+        private static MissedCall read(ByteReader in) {
+            return new MissedCall(QueryCodec.decodeSignal(in.getBlob()), in.getString(), Sighting.read(in));
+        }
+    }
+
     /** The identities whose craft the sender seeks, and those of the receiver's that it has found. */
     static final class Letter {
         private static final int CANCELLATIONS = 1;
@@ -33,14 +49,29 @@ final class Mail {
         private static final int OTHER_ENDINGS = Sections.FIRST_OPTIONAL;
         private static final int SOUGHT_PLACES = OTHER_ENDINGS + 1;
         private static final int FOUND_PLACES = OTHER_ENDINGS + 2;
+        private static final int CALLS = OTHER_ENDINGS + 3;
 
         final int from;
         final List<Ending> endings = new ArrayList<>();
+        final List<MissedCall> calls = new ArrayList<>();
         final Multimap<Long, Sighting> sought = LinkedHashMultimap.create();
         final Multimap<Long, Sighting> found = LinkedHashMultimap.create();
 
         private Letter(int from) {
             this.from = from;
+        }
+
+        /** In place of its earlier repeats. */
+        void add(MissedCall call) {
+            calls.removeIf(other -> other.signal.identityKey() == call.signal.identityKey()
+                    && other.signal.emergency() == call.signal.emergency()
+                    && other.signal.madeMs() <= call.signal.madeMs()
+                    && Objects.equals(other.signal.text(), call.signal.text())
+                    && Objects.equals(other.signal.place(), call.signal.place()));
+            calls.add(call);
+            if (calls.size() > MOST_CALLS) {
+                calls.removeFirst();
+            }
         }
 
         private byte[] encode() {
@@ -51,6 +82,7 @@ final class Mail {
             out.putSection(OTHER_ENDINGS, body -> writeEndings(false, body));
             out.putSection(SOUGHT_PLACES, body -> writePlaces(sought, MOST_SOUGHT_PLACES, body));
             out.putSection(FOUND_PLACES, body -> writePlaces(found, found.size(), body));
+            out.putSection(CALLS, body -> calls.forEach(call -> call.write(body)));
             return out.toBytes();
         }
 
@@ -75,6 +107,9 @@ final class Mail {
             letter.endings.addAll(Ending.readAll(sections.reader(OTHER_ENDINGS)));
             readCraft(sections.reader(SOUGHT), sections.reader(SOUGHT_PLACES), letter.sought);
             readCraft(sections.reader(FOUND), sections.reader(FOUND_PLACES), letter.found);
+            for (ByteReader in = sections.reader(CALLS); in.remaining() > 0; ) {
+                letter.calls.add(MissedCall.read(in));
+            }
             return letter;
         }
 

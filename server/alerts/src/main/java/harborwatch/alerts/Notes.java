@@ -63,6 +63,7 @@ final class Notes {
             if (isSystems(note)) {
                 remark(note.text(), note.timeMs());
             } else if (!alert.notes.contains(note)) {
+                versions.put(note, alert.version + 1);
                 add(note);
             }
         }

@@ -1,5 +1,6 @@
 package harborwatch.alerts;
 
+import harborwatch.alerts.Mail.MissedCall;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
@@ -16,6 +17,7 @@ import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Query;
 import harborwatch.model.alert.Query.Mode;
 import harborwatch.model.alert.Sighting;
+import harborwatch.model.alert.Sighting.Match;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
 final class Queries {
     private final Cases cases;
     private final RuleAlerts rules;
+    private final Mail mail;
     private final Callers callers;
     private final Memory memory;
     private final Calls calls;
@@ -38,6 +41,7 @@ final class Queries {
     Queries(
             Cases cases,
             RuleAlerts rules,
+            Mail mail,
             Callers callers,
             Memory memory,
             Calls calls,
@@ -48,6 +52,7 @@ final class Queries {
         this.sensors = sensors;
         this.cases = cases;
         this.rules = rules;
+        this.mail = mail;
         this.callers = callers;
         this.memory = memory;
         this.calls = calls;
@@ -102,12 +107,29 @@ final class Queries {
         List<Sighting> candidates = callers.of(stated, fleet);
         var rulings = new ArrayList<Ruling>();
         for (Sighting candidate : candidates.isEmpty() ? List.of(stated) : candidates) {
-            long track = fleet.craft(candidate.track()) == null ? 0 : candidate.track();
-            Sighting caller = candidate.place() == null ? stated : candidate;
-            rulings.add(calls.hear(new Calls.Call(signal, caller, track, hear.sender(), false), fleet, nowMs));
+            rulings.add(hearFrom(candidate, signal, hear.sender(), fleet, nowMs));
+        }
+        if (!candidates.isEmpty() && stated.match(candidates.getFirst()) != Match.SAME) {
+            var missed = new MissedCall(signal, hear.sender(), candidates.getFirst());
+            hear.silentShards().forEach(shard -> mail.to(shard).add(missed));
         }
         return () -> Finding.of(
                 AlertOutcome.worstOf(rulings.stream().map(Ruling::outcome).toList()));
+    }
+
+    /** It sounds for any other craft that fits it as well as the one that it was taken for. */
+    void hear(MissedCall missed, Fleet fleet, long nowMs) {
+        for (Sighting candidate : callers.of(missed.signal().sighting(), fleet)) {
+            if (!candidate.mayBe(missed.caller().at(candidate.timeMs()))) {
+                var _ = hearFrom(candidate, missed.signal(), missed.source(), fleet, nowMs);
+            }
+        }
+    }
+
+    private Ruling hearFrom(Sighting candidate, Signal signal, String source, Fleet fleet, long nowMs) {
+        long track = fleet.craft(candidate.track()) == null ? 0 : candidate.track();
+        Sighting caller = candidate.place() == null ? signal.sighting() : candidate;
+        return calls.hear(new Calls.Call(signal, caller, track, source, false), fleet, nowMs);
     }
 
     private Supplier<Finding> act(Act act, Mode mode, Fleet fleet, long nowMs) {

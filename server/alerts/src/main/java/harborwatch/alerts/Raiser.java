@@ -69,7 +69,9 @@ final class Raiser {
         raised.trace.locate(signal.place(), signal.madeMs(), nowMs);
         raised.quote(signal.sensor(), signal.text(), nowMs);
         raised.alert.priority = signal.priority();
-        raised.lastMention = signal.type() == Signal.Type.MENTION ? signal : null;
+        if (signal.type() == Signal.Type.MENTION) {
+            raised.keepMention(signal);
+        }
         raised.calledAs = signal.identityKey();
         raised.saidMs = signal.madeMs();
         raised.witnesses.add(signal, nowMs);

@@ -141,6 +141,11 @@ final class Trace {
         isByIdentityAlone &= other.isByIdentityAlone;
     }
 
+    @Nullable
+    Place statedPlace() {
+        return isBorrowed ? null : of.alert.place;
+    }
+
     private Sighting stated() {
         return new Sighting(of.calledAs, of.track, of.alert.place, placeMs, Float.NaN, of.track == 0);
     }

@@ -96,6 +96,7 @@ public final class Watch {
         queries = new Queries(
                 cases,
                 rules,
+                mail,
                 callers,
                 new Memory(tables, canceller),
                 calls,
@@ -133,6 +134,7 @@ public final class Watch {
         }
         for (Letter letter : mail.take()) {
             letter.endings.forEach(ending -> canceller.take(ending, fleet, nowMs));
+            letter.calls.forEach(missed -> queries.hear(missed, fleet, nowMs));
             search.read(letter, fleet, nowMs);
         }
         arrivals.forEach(search::noteArrival);

@@ -81,6 +81,10 @@ final class Coast {
         @Nullable
         String given;
 
+        /** The same, but it goes on sending its own. */
+        @Nullable
+        String label;
+
         Place place;
         float northMps;
         Emergency emergency = Emergency.NONE;
@@ -173,7 +177,7 @@ final class Coast {
         private Craft craft() {
             return new Craft(
                     id,
-                    given == null ? identity : given,
+                    given == null ? Objects.requireNonNullElse(label, identity) : given,
                     given == null ? Identity.keyOf(identity) : Identity.NONE,
                     emergency,
                     place,
@@ -364,7 +368,9 @@ final class Coast {
         @Override
         public List<Craft> answeringTo(long identity) {
             return ships.values().stream()
-                    .filter(ship -> ship.shard == number && ship.craft().shownIdentity() == identity)
+                    .filter(ship -> ship.shard == number
+                            && (ship.craft().shownIdentity() == identity
+                                    || ship.craft().sentIdentity() == identity))
                     .map(Ship::craft)
                     .toList();
         }

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one signal or action may do to the alert of another. Each test also runs with a takeover before every step. */
@@ -257,6 +258,123 @@ final class DistressSignalsTest {
     }
 
     @Test
+    void aClockThatWasAnHourFastHidesNoCallOnceItIsSecondsFast() {
+        say(CALL, "dsc", 60 * MINUTE_MS);
+        say(CANCELLATION, "dsc", 60 * MINUTE_MS);
+        coast.pass(10_000);
+
+        assertThat(say(CALL, "dsc", 3_000)).isEqualTo(Result.LISTED);
+    }
+
+    @Test
+    void aFastClocksResentCancellationEndsNoCallFromAnotherPlace() {
+        sayAt(CALL, SHIP, Coast.north(0), 0);
+        long cancelledMs = coast.nowMs + MINUTE_MS;
+        say(CANCELLATION, "fast", MINUTE_MS);
+        coast.pass(3_000);
+        sayAt(CALL, SHIP, Coast.north(4_000), 0);
+
+        assertThat(say(CANCELLATION, "fast", cancelledMs - coast.nowMs)).isEqualTo(Result.OVER);
+        assertThat(coast.active()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNamesakeWhoseAlertHasEndedMayStillBeTheOneThatCancels(boolean isClosed) {
+        sayAt(CALL, SHIP, Coast.north(0), 0);
+        sayAt(CALL, SHIP, Coast.north(260_000), 0);
+        if (isClosed) {
+            act(Action.CLOSE, coast.active().getFirst());
+        } else {
+            sayAt(CANCELLATION, SHIP, Coast.north(0), 0);
+        }
+
+        assertThat(say(CANCELLATION, "dsc", 0)).isEqualTo(Result.AMBIGUOUS);
+        assertThat(coast.active()).map(Alert::place).containsExactly(Coast.north(260_000));
+
+        sayAt(CANCELLATION, SHIP, Coast.north(260_000), 0);
+        assertThat(coast.active()).isEmpty();
+    }
+
+    @Test
+    void aCancellationThatOvertakesTwoNamesakesCallsEndsNeither() {
+        say(CANCELLATION, "sat", 0);
+        sayAt(CALL, SHIP, Coast.north(0), -20_000);
+        sayAt(CALL, SHIP, Coast.north(260_000), -30_000);
+        coast.pass(3_000);
+
+        assertThat(coast.alerts.values()).hasSize(2).allMatch(Alert::isActive);
+    }
+
+    @Test
+    void aCallWithNewWordsOfTroubleSoundsAgain() {
+        say(CALL, "dsc", 0);
+        act(Action.ACKNOWLEDGE, coast.only());
+        Alert seen = coast.only();
+
+        coast.tell(
+                0,
+                new Hear(
+                        new Signal(CALL, DISTRESS, "dsc", SHIP, coast.nowMs, coast.nowMs, null, "MAYDAY FIRE"),
+                        "feed"));
+        act(Action.CLOSE, seen);
+
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.acknowledged() == null);
+    }
+
+    @Test
+    void aCloseOfACancelledAlertEndsNoCallThatHasRevivedIt() {
+        for (int turn = 0; turn < Calls.MOST_CANCELLED; turn++) {
+            say(CALL, "dsc", 0);
+            say(CANCELLATION, "dsc", 0);
+        }
+        List<Alert> seen = List.copyOf(coast.alerts.values());
+        say(CALL, "dsc", 0);
+
+        seen.forEach(alert -> act(Action.CLOSE, alert));
+
+        assertThat(coast.active()).hasSize(1);
+    }
+
+    @Test
+    void aLateCancellationEndsNoneOfTheTextsThatFollowedIt() {
+        say(CALL, "ais", 0);
+        long cancelledMs = coast.nowMs;
+        coast.pass(1_000);
+        coast.tell(0, text("FIRE IN ENGINE ROOM"));
+        coast.tell(0, text("PLEASE CALL ME"));
+
+        say(CANCELLATION, "ais", cancelledMs - coast.nowMs);
+
+        assertThat(coast.active()).map(Alert::priority).containsExactly(Priority.WARNING);
+        assertThat(coast.active().getFirst().toString()).contains("FIRE IN ENGINE ROOM", "PLEASE CALL ME");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"own other identify", "other own identify", "own identify other", "other identify own"})
+    void twoCallersThatASupervisorTookForOneHaveAnAlertEachAgain(String steps) {
+        String other = "mmsi:240000999";
+        Ship ship = coast.ship(0, SHIP, 0);
+        for (String step : steps.split(" ", -1)) {
+            if (step.equals("identify")) {
+                ship.label = other;
+            } else {
+                coast.tell(0, word(CALL, "dsc", step.equals("own") ? SHIP : other, null, 0));
+            }
+            coast.pass(2_000);
+        }
+        assertThat(coast.active()).hasSize(1);
+
+        ship.label = null;
+        coast.pass(2_000);
+
+        assertThat(coast.active())
+                .map(alert -> alert.identity() + " " + alert.track())
+                .containsExactlyInAnyOrder(SHIP + " " + ship.id, other + " 0");
+        assertThat(ship.emergency).isEqualTo(DISTRESS);
+    }
+
+    @Test
     void aLateCopyOfAnUndatedCancellationEndsNoNewCall() {
         say(CALL, "dsc", 0);
         assertThat(cancelWithNoTime()).isEqualTo(Result.OVER);
@@ -424,6 +542,21 @@ final class DistressSignalsTest {
         }
 
         assertThat(coast.only().notes()).map(Alert.Note::text).isEqualTo(written);
+    }
+
+    @Test
+    void soAreThoseOfANoteThatCameWithAMergedAlert() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        say(CALL, "dsc", 0);
+        coast.tell(0, word(CALL, "dsc", "mmsi:240000999", null, 0));
+        coast.tell(0, new Act(Action.NOTE, coast.active().getLast().id(), 1, "north", "No answer"));
+        ship.label = "mmsi:240000999";
+        coast.pass(2_000);
+
+        Alert survivor = coast.active().getFirst();
+        coast.tell(0, new Act(Action.NOTE, survivor.id(), survivor.version(), "north", "No answer"));
+
+        assertThat(coast.active().getFirst().notes()).map(Alert.Note::text).containsExactly("No answer", "No answer");
     }
 
     @Test

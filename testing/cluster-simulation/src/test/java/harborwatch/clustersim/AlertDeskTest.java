@@ -20,6 +20,7 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import harborwatch.stream.gateway.UnavailableException;
@@ -167,6 +168,41 @@ final class AlertDeskTest {
         assertThat(outcomeOf(close).result()).isEqualTo(Result.MERGED);
         assertThat(alertOf(outcomeOf(acknowledge(second)))).matches(alert -> alert.id() == first.id());
         assertThat(alerts.survivorOf(first.id()).acknowledged()).isNotNull();
+    }
+
+    @Test
+    void anAcknowledgementOfAMergedAlertCoversNoLaterWords() {
+        long track = launch(SHIP, LAT_E7);
+        say(Signal.Type.CALL, SHIP);
+        Alert younger = alertOf(say(Signal.Type.CALL, OTHER));
+        correct(Correction.Action.IDENTIFY, track, LAT_E7, OTHER);
+        cluster.scheduler.runFor(3_000);
+        assertThat(outcomeOf(acknowledge(younger)).result()).isEqualTo(Result.DONE);
+
+        long nowMs = cluster.scheduler.nowMs();
+        outcomeOf(new Hear(
+                new Signal(Signal.Type.MENTION, Emergency.NONE, "ais", SHIP, nowMs, nowMs, null, "FIRE"), "feed"));
+
+        assertThat(outcomeOf(acknowledge(younger)).result()).isEqualTo(Result.ESCALATED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCallReachesItsShipOnASilentShardThoughANamesakeIsFoundFirst(boolean isPlaced) {
+        int edgeE7 = IntStream.iterate(LAT_E7, latE7 -> latE7 + 500_000)
+                .filter(latE7 -> shardAt(latE7) != shardAt(LAT_E7))
+                .findFirst()
+                .orElseThrow();
+        launch(SHIP, edgeE7 - 500_000);
+        long caller = launch(SHIP, edgeE7);
+        cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(edgeE7);
+
+        long nowMs = cluster.scheduler.nowMs();
+        Place place = isPlaced ? new Place(edgeE7, 0, 10) : null;
+        outcomeOf(new Hear(
+                new Signal(Signal.Type.CALL, Emergency.DISTRESS, "dsc", SHIP, nowMs, nowMs, place, null), "feed"));
+
+        assertThat(emergencyOf(caller)).isEqualTo(Emergency.DISTRESS);
     }
 
     @Test

@@ -194,7 +194,9 @@ public final class AisCsvDecoder extends LineDecoder {
             identity = emergency == Emergency.NONE ? null : flights.identity(fields);
         } else if (mmsi == Math.rint(mmsi) && mmsi > 0 && mmsi <= AisValues.MAX_MMSI && !isRounded(header, mmsi)) {
             identity = AisValues.identity((int) mmsi);
-            emergency = Condition.emergency(condition(header, Identity.keyOf(identity)));
+            // A beacon's texts have no status, and so do not tell a test from distress. Its reports do.
+            boolean lacksStatus = header.has(Column.STATUS) && fields.isEmpty(header.field(Column.STATUS));
+            emergency = lacksStatus ? Emergency.NONE : Condition.emergency(condition(header, Identity.keyOf(identity)));
         }
         if (identity == null || emergency == Emergency.NONE) {
             return false;

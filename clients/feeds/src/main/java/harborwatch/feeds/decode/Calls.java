@@ -173,7 +173,7 @@ public final class Calls {
         // One that a wrong clock has dated ahead would else stay for good.
         long latestMs = arrivalMs == Decoding.NO_TIME ? seen.timeMs() + Units.DAY : arrivalMs + MOST_LEAD_MS;
         if (last != null) {
-            boolean isAnothers = !last.mayBe(seen);
+            boolean isAnothers = !last.mayBe(seen) && !last.mayHaveSailedTo(seen);
             if (isAnothers) {
                 leaptMs.merge(seen.identity(), Math.min(seen.timeMs(), latestMs), Math::max);
             }

@@ -70,6 +70,13 @@ public record Sighting(
         return match(other) != Match.OTHER;
     }
 
+    /** After a long silence, the speeds at its two ends say little of the way between. */
+    boolean mayHaveSailedTo(Sighting other) {
+        long apartMs = Math.abs(timeMs - other.timeMs);
+        return apartMs > Calls.LIFE_MS
+                && placeAt(timeMs).metresTo(other.placeAt(timeMs)) < forAlerts().topSpeedMps() * apartMs / 1e3;
+    }
+
     private harborwatch.model.alert.Sighting forAlerts() {
         return new harborwatch.model.alert.Sighting(
                 identity, 0, new Place(latE7, lonE7, errM), timeMs, speedMps, !isFix());

@@ -2,24 +2,33 @@ package harborwatch.feeds.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import harborwatch.client.Alerts;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.model.CotEnvelope;
 import harborwatch.model.CotIds;
+import harborwatch.model.TimeText;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +49,19 @@ public final class CotRelay {
     private static final Pattern HEAD = Pattern.compile("<event [^>]*?uid=\"" + Pattern.quote(CotIds.OWN_UID_PREFIX)
             + "([\\w-]+)[^>]*?type=\"([^\"]*)\"[^>]*? time=\"([^\"]*)\"");
 
+    private static final Pattern TIMES = Pattern.compile(" time=\"[^\"]*\"( start=\"[^\"]*\") stale=\"[^\"]*\"");
+
+    /** The cluster's alerts. */
+    interface Alarms {
+        /** Says of a track's id whether its distress may go on. */
+        Predicate<String> read();
+    }
+
     private final Consumer<String> tak;
+    private final Alarms alarms;
+
+    /** The last event of each emergency that is shown, by uid. */
+    private final Map<String, String> emergencies = new HashMap<>();
     /** By uid, without our prefix. */
     private final Set<String> shown = new HashSet<>();
     /** Those that were shown before this connection, which has not named them yet. */
@@ -57,7 +78,8 @@ public final class CotRelay {
     /** All that must outlast a restart. */
     record Emergencies(Set<String> shown, List<String> cancelled) {}
 
-    CotRelay(Consumer<String> tak, StateFile state) {
+    CotRelay(Consumer<String> tak, Alarms alarms, StateFile state) {
+        this.alarms = alarms;
         this.tak = tak;
         this.state = state;
         saved = state.read(Emergencies.class).orElse(new Emergencies(Set.of(), List.of()));
@@ -77,6 +99,7 @@ public final class CotRelay {
                         log.warn("event-unsent detail=\"{}\"", e.getMessage());
                     }
                 },
+                () -> readAlarms(client),
                 state);
         outlet.greetWith(relay::cancellations);
         while (true) {
@@ -89,6 +112,20 @@ public final class CotRelay {
                 log.warn("relay-interrupted detail=\"{}; trying again\"", e.getMessage());
             }
             Thread.sleep(RETRY_MS);
+        }
+    }
+
+    private static Predicate<String> readAlarms(HarborClient client) {
+        try {
+            Alerts.Batch open = client.alerts().open();
+            Set<String> tracks = open.alerts().stream()
+                    .filter(alert -> alert.emergency() != null && (alert.active() || Boolean.TRUE.equals(alert.lost())))
+                    .map(alert -> String.valueOf(alert.track()))
+                    .collect(Collectors.toSet());
+            return track -> tracks.contains(track) || !open.missingShards().isEmpty();
+        } catch (IOException e) {
+            log.warn("alerts-unread detail=\"{}; alerts that are out of sight stay\"", e.getMessage());
+            return _ -> true;
         }
     }
 
@@ -113,6 +150,7 @@ public final class CotRelay {
     private void end(String uid) {
         shown.remove(uid);
         if (isEmergency(uid)) {
+            emergencies.remove(uid);
             cancelled.add(uid);
         }
     }
@@ -132,20 +170,45 @@ public final class CotRelay {
                 lastEventMs = Instant.parse(head.group(3)).toEpochMilli();
                 if (!event.contains(CotEnvelope.PARTIAL)) {
 
-                    unheard.forEach(uid -> tak.accept(withdrawal(uid, lastEventMs)));
-                    unheard.forEach(this::end);
-                    unheard.clear();
+                    settleUnheard();
                 }
                 newInRound = 0;
                 save();
             }
             default -> {
                 cancelled.remove(head.group(1));
+                if (isEmergency(head.group(1))) {
+                    emergencies.put(head.group(1), event);
+                }
                 if (shown.add(head.group(1)) && isEmergency(head.group(1)) && newInRound++ < MOST_SAVES_A_ROUND) {
                     save();
                 }
             }
         }
+    }
+
+    /** A casualty that has left the box, or whose track has ended, is not in a new stream. Its alert stays while the cluster's does. */
+    private void settleUnheard() {
+        Supplier<Predicate<String>> goesOn = Suppliers.memoize(alarms::read);
+        List<String> over = unheard.stream()
+                .filter(uid -> !isEmergency(uid)
+                        || (shown.contains(trackOf(uid)) && !unheard.contains(trackOf(uid)))
+                        || !goesOn.get().test(trackOf(uid)))
+                .toList();
+        for (String uid : over) {
+            tak.accept(withdrawal(uid, lastEventMs));
+            end(uid);
+            unheard.remove(uid);
+        }
+        String times = " time=\"%s\"$1 stale=\"%s\""
+                .formatted(TimeText.of(lastEventMs), TimeText.of(lastEventMs + CotEnvelope.STALE_AFTER_MS));
+        Maps.filterKeys(emergencies, unheard::contains)
+                .values()
+                .forEach(event -> tak.accept(TIMES.matcher(event).replaceFirst(times) + "\n"));
+    }
+
+    private static String trackOf(String uid) {
+        return uid.replace(CotEnvelope.EMERGENCY_SUFFIX, "");
     }
 
     private void save() {
@@ -160,8 +223,6 @@ public final class CotRelay {
     }
 
     private static String withdrawal(String uid, long nowMs) {
-        return isEmergency(uid)
-                ? CotEnvelope.cancellation(uid.replace(CotEnvelope.EMERGENCY_SUFFIX, ""), nowMs)
-                : CotEnvelope.removal(uid, nowMs);
+        return isEmergency(uid) ? CotEnvelope.cancellation(trackOf(uid), nowMs) : CotEnvelope.removal(uid, nowMs);
     }
 }

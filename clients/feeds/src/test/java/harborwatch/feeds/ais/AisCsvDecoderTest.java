@@ -152,4 +152,26 @@ final class AisCsvDecoderTest {
         assertThat(times[3] - times[2]).isEqualTo(10_000);
         assertThat(times[1] - times[0]).isEqualTo(10_000);
     }
+
+    @Test
+    void aTestedBeaconsTextIsNoCall() {
+        Heard heard = Heard.in(
+                "time,mmsi,lat,lon,status,text\n1710504000,970000001,,,,SART TEST\n1710504002,970000001,39,23,15,\n");
+
+        assertThat(heard.calls).isEmpty();
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE);
+    }
+
+    @Test
+    void aCallIsPutAtItsShipsFixThoughTheOneBeforeWasHoursAway() {
+        Heard heard = Heard.in("""
+                time,mmsi,lat,lon,sog,status
+                1710482400,241000001,39,25,12,0
+                1710504000,241000001,40.2,25,12,0
+                1710504060,241000001,91,181,,14
+                """);
+
+        assertThat(heard.calls).isEmpty();
+        assertThat(heard.lat(2)).isEqualTo(heard.lat(1));
+    }
 }

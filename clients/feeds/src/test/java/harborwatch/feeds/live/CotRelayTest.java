@@ -25,12 +25,13 @@ final class CotRelayTest {
     private static final String PING = CotEnvelope.ping(NOW, false);
 
     private final List<String> tak = new ArrayList<>();
+    private final List<String> inDistress = new ArrayList<>();
     private final Path file;
     private CotRelay relay;
 
     CotRelayTest(@TempDir Path folder) {
         file = folder.resolve("new/state");
-        relay = new CotRelay(tak::add, new StateFile(file));
+        relay = new CotRelay(tak::add, () -> inDistress::contains, new StateFile(file));
     }
 
     @Test
@@ -94,7 +95,7 @@ final class CotRelayTest {
         String goesOn = track("b2" + CotEnvelope.EMERGENCY_SUFFIX);
         connection(track("a1") + track("a1" + CotEnvelope.EMERGENCY_SUFFIX) + goesOn);
 
-        relay = new CotRelay(tak::add, new StateFile(file));
+        relay = new CotRelay(tak::add, () -> inDistress::contains, new StateFile(file));
         connection(track("a1") + goesOn + PING);
 
         assertThat(tak).containsExactly(track("a1"), goesOn, CotEnvelope.cancellation("a1", NOW), PING);
@@ -105,10 +106,24 @@ final class CotRelayTest {
         Files.createDirectories(file.resolve("in-the-way"));
         String emergency = track("a1" + CotEnvelope.EMERGENCY_SUFFIX);
 
-        relay = new CotRelay(tak::add, new StateFile(file));
+        relay = new CotRelay(tak::add, () -> inDistress::contains, new StateFile(file));
         connection(emergency + PING);
 
         assertThat(tak).containsExactly(emergency, PING);
+    }
+
+    @Test
+    void aCasualtyThatANewStreamLacksKeepsItsAlertUntilThatIsOver() throws IOException {
+        String emergency = track("a1" + CotEnvelope.EMERGENCY_SUFFIX);
+        inDistress.add("a1");
+        connection(track("a1") + emergency + CotEnvelope.removal("a1", NOW) + PING);
+
+        connection(PING);
+        assertThat(tak).containsExactly(emergency, PING);
+
+        inDistress.clear();
+        connection(PING);
+        assertThat(tak).containsExactly(CotEnvelope.cancellation("a1", NOW), PING);
     }
 
     private void connection(String events) throws IOException {

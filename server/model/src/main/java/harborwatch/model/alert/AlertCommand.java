@@ -6,6 +6,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Levels;
 import harborwatch.model.Sections;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,13 @@ public sealed interface AlertCommand {
      *
      * @param sender the id of the token that sent it. One sender cannot use up the room for alerts.
      * @param isUndated it stated no time, so it is dated as if it had been no time on its way
+     * @param silentShards those that have not said whether they have its craft
      */
-    record Hear(Signal signal, String sender, boolean isUndated) implements AlertCommand {
+    record Hear(Signal signal, String sender, boolean isUndated, List<Integer> silentShards) implements AlertCommand {
+        public Hear(Signal signal, String sender, boolean isUndated) {
+            this(signal, sender, isUndated, List.of());
+        }
+
         public Hear(Signal signal, String sender) {
             this(signal, sender, false);
         }
@@ -39,6 +45,7 @@ public sealed interface AlertCommand {
      *
      * @param version the one that the person saw. A note needs none.
      * @param untilMs the end of a shelving. One that is past ends it now.
+     * @param via the alert that the person saw, if that has been merged into this one, or else 0
      */
     record Act(
             Action action,
@@ -46,7 +53,12 @@ public sealed interface AlertCommand {
             long version,
             String by,
             @Nullable String note,
-            long untilMs) implements AlertCommand {
+            long untilMs,
+            long via) implements AlertCommand {
+        public Act(Action action, long alert, long version, String by, @Nullable String note, long untilMs) {
+            this(action, alert, version, by, note, untilMs, 0);
+        }
+
         public Act(Action action, long alert, long version, String by, @Nullable String note) {
             this(action, alert, version, by, note, 0);
         }

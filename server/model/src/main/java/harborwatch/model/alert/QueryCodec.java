@@ -33,6 +33,8 @@ public final class QueryCodec {
     private static final int REMEMBER = 13;
     private static final int SAID = Sections.FIRST_OPTIONAL;
     private static final int UNDATED = SAID + 1;
+    private static final int SILENT_SHARDS = SAID + 2;
+    private static final int VIA = SAID + 3;
 
     // Of a finding.
     private static final int HOLDING = 1;
@@ -49,7 +51,7 @@ public final class QueryCodec {
         var out = new ByteWriter();
         out.putSection(MODE, body -> body.putByte(query.mode().ordinal()));
         switch (query.command()) {
-            case Hear(Signal signal, String sender, boolean isUndated) -> {
+            case Hear(Signal signal, String sender, boolean isUndated, List<Integer> silentShards) -> {
                 out.putSection(HEAR, body -> {
                     body.putByte(signal.type().ordinal())
                             .putByte(signal.emergency().ordinal());
@@ -57,6 +59,9 @@ public final class QueryCodec {
                     body.putString(sender);
                 });
                 out.putSection(SAID, body -> body.putLong(signal.saidMs()));
+                if (!silentShards.isEmpty()) {
+                    out.putSection(SILENT_SHARDS, body -> silentShards.forEach(body::putVarint));
+                }
                 if (isUndated) {
                     out.putSection(UNDATED, body -> body.putByte(1));
                 }
@@ -70,6 +75,9 @@ public final class QueryCodec {
                     body.putVarint(act.version()).putString(act.by());
                 });
                 AlertCodec.putText(out, TEXT, act.note());
+                if (act.via() != 0) {
+                    out.putSection(VIA, body -> body.putVarint(act.via()));
+                }
                 if (act.action() == Action.SHELVE) {
                     out.putSection(UNTIL, body -> body.putLong(act.untilMs()));
                 }
@@ -176,7 +184,9 @@ public final class QueryCodec {
         if (sections.has(ACT)) {
             ByteReader in = sections.reader(ACT);
             long untilMs = sections.has(UNTIL) ? sections.reader(UNTIL).getLong() : 0;
-            return new Act(oneOf(Action.values(), in), in.getVarint(), in.getVarint(), in.getString(), text, untilMs);
+            long via = sections.has(VIA) ? sections.reader(VIA).getVarint() : 0;
+            return new Act(
+                    oneOf(Action.values(), in), in.getVarint(), in.getVarint(), in.getString(), text, untilMs, via);
         }
         ByteReader in = sections.reader(HEAR);
         Signal.Type type = oneOf(Signal.Type.values(), in);
@@ -192,7 +202,11 @@ public final class QueryCodec {
                 in.getLong(),
                 AlertCodec.place(sections, PLACE),
                 text);
-        return new Hear(signal, in.getString(), sections.has(UNDATED));
+        var silentShards = new ArrayList<Integer>();
+        for (ByteReader shards = sections.reader(SILENT_SHARDS); shards.remaining() > 0; ) {
+            silentShards.add(shards.getVarintAsInt());
+        }
+        return new Hear(signal, in.getString(), sections.has(UNDATED), silentShards);
     }
 
     private static void write(Craft craft, ByteWriter out) {

@@ -120,7 +120,7 @@ public record Sighting(
         return new Sighting(identity, track, place, timeMs, orZero(speedMps), isCalled);
     }
 
-    private double topSpeedMps() {
+    public double topSpeedMps() {
         return Identity.isIcao(identity) ? AIRCRAFT_MPS : SHIP_MPS;
     }
 

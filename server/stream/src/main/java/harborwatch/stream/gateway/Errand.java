@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * both, so "none has it" is believed only when all have said so twice.
  *
  * <p>A shard that is down must not hold up a call. After a takeover's time the call goes to another, and if the silent shard had an
- * alert for it, the two are merged later.
+ * alert for it, the two are merged later. If it has a namesake, it is told of the call by letter.
  */
 final class Errand {
     private static final long DEADLINE_MS = 4_500;
@@ -127,7 +127,14 @@ final class Errand {
                     || survivor.priority().compareTo(merged.priority()) > 0) {
                 return done(new AlertOutcome(Result.ESCALATED, survivor));
             }
-            return act(new Act(act.action(), survivor.id(), survivor.version(), act.by(), null, act.untilMs()))
+            return act(new Act(
+                            act.action(),
+                            merged.into(),
+                            survivor.version(),
+                            act.by(),
+                            null,
+                            act.untilMs(),
+                            merged.id()))
                     .thenCompose(
                             acted -> acted.result() == Result.DONE && act.note() != null ? act(note) : done(acted));
         });
@@ -191,11 +198,11 @@ final class Errand {
         Sighting stated = signal.sighting();
         boolean cancels = signal.type() == Signal.Type.CANCELLATION;
         CompletableFuture<Void> patience = impatient.isDone() ? after(STRAGGLERS_MS) : impatient;
-        // A slow shard may have the namesake that makes a cancellation ambiguous.
+        // A slow shard may have a craft that fits better, or the namesake that makes a cancellation ambiguous.
         Predicate<Finding> showsIt = finding -> finding.craft().stream()
                 .filter(Craft::isOnScreen)
                 .map(craft -> stated.match(craft.sighting()))
-                .anyMatch(match -> cancels ? match == Match.SAME : match != Match.OTHER);
+                .anyMatch(match -> (cancels || signal.place() != null) ? match == Match.SAME : match != Match.OTHER);
         return askAll(new Query(hear, Mode.LOOK), showsIt, STRAGGLERS_MS, patience)
                 .thenCompose(findings -> {
                     List<Sighting> callers = stated.candidatesAmong(
@@ -217,11 +224,18 @@ final class Errand {
                     int home = homeOf(signal);
                     CompletableFuture<AlertOutcome> heard = holders.isEmpty()
                             ? at(findings.containsKey(home) ? home : findings.firstKey(), hear)
-                            : atEach(holders, hear);
+                            : atEach(holders, new Hear(signal, hear.sender(), hear.isUndated(), silentIn(findings)));
                     return cancels && missesEveryAlarm(findings.values())
                             ? heard.thenApply(_ -> AlertOutcome.of(Result.AMBIGUOUS))
                             : heard;
                 });
+    }
+
+    private List<Integer> silentIn(SortedMap<Integer, Finding> findings) {
+        return IntStream.range(0, shards())
+                .filter(shard -> !findings.containsKey(shard))
+                .boxed()
+                .toList();
     }
 
     /** Its identity has an alarm elsewhere, and never had one where the cancellation is. */

@@ -1,0 +1,10 @@
+# Just after one wild fix, a call with no position raises a second alert there, and needs a position to be cancelled
+
+- State: unavoidable
+- Kind: distress
+- Found by: an independent check of a record of clients' requests
+- Test: `AlertDeskTest.norIsOneWhoseNamesakeHasSentASingleFix`
+
+One far fix beside a steadily heard ship is a wild one, or all that has been heard of a moored namesake. The bytes are the same, and passing over such a track was [a worse bug](namesake-cancels-seldom-heard-casualty.md).
+
+So while that track lasts, a call with no position sounds at both places, and a cancellation with none is answered `ambiguous`. A position in either settles it.
