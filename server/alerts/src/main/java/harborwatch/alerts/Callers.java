@@ -5,6 +5,7 @@ import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Sighting;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds those of a shard's craft that may have sent a signal, whether they have a track or only an alert. */
 record Callers(Cases cases) {
@@ -19,6 +20,18 @@ record Callers(Cases cases) {
 
     static List<Craft> namesakes(long identity, Fleet fleet) {
         return identity == Identity.NONE ? List.of() : fleet.answeringTo(identity);
+    }
+
+    /** The text of an identity that a craft has only because a supervisor gave it, or merged its sender into it. Else null. */
+    static @Nullable String labelOf(Craft craft, long identity, Fleet fleet) {
+        return identity == Identity.NONE || identity == craft.sentIdentity()
+                ? null
+                : namesakes(identity, fleet).stream()
+                        .filter(one -> one.track() == craft.track() || one.suppressedFor() == craft.track())
+                        .filter(one -> one.shownIdentity() == identity)
+                        .findAny()
+                        .map(Craft::identity)
+                        .orElse(null);
     }
 
     /** Where the standing alerts that fit it put their craft. */

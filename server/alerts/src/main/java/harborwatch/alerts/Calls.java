@@ -1,6 +1,7 @@
 package harborwatch.alerts;
 
 import com.google.common.collect.Comparators;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
@@ -58,6 +59,9 @@ final class Calls {
 
     Ruling hear(Call call, Fleet fleet, long nowMs) {
         Signal signal = call.signal;
+        if (!call.isOnTrack && leavesANamesake(call, fleet)) {
+            return hear(new Call(signal, signal.sighting(), 0, call.source, false), fleet, nowMs);
+        }
         List<Ending> disputed = canceller.disputeFor(signal, call.caller, nowMs);
         List<Case> related = relatedTo(call, fleet);
         Case current = related.stream()
@@ -120,16 +124,34 @@ final class Calls {
         return ruling;
     }
 
+    /** A late call goes to any ship that could have sailed from its place since. A newer one from there may show that it has not. */
+    private boolean leavesANamesake(Call call, Fleet fleet) {
+        Craft craft = fleet.craft(call.track);
+        if (craft == null || call.signal.sighting().mayBe(craft.sighting())) {
+            return false;
+        }
+        List<Case> misplaced = cases.onTrack(call.track).stream()
+                .filter(one -> one.stands() && one.trace.isOnlyWithinReach())
+                .toList();
+        for (Case one : misplaced) {
+            one.leaveTrack();
+            cases.touch(one);
+            fleet.mark(call.track, Emergency.NONE, 0);
+        }
+        return !misplaced.isEmpty();
+    }
+
     private static void noteLabel(Case current, Call call, Fleet fleet) {
         Craft craft = fleet.craft(call.track);
         if (craft != null) {
-            boolean isByLabel = !call.isOnTrack && craft.isLabelled(call.signal.identityKey());
-            if (isByLabel && !current.isOnlyByLabelOf(craft)) {
+            boolean isByLabel = !call.isOnTrack && Callers.labelOf(craft, call.signal.identityKey(), fleet) != null;
+            Signal earlier = current.asCallByLabelOf(craft, fleet);
+            if (isByLabel && earlier == null) {
                 current.callByLabel = current.callByLabel == null || call.signal.type() == Signal.Type.CALL
                         ? call.signal
                         : current.callByLabel;
-            } else if (!isByLabel && current.isOnlyByLabelOf(craft)) {
-                current.callByLabel = current.asSignalOf(craft.identity());
+            } else if (!isByLabel && earlier != null) {
+                current.callByLabel = earlier;
             }
         }
     }

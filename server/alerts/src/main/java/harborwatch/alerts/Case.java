@@ -103,7 +103,7 @@ final class Case {
     /** The oldest first. They are no calls, so they do not count among the times of those, and may outlast their cancellation. */
     final List<Signal> mentions = new ArrayList<>(0);
 
-    /** A call that shares the alert with its craft's own only because a supervisor has given that craft the caller's identity. */
+    /** A call that shares the alert with its craft's own only because a supervisor has taken that craft for the caller. */
     @Nullable
     Signal callByLabel;
 
@@ -155,6 +155,15 @@ final class Case {
         track = found;
         alert.isActive = cancelledMs == 0;
         alert.isLost = false;
+    }
+
+    /** For a track that was never its craft's. */
+    void leaveTrack() {
+        track = 0;
+        alert.track = 0;
+        sends = Identity.NONE;
+        given = Identity.NONE;
+        trace.disownTrack();
     }
 
     /** It stands for the calls that had no room. */
@@ -258,13 +267,13 @@ final class Case {
         return absorbed.getOrDefault(merged, 0L);
     }
 
-    /** Nothing ties it to that craft but an identity which a supervisor has given. */
-    boolean isOnlyByLabelOf(Craft craft) {
-        return trace.isByIdentityAlone && callByLabel == null && craft.isLabelled(calledAs);
-    }
-
-    /** What would raise it anew. */
-    Signal asSignalOf(@Nullable String identity) {
+    /** What would raise it anew, if nothing ties it to that craft but a supervisor's correction. Else null. */
+    @Nullable
+    Signal asCallByLabelOf(Craft craft, Fleet fleet) {
+        String identity = Callers.labelOf(craft, calledAs, fleet);
+        if (identity == null || !trace.isByIdentityAlone || callByLabel != null) {
+            return null;
+        }
         return new Signal(
                 isCall() ? Signal.Type.CALL : Signal.Type.MENTION,
                 alert.emergency,

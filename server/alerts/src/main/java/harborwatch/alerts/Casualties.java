@@ -5,6 +5,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Priority;
+import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +60,9 @@ final class Casualties {
         if (craft != null) {
             cases.onTrack(track).forEach(one -> splitMistaken(one, craft, fleet, nowMs));
         }
-        if (craft != null && releaseMistaken(craft) && cases.onTrack(track).isEmpty()) {
+        if (craft != null
+                && releaseMistaken(craft, fleet)
+                && cases.onTrack(track).isEmpty()) {
             fleet.mark(track, Emergency.NONE, 0);
             return;
         }
@@ -85,32 +88,54 @@ final class Casualties {
     /** Once a supervisor has taken an identity back, its caller is a casualty of its own again. */
     private void splitMistaken(Case shared, Craft craft, Fleet fleet, long nowMs) {
         Signal call = shared.callByLabel;
-        if (call != null
-                && shared.stands()
-                && call.identityKey() != craft.shownIdentity()
-                && call.identityKey() != craft.sentIdentity()) {
+        if (call != null && hasLostItsLabel(shared, craft, fleet)) {
             shared.callByLabel = null;
             shared.calledAs = craft.sentIdentity();
-            shared.alert.identity = craft.identity();
+            shared.alert.identity = Identity.text(craft.sentIdentity(), craft.identity());
             cases.touch(shared);
             Ruling ruling = raiser.raise(call, 0, shared.source, fleet, nowMs);
             Objects.requireNonNull(ruling.on()).trace.isByIdentityAlone = true;
         }
     }
 
-    /** Lets go of the alerts that were on a track only for an identity which a supervisor has taken back. */
-    private boolean releaseMistaken(Craft craft) {
+    /** Whether a correction has been taken back that put the case, or a call in it, on its track. */
+    boolean isMistaken(Case one, Craft craft, Fleet fleet) {
+        return hasLostItsLabel(one, craft, fleet) || isAnothers(one, craft, fleet);
+    }
+
+    private static boolean hasLostItsLabel(Case shared, Craft craft, Fleet fleet) {
+        return shared.callByLabel != null
+                && shared.stands()
+                && !answersTo(shared.callByLabel.identityKey(), craft, fleet);
+    }
+
+    private static boolean isAnothers(Case one, Craft craft, Fleet fleet) {
+        if (!one.isActive()
+                || !one.trace.isByIdentityAlone
+                || one.alert.track != one.track
+                || answersTo(one.calledAs, craft, fleet)) {
+            return false;
+        }
+        boolean wasGiven = one.calledAs == one.given && one.calledAs != one.sends;
+        return wasGiven
+                || Callers.namesakes(one.calledAs, fleet).stream()
+                        .anyMatch(caller -> caller.suppressedFor() == 0
+                                && caller.place().metresTo(craft.place()) < Sighting.CALL_M);
+    }
+
+    private static boolean answersTo(long identity, Craft craft, Fleet fleet) {
+        return identity == craft.sentIdentity()
+                || identity == craft.shownIdentity()
+                || Callers.labelOf(craft, identity, fleet) != null;
+    }
+
+    /** Lets go of the alerts that were on a track only for a correction which a supervisor has taken back. */
+    private boolean releaseMistaken(Craft craft, Fleet fleet) {
         List<Case> mistaken = cases.onTrack(craft.track()).stream()
-                .filter(one -> one.isActive() && one.trace.isByIdentityAlone && one.alert.track == one.track)
-                .filter(one -> one.calledAs == one.given && one.calledAs != one.sends)
-                .filter(one -> one.calledAs != craft.shownIdentity() && one.calledAs != craft.sentIdentity())
+                .filter(one -> isAnothers(one, craft, fleet))
                 .toList();
         for (Case one : mistaken) {
-            one.track = 0;
-            one.alert.track = 0;
-            one.sends = Identity.NONE;
-            one.given = Identity.NONE;
-            one.trace.disownTrack();
+            one.leaveTrack();
             cases.touch(one);
         }
         return !mistaken.isEmpty();
@@ -142,8 +167,10 @@ final class Casualties {
 
     private void absorb(Case older, Case younger, Fleet fleet, long nowMs) {
         Craft craft = fleet.craft(older.track);
-        if (craft != null && older.isOnlyByLabelOf(craft) != younger.isOnlyByLabelOf(craft)) {
-            older.callByLabel = (older.isOnlyByLabelOf(craft) ? older : younger).asSignalOf(craft.identity());
+        Signal olderCall = craft == null ? null : older.asCallByLabelOf(craft, fleet);
+        Signal youngerCall = craft == null ? null : younger.asCallByLabelOf(craft, fleet);
+        if ((olderCall == null) != (youngerCall == null)) {
+            older.callByLabel = olderCall == null ? youngerCall : olderCall;
         } else if (older.callByLabel == null) {
             older.callByLabel = younger.callByLabel;
         }

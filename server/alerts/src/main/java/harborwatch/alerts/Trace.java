@@ -78,6 +78,11 @@ final class Trace {
         return match(other, fleet) != Match.OTHER;
     }
 
+    /** Its track was far from the place of the call, and has not signalled itself. */
+    boolean isOnlyWithinReach() {
+        return isByIdentityAlone && namesakes.contains(of.track);
+    }
+
     /** Returns whether that is news. */
     boolean noteNamesake(long track) {
         return track != 0 && namesakes.size() < MOST_NAMESAKES && namesakes.add(track);
@@ -109,6 +114,12 @@ final class Trace {
             of.alert.place = craft.place();
             placeMs = craft.timeMs();
             isBorrowed = true;
+        }
+        if (tracked == null
+                && isByIdentityAlone
+                && !isBorrowed
+                && stated().withoutTrack().match(craft.sighting().at(placeMs)) == Match.OTHER) {
+            var _ = noteNamesake(craft.track());
         }
         boolean isNews = tracked == null
                 || tracked.track() != craft.track()

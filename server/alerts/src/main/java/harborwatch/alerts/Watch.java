@@ -232,7 +232,10 @@ public final class Watch {
         for (Case one : open) {
             search.lookHere(one, fleet, nowMs);
             Craft craft = one.stands() ? fleet.craft(one.track) : null;
-            if (craft != null && (one.trace.follow(craft) || craft.shownIdentity() != one.given)) {
+            if (craft != null
+                    && (one.trace.follow(craft)
+                            || craft.shownIdentity() != one.given
+                            || casualties.isMistaken(one, craft, fleet))) {
                 cases.touchLazily(one);
             }
             if (Actions.endShelvingIfDue(one, nowMs)) {

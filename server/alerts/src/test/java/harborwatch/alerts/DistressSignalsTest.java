@@ -375,6 +375,21 @@ final class DistressSignalsTest {
     }
 
     @Test
+    void aFreshCallTakesALateOnesAlertFromTheNamesakeThatWasWithinReach() {
+        Ship namesake = coast.ship(0, SHIP, 18_000);
+        sayAt(CALL, SHIP, Coast.north(0), -150 * MINUTE_MS);
+        assertThat(coast.only().track()).isEqualTo(namesake.id);
+
+        sayAt(CALL, SHIP, Coast.north(0), 0);
+        coast.pass(3_000);
+        assertThat(namesake.emergency).isEqualTo(NONE);
+        namesake.cancels("ais");
+        coast.pass(3_000);
+
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.track() == 0);
+    }
+
+    @Test
     void aLateCopyOfAnUndatedCancellationEndsNoNewCall() {
         say(CALL, "dsc", 0);
         assertThat(cancelWithNoTime()).isEqualTo(Result.OVER);

@@ -206,6 +206,35 @@ final class AlertDeskTest {
     }
 
     @Test
+    void aTextGoesBackToItsShipWhenAMergeIsUndone() {
+        long survivor = launch(SHIP, LAT_E7);
+        long sender = launch(OTHER, LAT_E7 + 20_000);
+        long nowMs = cluster.scheduler.nowMs();
+        outcomeOf(new Hear(
+                new Signal(Signal.Type.MENTION, Emergency.NONE, "ais", OTHER, nowMs, nowMs, null, "FIRE"), "feed"));
+
+        cluster.sensors.send(new Correction(
+                        Correction.Action.MERGE,
+                        new Correction.Target(sender, shardAt(LAT_E7 + 20_000)),
+                        new Correction.Target(survivor, shardAt(LAT_E7)),
+                        null)
+                .toObservation("test", ++lastSeq, cluster.scheduler.nowMs(), LAT_E7 + 20_000, 0));
+        cluster.scheduler.runFor(3_000);
+        assertThat(alerts.newest.values()).map(Alert::track).containsExactly(survivor);
+        long suppressed = IntStream.range(0, rows().size())
+                .filter(row -> (rows().flags(row) & TrackRows.FLAG_SUPPRESSED) != 0)
+                .mapToLong(rows()::id)
+                .max()
+                .orElseThrow();
+        correct(Correction.Action.UNDO, suppressed, LAT_E7 + 20_000, null);
+        cluster.scheduler.runFor(8_000);
+
+        assertThat(alerts.newest.values())
+                .singleElement()
+                .matches(alert -> OTHER.equals(alert.identity()) && alert.track() != survivor && alert.track() != 0);
+    }
+
+    @Test
     void aCancellationReachesAShardThatDidNotAnswerForIt() {
         int latE7 = awayFromHome();
         long track = launch(SHIP, latE7);

@@ -37,11 +37,6 @@ public record Craft(
         return identity == null ? Identity.NONE : Identity.keyOf(identity);
     }
 
-    /** Whether it has that identity only from a supervisor. */
-    public boolean isLabelled(long key) {
-        return key != Identity.NONE && key != sentIdentity && key == shownIdentity();
-    }
-
     public Sighting sighting() {
         long known = sentIdentity == Identity.NONE ? shownIdentity() : sentIdentity;
         return new Sighting(known, track, place, timeMs, speedMps, isOnlyCalled);
