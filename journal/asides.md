@@ -10,7 +10,7 @@ A long error ellipse would need no format at all, but would let one bearing move
 Screens get bearings from the gateway that saved them, not from commits. Every replica leaves the stored observations unread, and a read of them scans whole lanes. A table of the shard would have needed a stream of its own.
 
 A late position is stored under the time of its arrival, since admission, saved ids and retention all go by a time within 30 s. That makes a second attempt a different report, which its old `seq` would have refused as reused.
-So it gets a new one, and may be stored twice. The last known position is the same either way.
+So it gets one that follows from its content, by which its shard [knows a repeat](bugs/late-position-resent-after-a-minute.md).
 
 ## Radars that track
 

@@ -41,8 +41,6 @@ In the first run of the last row, the cores waited 54 s for their host, against 
 
 None is reproduced or traced.
 
-- A sensor's cancellation that is dated some seconds ahead may swallow its next call (`Ending.covers`). Two nameless callers within 1.35 km may count as one.
-- A feed's cancellation may wait behind a namesake's call that gets `full`. A second close with the same time may not reach other shards. Only 32 nameless endings are kept.
 - In a recorded run of power cuts on overloaded cores, ended ships returned, and four checks of playback failed.
 - On a very busy machine, a node of 0.12.0 in a newly founded mixed cluster was not ready within 150 s, three times.
 - A node that goes back to 0.12.0 may leave its alert about the archive standing. Incidents ignore gaps when they seek late positions.

@@ -6,9 +6,15 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 - A node that returns after a vouch stops once for each diverged log. In one run with four nodes it stopped once in all.
 - Large packets that are lost on their way to a worker keep rows from it for good. The worker resigned after about 8 s, and the others then saved everything.
+- Only 32 nameless endings are kept, so a closed call may return. Its closed alert still covers it (`DistressSignalsTest.aNamelessCallStaysClosedAfterManyOthers`).
 
 ## Read, and judged harmless
 
+- A tag block that sticks, a time after a `TTM`'s checksum, a GPS with its own tag, 999.9 as an angle, a simulated `RMC`, an output's ended connections, an ETA with no hour and a wiped IMO number had all been fixed since they were noted.
+- A radar's target number over 9,999 is counted as damaged. NMEA has no such number, and the skip is named.
+- `feed --late` dates a sentence with no time by its arrival. There is no other time, and it now says so.
+- A satellite feed's token holds a voyage against the coast's. That is the stated hold of names.
+- The Java client cannot shelve, and does not pass on `last_known`. It names the missing shards.
 - A repeated post can issue two tokens. Nobody has received the first one's secret, and `token list` shows it.
 - A mistyped `admin_token_sha256` on the second node retires the right one. That cannot be told from a second replacement, and the same steps with a fresh token recover.
 - A read error in a compaction, and a backup that waits on a frozen node, look fixed by other changes. Neither was run.

@@ -8,4 +8,4 @@
 Each attempt got a random `seq`, since its time of arrival makes it another report. The `seq` is now a hash of the sender's `seq` and the content, so the worker's saved ids know a repeat.
 The sender's own `seq` would not do: senders have been free to give every late position the same one.
 
-Ids are remembered for a minute, so [a later resend](late-position-resent-after-a-minute.md) is still stored again.
+Ids are remembered for a minute, so [a later resend](late-position-resent-after-a-minute.md) was a bug of its own.

@@ -13,6 +13,7 @@ public final class Table {
     public static final int DEBUTS = 10;
     static final int ENDINGS = 12;
     public static final int EXPIRIES = 20;
+    public static final int LATE_IDS = 24;
 
     private Table() {}
 }

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.Aside;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.DistressLane;
@@ -36,6 +37,7 @@ final class Admission {
     private final SharedCells sharedCells;
     private final Observations admitted;
     private final Expiries expiries;
+    private final LateIds lateIds;
     private final LoadMeter meter;
     private final Tracking tracker;
     private final List<ToLongFunction<String>> highestSeqs = new ArrayList<>();
@@ -60,6 +62,7 @@ final class Admission {
             SharedCells sharedCells,
             Observations admitted,
             Expiries expiries,
+            LateIds lateIds,
             LoadMeter meter,
             Tracking tracker) {
         shard = territory.self();
@@ -70,6 +73,7 @@ final class Admission {
         this.sharedCells = sharedCells;
         this.admitted = admitted;
         this.expiries = expiries;
+        this.lateIds = lateIds;
         this.meter = meter;
         this.tracker = tracker;
         earlierIds.forEach(ids -> highestSeqs.add(ids.highestSeqs()));
@@ -108,6 +112,10 @@ final class Admission {
         if (time < logTime - Verdict.REPEAT_WINDOW_MS) {
             return Verdict.LATE;
         }
+        boolean isLate = Aside.isLate(batch, row);
+        if (isLate && lateIds.has(batch, row)) {
+            return Verdict.SAVED;
+        }
         enterGroup(Cells.parent(leaf, ownership.baseLevel()), Group.sliceOf(time), batch.sensor[row]);
         long fingerprint = IdSet.fingerprint(batch, row);
         boolean mayBeKnown = batch.seq[row] <= sensor.highestSeq;
@@ -130,6 +138,9 @@ final class Admission {
         }
         if (!tracker.hasRoomFor(batch, row)) {
             return Verdict.FULL;
+        }
+        if (isLate) {
+            lateIds.add(batch, row, leaf);
         }
         recordIds.add(group, batch.seq[row], fingerprint);
         sensor.highestSeq = Math.max(sensor.highestSeq, batch.seq[row]);

@@ -508,10 +508,21 @@ final class Composer {
     private void admit(Pending record, List<Slice> slices, List<IdSet> earlierIds) {
         admitted.clear();
         var expiries = new Expiries(shard, tables, logTime);
+        var lateIds = new LateIds(tables);
         var admission = new Admission(
-                territory, logTime, earlierIds, record.savedIds, sharedCells, admitted, expiries, meter, tracker());
+                territory,
+                logTime,
+                earlierIds,
+                record.savedIds,
+                sharedCells,
+                admitted,
+                expiries,
+                lateIds,
+                meter,
+                tracker());
         slices.forEach(slice -> record.replies.add(admission.judge(slice)));
         expiries.save();
+        lateIds.trim(logTime);
         record.notices.addAll(sharedCells.takeNotices(
                 shard, territory.ownership(), context.directory().cells()));
     }

@@ -107,7 +107,6 @@ final class WrongClockTest {
     }
 
     @Test
-    @KnownBug("late-position-resent-after-a-minute")
     void aLatePositionThatIsResentMinutesLaterIsStoredOnce() {
         long measuredMs = rig.nowMs - HOUR_MS;
         for (int attempt = 0; attempt < 2; attempt++) {
