@@ -3,6 +3,7 @@ package harborwatch.cli.quality;
 import harborwatch.checker.skies.SkyRun;
 import harborwatch.checker.skies.SkyScore;
 import harborwatch.cli.UserError;
+import harborwatch.simulator.sky.Sky.Sort;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,6 +37,9 @@ public final class SkiesCommand implements Callable<Integer> {
             description = "Half as many aircraft pass over 2,000 ships, which have sensors of their own.")
     private boolean isOverCoast;
 
+    @Option(names = "--mixed", description = "Half of the aircraft have transponders, and the radars are rougher.")
+    private boolean isMixed;
+
     @Option(names = "--threads", paramLabel = "N")
     private int threads = 4;
 
@@ -48,7 +52,11 @@ public final class SkiesCommand implements Callable<Integer> {
         if (skies < 1 || trackers < 1 || threads < 1) {
             throw new UserError("--skies, --trackers and --threads must be at least 1");
         }
-        SkyScore score = new SkyRun(trackers, hasTakeover, isOverCoast).play(firstSeed, skies, threads);
+        if (isOverCoast && isMixed) {
+            throw new UserError("give either --coast or --mixed");
+        }
+        Sort sort = isOverCoast ? Sort.COAST : isMixed ? Sort.MIXED : Sort.OPEN;
+        SkyScore score = new SkyRun(trackers, hasTakeover, sort).play(firstSeed, skies, threads);
         spec.commandLine().getOut().print(score);
         spec.commandLine().getOut().flush();
         return score.liveTwice().isEmpty() ? 0 : 1;

@@ -160,10 +160,19 @@ final class MisalignedRadarTest {
         assertRadarIsNotMoved(200, 13);
     }
 
-    @KnownBug("misaligned-radar-over-few-ships")
     @Test
     void aRadarThatIsALittleOffOverSixShipsDoublesNone() {
-        for (int seed : new int[] {63, 156, 159, 247, 360}) {
+        assertSixShipsAreLiveOnce(63, 156, 159, 247, 360);
+    }
+
+    @KnownBug("misaligned-radar-over-few-ships")
+    @Test
+    void norDoesItDoubleOneAtRestOrOnAnotherShard() {
+        assertSixShipsAreLiveOnce(29, 47);
+    }
+
+    private void assertSixShipsAreLiveOnce(int... seeds) {
+        for (int seed : seeds) {
             launch(seed, 6, 4 + seed % 3 * 4, 1 + seed % 2);
 
             play(70, () -> sweep("radar", 1.5, true));

@@ -6,7 +6,6 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
-import harborwatch.testing.KnownBug;
 import harborwatch.tracking.geometry.Measurement;
 import java.util.ArrayList;
 import java.util.Random;
@@ -289,7 +288,6 @@ class SizeTest {
         assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, -90, 0) < 20);
     }
 
-    @KnownBug("hull-split-in-every-scan")
     @Test
     void aHullThatEveryScanSplitsIsLiveOnce() {
         desk.play(0, 80, second -> hull(second, true));

@@ -458,9 +458,24 @@ class TransponderTest {
 
     /** One ship gives these reports too, if its fixes are false from the first, or come only by a late relay. */
     @Test
-    void aBoatWithNoEchoIsLiveAsternOfANamelessShip() {
+    void aBoatWithNoEchoIsShownAsternOfANamelessShip() {
         play(0, 200, 2, second -> {
             scan(second, 8 * second + 900, 0);
+            if (second % 10 == 0) {
+                ship(NAME, 8 * second, 0, 8, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).singleElement().matches(row -> !isNamed(row));
+        assertThat(desk.unconfirmedRows())
+                .singleElement()
+                .matches(row -> isNamed(row) && desk.missM(row, 1_520, 0) < 30);
+    }
+
+    @Test
+    void andIsLiveUnlessItKeepsStation() {
+        play(0, 200, 2, second -> {
+            scan(second, 4 * second + 1_200, 0);
             if (second % 10 == 0) {
                 ship(NAME, 8 * second, 0, 8, 90);
             }
@@ -469,7 +484,19 @@ class TransponderTest {
         assertThat(desk.liveRows()).hasSize(2);
     }
 
-    @KnownBug("fixes-false-before-any-scan")
+    @KnownBug("fixes-spoofed-before-any-scan")
+    @Test
+    void aShipWhoseFixesAreFarOffFromTheFirstIsLiveOnce() {
+        play(0, 200, 2, second -> {
+            scan(second, 8 * second, 0);
+            if (second % 10 == 0) {
+                ship(NAME, 8 * second, 3_000, 8, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
+    }
+
     @Test
     void aShipThatOnlyALateRelayHearsIsLiveOnce() {
         play(0, 200, 2, second -> {

@@ -34,6 +34,9 @@ public final class Foresight {
     /** What a plot that was not foretold says of a flight that is in doubt, as log odds. */
     private static final double AGAINST = -3;
 
+    private static final long UNTRIED_MS = 8_500;
+    private static final double VAGUE_MPS = 45;
+
     private Foresight() {}
 
     /**
@@ -88,6 +91,18 @@ public final class Foresight {
 
     public static boolean doubts(Track track) {
         return applies(track) && track.foresight != Track.UNTRIED && track.foresight < TO_BE_LIVE;
+    }
+
+    /**
+     * True for a flight that has long gone on by a new course, which a leap among clutter or a run of strays gave it and no plot has borne
+     * out. Its aircraft may be miles off, under another track.
+     */
+    public static boolean coastsUntried(Track track, long nowMs) {
+        boolean isOnARun = track.sight.timeMs < track.timeMs;
+        return applies(track)
+                && nowMs - track.timeMs > UNTRIED_MS
+                && (isOnARun || (track.leap != null && track.evidence < Track.USUAL_EVIDENCE))
+                && (track.missesInARow > 0 || (isOnARun && (track.spanMs() > 0 || track.errMps > VAGUE_MPS)));
     }
 
     private static boolean applies(Track track) {

@@ -8,6 +8,7 @@ import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Blindness;
+import harborwatch.tracking.evidence.Foresight;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.evidence.Score;
@@ -90,6 +91,7 @@ public final class Lifecycle {
     private final Vigilance vigilance;
     private final Duplicates duplicates;
     private final Suspicion suspicion;
+    private final Distinctness distinctness;
     private final WildFixes wildFixes;
     private final Swaps swaps;
     public final Closures closures;
@@ -123,6 +125,7 @@ public final class Lifecycle {
         forerunners = new Forerunners(tracks);
         tracing = new Tracing(tracks, closures, clock);
         company = new Company(tracks, sensors, changes);
+        distinctness = new Distinctness(tracks);
         wildFixes = new WildFixes(tracks);
         suspicion = new Suspicion(tracks, sensors, doubleOdds, clock);
         duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
@@ -374,11 +377,13 @@ public final class Lifecycle {
                     !track.isLive() || isSecondSignal(track) || (!track.isBeacon() && isPastFinding(track, quietMs));
         } else if (track.isLive()) {
             unconfirmed = suspicion.doubts(track)
+                    || Foresight.coastsUntried(track, clock.nowMs())
                     || wildFixes.mayHaveLedClutter(track)
                     || WildFixes.isBeliedByScans(track)
                     || Namesakes.doubt(track, tracks, clock.awakeMs())
                     || wasLostInAnOutage(track)
                     || mayBeMixedUp(track)
+                    || isLostUnmissed(track)
                     || isTooCoarseToTell(track)
                     || duplicates.fellSilentWithBeacon(track);
         } else {
@@ -469,6 +474,15 @@ public final class Lifecycle {
                         > track.nearestM;
     }
 
+    /** Nor will any scan miss a track that has strayed from its ship, which another may be showing by now. */
+    private boolean isLostUnmissed(Track track) {
+        return clock.areScansMissing()
+                && !track.hasIdentity()
+                && clock.nowMs() - track.timeMs > QUIET_TO_COAST_MS
+                && (!track.isFlying() || track.hits < Tuning.SETTLED_HITS || track.isOverdue(clock.awakeMs()))
+                && isVague(track);
+    }
+
     private boolean isVague(Track track) {
         return tracks.filters.predict(track, clock.nowMs(), belief).spreadM()
                 > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M);
@@ -523,7 +537,7 @@ public final class Lifecycle {
         if (suspicion.hides(track, around)) {
             setStatus(track, Status.TENTATIVE);
         } else {
-            vigilance.noteSearch(track, isInQuestion);
+            vigilance.noteSearch(track, distinctness.review(track, around) || isInQuestion);
         }
     }
 

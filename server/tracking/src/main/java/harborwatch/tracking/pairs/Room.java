@@ -93,7 +93,7 @@ public final class Room {
     }
 
     /** True if no more than a few other tracks lie within a distance. */
-    boolean isClearAround(Track ship, double radiusM, int mostNear) {
+    public boolean isClearAround(Track ship, double radiusM, int mostNear) {
         return count(ship, around(ship, radiusM), radiusM, mostNear) <= mostNear;
     }
 

@@ -92,7 +92,7 @@ final class SkyJudge {
         for (int entry = 0; entry < step.lineage().size(); entry++) {
             int row = step.lineage().trackRow(entry);
             long id = step.changes().id(row);
-            if (!Sky.isItsRadar(step.lineage().sensor(entry))) {
+            if (!Sky.isItsSensor(step.lineage().sensor(entry))) {
                 coastal.add(id);
                 continue;
             }

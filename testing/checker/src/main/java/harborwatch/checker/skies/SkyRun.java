@@ -11,8 +11,8 @@ import java.util.ArrayDeque;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
-/** How skies are played: by how many trackers, whether new ones take over halfway, and whether ships lie below. */
-public record SkyRun(int trackers, boolean hasTakeover, boolean isOverCoast) {
+/** How skies are played: by how many trackers, whether new ones take over halfway, and of what sort they are. */
+public record SkyRun(int trackers, boolean hasTakeover, Sky.Sort sort) {
     private static final int CELL_LEVEL = 9;
     private static final long STEP_MS = 100;
 
@@ -24,8 +24,8 @@ public record SkyRun(int trackers, boolean hasTakeover, boolean isOverCoast) {
     }
 
     public SkyScore play(long seed) {
-        var sky = new Sky(seed, isOverCoast);
-        Simulation coast = isOverCoast ? new Simulation(sky.coast(), Sky.START_MS) : null;
+        var sky = new Sky(seed, sort);
+        Simulation coast = sort == Sky.Sort.COAST ? new Simulation(sky.coast(), Sky.START_MS) : null;
         var judge = new SkyJudge(seed, sky);
         var group = new TrackerGroup(new Partitioning(trackers, CELL_LEVEL), DoubleOdds.FITTED);
         var unsent = new ArrayDeque<>(sky.inOrderOfArrival());

@@ -2,10 +2,12 @@ package harborwatch.checker.skies;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.simulator.sky.Sky.Sort;
 import harborwatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code harbor-watch skies} plays more of them. */
 class SkiesTest {
@@ -14,23 +16,38 @@ class SkiesTest {
     @ParameterizedTest(name = "{0} trackers, takeover: {1}")
     @CsvSource({"1,false,12", "1,true,6", "6,true,4"})
     void namelessAircraftAreLiveOnceFromTheirFifthPlot(int trackers, boolean hasTakeover, int skies) {
-        SkyScore score = new SkyRun(trackers, hasTakeover, false).play(1, skies, THREADS);
+        SkyScore score = new SkyRun(trackers, hasTakeover, Sort.OPEN).play(1, skies, THREADS);
 
         assertThat(score.liveTwice()).isEmpty();
         assertThat(score.liveShare()).as("%s", score).isGreaterThan(0.97);
         assertThat(score.strayLiveShare()).as("%s", score).isLessThan(0.005);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1_300_007, 1_300_020, 1_300_027})
+    void noRadarTrackStaysLiveBesideAnAircraftWithATransponder(long seed) {
+        SkyScore score = new SkyRun(1, false, Sort.MIXED).play(seed);
+
+        assertThat(score.liveTwice()).isEmpty();
+        assertThat(score.liveShare()).as("%s", score).isGreaterThan(0.95);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_300_018, 1_300_028, 1_300_055, 1_300_068})
+    void norDoesOneThatGoesUnfedOnAnUntriedCourse(long seed) {
+        assertThat(new SkyRun(1, false, Sort.OPEN).play(seed).liveTwice()).isEmpty();
+    }
+
     @KnownBug("aircraft-over-a-coast-seldom-live")
     @Test
     void theyAreLiveAsLongOverACoastAsOverOpenSea() {
-        assertThat(new SkyRun(1, false, true).play(700_001, 2, THREADS).liveShare())
+        assertThat(new SkyRun(1, false, Sort.COAST).play(700_001, 2, THREADS).liveShare())
                 .isGreaterThan(0.97);
     }
 
     @Test
     void shipsBelowTakeNeitherTheirPlotsNorTheirTracks() {
-        SkyScore score = new SkyRun(1, false, true).play(1, 2, THREADS);
+        SkyScore score = new SkyRun(1, false, Sort.COAST).play(1, 2, THREADS);
 
         assertThat(score.liveTwice()).isEmpty();
         assertThat(score.liveShare()).as("%s", score).isGreaterThan(0.9);

@@ -275,13 +275,18 @@ class BrokenWorldsTest {
 
     @KnownBug("hull-split-in-most-scans")
     @ParameterizedTest
-    @ValueSource(longs = {302, 430, 840, 903, 1903})
+    @ValueSource(longs = {903, 1903})
+    void aNamedHullThatStatesNoSizeAndIsMostlySplitIsLiveOnce(long seed) {
+        aHullThatFourScansInFiveSplitIsLiveOnce(seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {302, 430, 840})
     void aHullThatFourScansInFiveSplitIsLiveOnce(long seed) {
         assertThat(new WorldRun(Recipe.of(seed), Variant.PLAIN).judge().breaches())
                 .noneMatch(breach -> breach.symptom() == Symptom.TWICE);
     }
 
-    @KnownBug("unfed-flight-stays-live")
     @Test
     void aFlightUnderSlowRadarsIsLiveOnce() {
         assertFreeOf(

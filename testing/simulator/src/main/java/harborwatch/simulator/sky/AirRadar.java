@@ -26,8 +26,23 @@ final class AirRadar {
     private final long delayMs;
     private final boolean numbersScans;
     private final boolean statesEllipses;
+    private final Flaws flaws;
 
-    AirRadar(String name, RandomGenerator random, double spreadM) {
+    /** By what factors its errors and its bias exceed the usual, what share of the errors it states, and how its clock is off. */
+    record Flaws(double roughness, double bias, double stated, long clockMs) {
+        static final Flaws NONE = new Flaws(1, 1, 1, 0);
+
+        static Flaws draw(RandomGenerator random) {
+            return new Flaws(
+                    random.nextDouble(0.5, 2),
+                    random.nextDouble(1, 4),
+                    random.nextBoolean() ? 1 : random.nextDouble(0.5, 1),
+                    random.nextBoolean() ? 0 : random.nextLong(-1_000, 1_000));
+        }
+    }
+
+    AirRadar(String name, RandomGenerator random, double spreadM, Flaws flaws) {
+        this.flaws = flaws;
         this.name = name;
         this.random = random;
         double bearing = random.nextDouble(TURN_RAD);
@@ -35,10 +50,10 @@ final class AirRadar {
         site = new Point(standOffM * Math.sin(bearing), standOffM * Math.cos(bearing));
         periodMs = random.nextLong(4_000, 12_001);
         reachM = standOffM + spreadM * random.nextDouble(0.7, 2);
-        rangeErrorM = random.nextDouble(30, 120);
-        bearingErrorRad = Math.toRadians(random.nextDouble(0.06, 0.2));
-        rangeBiasM = random.nextDouble(-60, 60);
-        bearingBiasRad = Math.toRadians(random.nextDouble(-0.06, 0.06));
+        rangeErrorM = flaws.roughness * random.nextDouble(30, 120);
+        bearingErrorRad = flaws.roughness * Math.toRadians(random.nextDouble(0.06, 0.2));
+        rangeBiasM = flaws.bias * random.nextDouble(-60, 60);
+        bearingBiasRad = flaws.bias * Math.toRadians(random.nextDouble(-0.06, 0.06));
         detection = random.nextDouble(0.8, 0.97);
         falsePlots = (int) Math.pow(200, random.nextDouble());
         sectorMs = periodMs / (1L << random.nextInt(2, 6));
@@ -78,11 +93,12 @@ final class AirRadar {
         int row = sky.add(name, at, new Sky.Plot(sky.rows().size(), flight, timeMs, sentMs, periodMs));
         Observations rows = sky.rows();
         double acrossM = rangeM * bearingErrorRad;
+        rows.time[row] += flaws.clockMs;
         rows.scan[row] = numbersScans ? scan : Observations.NO_SCAN;
-        rows.errM[row] = (float) Math.max(acrossM, rangeErrorM);
+        rows.errM[row] = (float) (flaws.stated * Math.max(acrossM, rangeErrorM));
         if (statesEllipses) {
             float alongDeg = sky.plane().bearingDeg(at.x(), at.y(), at.x() - site.x(), at.y() - site.y());
-            rows.errMinorM[row] = (float) Math.min(acrossM, rangeErrorM);
+            rows.errMinorM[row] = (float) (flaws.stated * Math.min(acrossM, rangeErrorM));
             rows.errAxisDeg[row] = (acrossM > rangeErrorM ? alongDeg + 90 : alongDeg) % 180;
         }
     }

@@ -1,5 +1,7 @@
 package harborwatch.simulator.sky;
 
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenario;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
-/** Five minutes of aircraft with no identity under one to three radars, all drawn from a seed. */
+/** Five minutes of aircraft under one to three radars, all drawn from a seed. */
 public final class Sky {
     public static final long START_MS = 1_800_000_000_000L;
     public static final long DURATION_MS = 300_000;
@@ -22,7 +24,10 @@ public final class Sky {
     private static final int FLIGHTS = 50;
     private static final int SHIPS = 2_000;
     private static final double COAST_M = 40_000;
-    private static final String RADAR_PREFIX = "air-";
+    private static final String SENSOR_PREFIX = "air-";
+    private static final int FIRST_ADDRESS = 0x400001;
+    private static final float FIX_ERROR_M = 15;
+    private static final double RECEPTION = 0.9;
 
     private final Scenario coast;
     private final Plane plane;
@@ -31,11 +36,20 @@ public final class Sky {
     private final Observations rows = new Observations();
     private final List<Plot> plots = new ArrayList<>();
 
-    /** Its row is also its {@code seq}. Times count from the start, and the period is its radar's. */
+    /** Its row is also its {@code seq}. Times count from the start, and the period is its sensor's. */
     public record Plot(int row, int flight, long timeMs, long sentMs, long periodMs) {}
 
-    /** Over a coast, the aircraft pass above its ships, and neither one's sensors see the other. */
-    public Sky(long seed, boolean isOverCoast) {
+    public enum Sort {
+        /** No aircraft has an identity. */
+        OPEN,
+        /** Nor here, where they pass above ships. Neither one's sensors see the other. */
+        COAST,
+        /** Half of them have transponders, and the radars are worse than they say. */
+        MIXED
+    }
+
+    public Sky(long seed, Sort sort) {
+        boolean isOverCoast = sort == Sort.COAST;
         var random = new SplittableRandom(seed).split();
         var site = new Site(random.nextDouble(-65, 65), random.nextDouble(-180, 180), 90);
         coast = Scenario.of(Traffic.mixed(SHIPS, COAST_M, 0)).with(site).withSeed(seed);
@@ -46,14 +60,38 @@ public final class Sky {
                 .limit(isOverCoast ? FLIGHTS / 2 : FLIGHTS)
                 .toList();
         for (int left = random.nextInt(1, 4); left > 0; left--) {
-            var radar = new AirRadar(RADAR_PREFIX + left, random, spreadM);
+            AirRadar.Flaws flaws = sort == Sort.MIXED ? AirRadar.Flaws.draw(random) : AirRadar.Flaws.NONE;
+            var radar = new AirRadar(SENSOR_PREFIX + left, random, spreadM, flaws);
             radar.watch(flights, this);
             radars.add(radar);
         }
+        for (int number = 0; sort == Sort.MIXED && number < flights.size(); number += 2) {
+            transmit(number, random);
+        }
     }
 
-    public static boolean isItsRadar(String sensor) {
-        return sensor.startsWith(RADAR_PREFIX);
+    private void transmit(int number, SplittableRandom random) {
+        Flight flight = flights.get(number);
+        long intervalMs = random.nextBoolean() ? 1_000 : random.nextLong(2_000, 10_000);
+        for (long timeMs = random.nextLong(intervalMs); timeMs < DURATION_MS; timeMs += intervalMs) {
+            if (!flight.isAloft(timeMs) || random.nextDouble() > RECEPTION) {
+                continue;
+            }
+            Point at = flight.at(timeMs);
+            Point next = flight.at(timeMs + 100);
+            var fix = new Point(
+                    at.x() + FIX_ERROR_M * random.nextGaussian(), at.y() + FIX_ERROR_M * random.nextGaussian());
+            int row = add(SENSOR_PREFIX + "receiver", fix, new Plot(rows.size(), number, timeMs, timeMs, intervalMs));
+            rows.errM[row] = FIX_ERROR_M;
+            rows.kind[row] = Kind.AIRCRAFT.code();
+            rows.identity[row] = Identity.icao(FIRST_ADDRESS + number);
+            rows.speedMps[row] = (float) (10 * Math.hypot(next.x() - at.x(), next.y() - at.y()));
+            rows.courseDeg[row] = plane.bearingDeg(at.x(), at.y(), next.x() - at.x(), next.y() - at.y());
+        }
+    }
+
+    public static boolean isItsSensor(String sensor) {
+        return sensor.startsWith(SENSOR_PREFIX);
     }
 
     /** What may lie below it. */

@@ -1,2 +1,2 @@
-/** Random skies: fast aircraft with no identity, under a few slow and distant radars. */
+/** Random skies: fast aircraft, most with no identity, under a few slow and distant radars. */
 package harborwatch.simulator.sky;

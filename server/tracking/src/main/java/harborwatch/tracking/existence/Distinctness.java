@@ -1,0 +1,291 @@
+package harborwatch.tracking.existence;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.evidence.Detections.Overlap;
+import harborwatch.tracking.evidence.Hull;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.pairs.Encounters;
+import harborwatch.tracking.pairs.Pair;
+import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.state.Search;
+import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Track;
+import harborwatch.tracking.track.Transponder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one invariant: <b>two close tracks stay live only while the reports show two objects.</b> A merge needs proof of
+ * one object, which slow scans take longer to give than a double may last. So here the burden is the other way round, and
+ * the weaker of the two is unconfirmed meanwhile. Nothing is merged or hidden.
+ */
+final class Distinctness {
+    // What is close: in squared errors, and in metres.
+    private static final double FLIGHTS_CLOSE_SQUARED = 40;
+    private static final double SHIPS_CLOSE_SQUARED = 25;
+    private static final double SAME_VELOCITY_SQUARED = 9;
+    private static final double FORMATION_M = 1_000;
+    private static final double ENDS_M = 300;
+    private static final double IN_LINE_COSINE = 0.85;
+    private static final double LEFT_BEHIND_M = 600;
+
+    /** A radar that is further off than so many of its errors is soon aligned. */
+    private static final double MISALIGNED_ERRORS = 10;
+
+    /** Fixes can seem to bear out a course that is this far off. */
+    private static final double UNNOTICED_RAD = 0.7;
+
+    private static final long COURSE_KNOWN_MS = 10_000;
+
+    /** How late a relay may pass fixes on. */
+    private static final double LAG_S = 130;
+
+    // Two objects are seen together in a larger share of the scans: any two, two in line, and a long ship and a boat.
+    private static final double TOGETHER_SHARE = 0.25;
+    private static final double IN_LINE_SHARE = 0.5;
+    private static final double BESIDE_LONG_SHARE = 0.7;
+
+    private static final int FLIGHT_SCANS = 6;
+    /** A row keeps no more. */
+    private static final int HULL_SCANS = 16;
+
+    /** Neighbours that so many scans have seen together are still two when the echo of one fades. */
+    private static final int SCANS_OF_COMPANY = 10;
+
+    private static final int SHIP_MISSES = 2;
+    private static final long UNFED_MS = 5_000;
+
+    private final Tracks tracks;
+    private final AwakeClock clock;
+    private final Pair pair;
+    private final Room room;
+    private final Room farRoom;
+
+    Distinctness(Tracks tracks) {
+        this.tracks = tracks;
+        clock = tracks.clock;
+        pair = new Pair(tracks);
+        room = new Room(tracks);
+        farRoom = new Room(tracks);
+    }
+
+    /** Doubts a live track, or those of its neighbours that are weaker. Returns true if it has found any such pair. */
+    boolean review(Track track, IntArrayList near) {
+        if (track.isMoored() || track.isBeacon()) {
+            return false;
+        }
+        if (track.isUnconfirmed && isUnfed(track) && track.doubtedAwakeMs > track.heardAwakeMs + UNFED_MS) {
+            // Only a report lifts the doubt, however far the two drift apart.
+            doubt(track);
+            return false;
+        }
+        double reachM = farReachM(track);
+        IntArrayList around = reachM > 0 ? farRoom.around(track, reachM) : near;
+        boolean hasFound = false;
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            Track weaker = other != null && mayBeOne(track, other) ? weakerOf(track, other) : null;
+            if (weaker != null && weaker.isGhost()) {
+                // Its own shard has no cause to look while it is at ease.
+                weaker = weaker.isAtEase ? track : null;
+            }
+            if (weaker != null && (weaker == track || !track.isUnconfirmed)) {
+                doubt(weaker);
+                tracks.timers.alert(weaker);
+                hasFound = true;
+            }
+        }
+        return hasFound;
+    }
+
+    private void doubt(Track track) {
+        track.doubtedAwakeMs = Math.max(track.doubtedAwakeMs, clock.awakeMs());
+    }
+
+    /** Zero for a track whose double can only be among its near neighbours. */
+    private double farReachM(Track track) {
+        if (track.isFlying()) {
+            return track.hasIdentity() && !isUnfed(track) ? 0 : Search.WIDEST_M;
+        }
+        double doubtedM = track.isUnconfirmed && track.isAtEase && track.mooring == null ? ENDS_M : 0;
+        return Math.max(isUnfed(track) ? LEFT_BEHIND_M : doubtedM, hasNoEcho(track) ? LAG_S * track.speedMps() : 0);
+    }
+
+    private static boolean mayBeOne(Track track, Track other) {
+        return other != track
+                && other.isPublishedLive()
+                && !other.isMoored()
+                && track.isFlight() == other.isFlight()
+                && !other.isBeacon()
+                && !track.differsInNatureFrom(other)
+                && !Casualties.areApart(track, other)
+                && !Identities.conflict(track, other)
+                && (track.label == null || other.label == null);
+    }
+
+    /** Null unless the two are close, and the reports fail to show two objects. */
+    private @Nullable Track weakerOf(Track track, Track other) {
+        if (isLeftBehind(track, other)) {
+            return track;
+        }
+        if (isLeftBehind(other, track)) {
+            return other;
+        }
+        if ((track.hasIdentity() && other.hasIdentity()) || Encounters.wereApart(track, other)) {
+            return null;
+        }
+        boolean yields = track.hasIdentity() == other.hasIdentity() ? other.outranks(track) : other.hasIdentity();
+        Track junior = yields ? track : other;
+        Track senior = yields ? other : track;
+        if (track.isFlight()) {
+            return !Pair.cross(senior, junior) && flyAsOne(senior, junior) ? junior : null;
+        }
+        if (takeTurns(senior, junior) || mayBeEnds(senior, junior)) {
+            return junior;
+        }
+        return trails(senior, junior) || isMisledFrom(senior, junior) ? senior : null;
+    }
+
+    private boolean flyAsOne(Track senior, Track junior) {
+        return (pair.of(senior, junior).gap.length() < FORMATION_M
+                        || pair.gap.distanceSquared() < FLIGHTS_CLOSE_SQUARED)
+                && isSeldom(scansOf(senior, junior, FLIGHT_SCANS), TOGETHER_SHARE, 0);
+    }
+
+    /** True if one ship's reports can fall to either track, and scans seldom see both. */
+    private boolean takeTurns(Track ship, Track other) {
+        if ((ship.isAtEase && other.isAtEase && ship.isSeenAt(other.timeMs)) || other.isCoarse() || ship.isCoarse()) {
+            return false;
+        }
+        if (pair.of(ship, other).partingMisfit() > SAME_VELOCITY_SQUARED) {
+            return false;
+        }
+        boolean isOnHull = (ship.hasIdentity() || ship.ends.wereSeen())
+                && (Hull.isKnownLong(ship) || pair.moveAsOne())
+                && Hull.covers(ship, pair.gap, 1, Hull.isKnownLong(ship) || !ship.believesVelocities());
+        boolean isPlaced = pair.gap.distanceSquared() < SHIPS_CLOSE_SQUARED || (isOnHull && Hull.hasAxis(ship));
+        return (isPlaced || isOnHull || mayBeMisaligned(ship, other))
+                && isSeldom(scansOf(ship, other, Tuning.LEAST_SCANS), TOGETHER_SHARE, Detections.SCANS_TO_PROVE)
+                && !haveKeptCompany(ship, other)
+                && !Pair.areKnownApart(ship, other)
+                // A double that may lie in any direction would put all the neighbours in doubt.
+                && (isPlaced || room.isClearAround(ship, Math.max(Hull.reachM(ship), pair.gap.length()), 1));
+    }
+
+    /** Call it with the pair set. */
+    private boolean mayBeMisaligned(Track ship, Track echo) {
+        return ship.hasIdentity()
+                && !ship.isSeenAt(echo.timeMs)
+                && ship.speedMps() > Motion.ANCHORED_MPS
+                && pair.gap.length() < MISALIGNED_ERRORS * echo.lastErrorM
+                && pair.moveAsOne();
+    }
+
+    /**
+     * Scans see two boats together more often than a hull's end and its middle, but now and then miss one of them, whereas
+     * its two ends come and go together. If they never do, a pair in line stays in doubt, and one at rest is taken for two.
+     */
+    private boolean mayBeEnds(Track ship, Track other) {
+        if (ship.mooring != null
+                || other.crowding > Hull.MOST_CROWDING
+                || (room.wasCrowded(ship) && !Hull.isKnownLong(ship))
+                || ship.sight.count == 0
+                || !Hull.mayBeShip(ship)
+                || pair.of(ship, other).gap.length() > ENDS_M
+                || !pair.moveAsOne()
+                || !(Hull.covers(ship, pair.gap, 1) || !(ship.hasIdentity() || Hull.hasAxis(ship)))) {
+            return false;
+        }
+        boolean isUnderWay = ship.speedMps() > Motion.ANCHORED_MPS;
+        if (isUnderWay && Math.abs(aheadM(ship)) < IN_LINE_COSINE * pair.gap.length()) {
+            return false;
+        }
+        Overlap scans = scansOf(ship, other, HULL_SCANS);
+        if (scans.alone() == 0 && !ship.hasIdentity() && Math.abs(ship.birthMs - other.birthMs) < ship.overdueMs()) {
+            return (other.hits < TwinSearch.SPLITS_IN_A_ROW || isUnderWay) && room.isClearAround(ship, 2 * ENDS_M, 1);
+        }
+        boolean isLong = Hull.isKnownLong(ship) || ship.ends.wereSeen() || other.ends.wereSeen();
+        return ship.isSeenAt(other.timeMs)
+                && isSeldom(scans, isLong ? BESIDE_LONG_SHARE : IN_LINE_SHARE, Tuning.LEAST_SCANS)
+                && room.isClearAround(ship, ENDS_M, isLong ? 2 : 1);
+    }
+
+    /** Fixes that were late from the first keep station astern of their ship's echo, and have none of their own. */
+    private boolean trails(Track ship, Track echo) {
+        return hasNoEcho(ship)
+                && pair.of(ship, echo).gap.length() < LAG_S * ship.speedMps()
+                && aheadM(ship) > 0
+                && pair.partingSquared() < square(Motion.ANCHORED_MPS)
+                && Hull.liesOnKeel(ship, pair.gap, false)
+                && !Pair.areKnownApart(ship, echo);
+    }
+
+    /** A stated course may be an old one. Then neither a ship's velocity nor its keel tells it from an echo close by. */
+    private boolean isMisledFrom(Track ship, Track echo) {
+        Transponder own = ship.transponder;
+        return ship.hasIdentity()
+                && Math.min(ship.speedMps(), echo.speedMps()) > Motion.ANCHORED_MPS
+                && tracks.detections.isSeenInPlaceOf(echo, ship)
+                && (pair.of(ship, echo).gap.length() < Hull.reachM(ship)
+                        || pair.gap.distanceSquared() < SHIPS_CLOSE_SQUARED)
+                && (own.dissent != null
+                        || !ship.believesVelocities()
+                        || (own.intervalS > 0 && !own.movesAsSaid)
+                        || (ship.headingDeg() < 0
+                                && echo.spanMs() >= COURSE_KNOWN_MS
+                                && pair.partingSquared() < square(UNNOTICED_RAD) * ship.speedSquared()))
+                && !haveKeptCompany(ship, echo)
+                && room.isClearAround(echo, ENDS_M, 1);
+    }
+
+    /** Call it with the pair set, for a ship under way. */
+    private double aheadM(Track ship) {
+        return (pair.gap.east * ship.eastMps + pair.gap.north * ship.northMps) / ship.speedMps();
+    }
+
+    private boolean haveKeptCompany(Track ship, Track other) {
+        return scansOf(ship, other, Integer.SIZE).resolved() >= SCANS_OF_COMPANY;
+    }
+
+    private boolean hasNoEcho(Track track) {
+        return track.hasIdentity()
+                && track.sight.count == 0
+                && track.speedMps() > Motion.ANCHORED_MPS
+                && tracks.radarCover.exists(track);
+    }
+
+    /** True if scans miss a track, and another has since begun where its object can have gone. */
+    private boolean isLeftBehind(Track lost, Track heir) {
+        if (!isUnfed(lost) || heir.birthMs < lost.timeMs - lost.overdueMs() || heir.timeMs <= lost.timeMs) {
+            return false;
+        }
+        // Echoes of the shore come and go around a ship at its berth.
+        boolean hasSailed = heir.speedMps() > Motion.ANCHORED_MPS + heir.errMps
+                && !heir.isFarCoarserThan(lost)
+                && lost.isSeenAt(lost.timeMs);
+        double seconds = Math.max(0, heir.birthMs - lost.timeMs) * 1e-3;
+        pair.at(lost, heir, heir.birthMs);
+        double reachM = Math.sqrt(pair.partingSquared()) * seconds + 3 * Math.sqrt(pair.gap.ee + pair.gap.nn);
+        return (lost.isFlight() || hasSailed)
+                && pair.gap.length() < reachM
+                && isSeldom(scansOf(lost, heir, Tuning.LEAST_SCANS), TOGETHER_SHARE, 0);
+    }
+
+    private boolean isUnfed(Track track) {
+        return track.missesInARow >= (track.isFlying() ? 1 : SHIP_MISSES) && clock.nowMs() - track.timeMs > UNFED_MS;
+    }
+
+    private Overlap scansOf(Track one, Track other, int leastScans) {
+        return tracks.detections.overlap(one, other, tracks.sensors, Detections.WINDOW_MS, leastScans);
+    }
+
+    private static boolean isSeldom(Overlap scans, double share, int leastScans) {
+        return scans.either() >= leastScans && scans.both() <= share * scans.either();
+    }
+}

@@ -1,0 +1,108 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import harborwatch.model.Outline;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One named ship turns now and then under a radar. Half of them repeat their first speed and course. */
+class NamedShipsLiveOnceTest {
+    private static final int SEEDS = 150;
+
+    @Test
+    void aLongShipIsNotLiveBothAtHerAntennaAndAtHerMiddle() {
+        assertThat(IntStream.range(0, SEEDS).filter(seed -> longestDoubleS(seed, 260, 390) > 10))
+                .isEmpty();
+    }
+
+    @Test
+    void norIsABoatLiveBesideItsEcho() {
+        assertThat(IntStream.range(0, SEEDS).filter(seed -> longestDoubleS(seed, 15, 35) > 10))
+                .isEmpty();
+    }
+
+    @Test
+    void norBesideATrackThatHasStrayedFromItWhileScansAreRefused() {
+        var desk = new Desk();
+        desk.play(0, 18, second -> {
+            if (second < 8) {
+                desk.report("radar", 25 * second, 0);
+                desk.stateError(15);
+            } else {
+                desk.overload();
+                desk.fix("ais", "mmsi:240000100", 175, 150 + 3 * second, 3, 0);
+                desk.stateError(5);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(2);
+        assertThat(desk.liveRows()).singleElement().matches(row -> desk.missM(row, 175, 201) < 20);
+    }
+
+    private static int longestDoubleS(int seed, int shortestM, int longestM) {
+        var desk = new Desk();
+        var random = new SplittableRandom(seed);
+        int lengthM = random.nextInt(shortestM, longestM);
+        int aftM = (int) (0.37 * lengthM);
+        int outline = random.nextBoolean()
+                ? Outline.NONE
+                : Outline.of(lengthM / 2 + aftM, lengthM / 2 - aftM, lengthM / 14, lengthM / 14);
+        double speedMps = random.nextDouble(3, 11);
+        boolean isStuck = random.nextBoolean();
+        int fixS = random.nextBoolean() ? 10 : random.nextInt(2, 31);
+        int firstFixS = random.nextInt(fixS);
+        int scanS = random.nextInt(2, 6);
+        float errorM = random.nextFloat(3, 25);
+        double biasM = random.nextDouble(-50, 50);
+        double firstCourseRad = random.nextDouble(2 * Math.PI);
+        double courseRad = firstCourseRad;
+        double turnRadS = 0;
+        double eastM = 0;
+        double northM = 0;
+        int spellS = 0;
+        int longestS = 0;
+        for (int second = 0; second < 180; second++) {
+            if (second % 40 == 0) {
+                turnRadS = random.nextBoolean() ? 0 : random.nextDouble(-0.02, 0.02);
+            }
+            courseRad += turnRadS;
+            eastM += speedMps * Math.sin(courseRad);
+            northM += speedMps * Math.cos(courseRad);
+            if (second % scanS == 0) {
+                // A buoy shows that a scan has come.
+                desk.report("radar", 0, -4_000);
+                if (random.nextDouble() < 0.9) {
+                    desk.report(
+                            "radar",
+                            eastM + biasM + errorM * random.nextGaussian(),
+                            northM + errorM * random.nextGaussian());
+                    desk.stateError(errorM);
+                }
+            }
+            if (second % fixS == firstFixS) {
+                Observations fixes = desk.report(
+                        "ais",
+                        eastM - aftM * Math.sin(courseRad) + 4 * random.nextGaussian(),
+                        northM - aftM * Math.cos(courseRad) + 4 * random.nextGaussian());
+                int row = fixes.size() - 1;
+                desk.name("mmsi:240000100");
+                desk.stateError(5);
+                fixes.kind[row] = Kind.VESSEL.code();
+                fixes.outline[row] = outline;
+                fixes.speedMps[row] = (float) speedMps;
+                fixes.courseDeg[row] = (float) (Math.toDegrees(isStuck ? firstCourseRad : courseRad) + 720) % 360;
+            }
+            desk.play(0, 1, _ -> {});
+            long live = desk.liveRows().stream()
+                    .filter(row -> desk.missM(row, 0, -4_000) > 500)
+                    .count();
+            spellS = live > 1 ? spellS + 1 : 0;
+            longestS = Math.max(longestS, spellS);
+        }
+        return longestS;
+    }
+}
