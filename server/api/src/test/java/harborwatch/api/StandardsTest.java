@@ -339,6 +339,26 @@ final class StandardsTest {
         }
     }
 
+    @Test
+    void theCasualtiesOfAnEarlierConnectionAreCancelledAsTheirAlertsEnd() throws Exception {
+        var alert = new AlertDraft(1, Cause.DISTRESS, Priority.EMERGENCY, START_MS, new Alert.Origin(0, 1, START_MS));
+        alert.track = 3;
+        emergencies = List.of(alert.toAlert());
+        live = List.of();
+        try (Stream<String> lines = server.http
+                .send(
+                        request(origin + "/v1/cot?interval_s=1&casualties=3,4").build(),
+                        HttpResponse.BodyHandlers.ofLines())
+                .body()) {
+            Iterator<String> events = lines.limit(30).iterator();
+            assertThat(events.next()).contains("harbor-watch.4-9-1-1", "b-a-o-can");
+            assertThat(events.next()).contains("t-x-c-t");
+
+            emergencies = List.of();
+            assertThat(nextBesidesPings(events)).contains("harbor-watch.3-9-1-1", "b-a-o-can");
+        }
+    }
+
     private CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
         var rows = new TrackRows();
         List<@Nullable Name> found = new ArrayList<>();

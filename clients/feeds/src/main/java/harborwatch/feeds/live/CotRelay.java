@@ -2,10 +2,6 @@ package harborwatch.feeds.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import harborwatch.client.Alerts;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.feeds.decode.Recent;
@@ -14,32 +10,36 @@ import harborwatch.model.CotIds;
 import harborwatch.model.TimeText;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Carries a cluster's Cursor-on-Target stream to TAK, which speaks plain TCP and UDP but not HTTP. A node knows only what
- * it sent on one connection, so the relay takes back the tracks and emergencies that ended between two.
+ * it sent on one connection, so the relay takes back the tracks that ended between two. A casualty may only be out of
+ * sight, so the relay names it to the next node, and repeats its alert until that cancels it.
  */
 public final class CotRelay {
     private static final Logger log = LoggerFactory.getLogger(CotRelay.class);
     private static final long RETRY_MS = 1_000;
     private static final int MOST_CANCELLED = 1_000;
+
+    /** So that their ids fit in an address. */
+    private static final int MOST_NAMED = 200;
 
     /** A new emergency is saved before it is sent. In a flood of them, the rest are saved as the round ends. */
     private static final int MOST_SAVES_A_ROUND = 20;
@@ -51,21 +51,17 @@ public final class CotRelay {
 
     private static final Pattern TIMES = Pattern.compile(" time=\"[^\"]*\"( start=\"[^\"]*\") stale=\"[^\"]*\"");
 
-    /** The cluster's alerts. */
-    interface Alarms {
-        /** Says of a track's id whether its distress may go on. */
-        Predicate<String> read();
-    }
-
     private final Consumer<String> tak;
-    private final Alarms alarms;
-
-    /** The last event of each emergency that is shown, by uid. */
-    private final Map<String, String> emergencies = new HashMap<>();
     /** By uid, without our prefix. */
     private final Set<String> shown = new HashSet<>();
     /** Those that were shown before this connection, which has not named them yet. */
     private final Set<String> unheard = new HashSet<>();
+
+    /** The last event of each emergency that stands. Those that were last named to a node come last. */
+    private final SequencedMap<String, String> alarms = new LinkedHashMap<>();
+
+    /** The emergencies that were named to this connection's node. */
+    private List<String> named = List.of();
 
     /** The last emergencies that ended. A track goes stale by itself, but TAK keeps an alert until it is cancelled. */
     private final Set<String> cancelled = Collections.newSetFromMap(new Recent<>(MOST_CANCELLED));
@@ -76,16 +72,16 @@ public final class CotRelay {
     private long lastEventMs;
 
     /** All that must outlast a restart. */
-    record Emergencies(Set<String> shown, List<String> cancelled) {}
+    record Emergencies(Map<String, String> alarms, List<String> cancelled) {}
 
-    CotRelay(Consumer<String> tak, Alarms alarms, StateFile state) {
-        this.alarms = alarms;
+    CotRelay(Consumer<String> tak, StateFile state) {
         this.tak = tak;
         this.state = state;
-        saved = state.read(Emergencies.class).orElse(new Emergencies(Set.of(), List.of()));
+        saved = state.read(Emergencies.class).orElse(new Emergencies(Map.of(), List.of()));
         // TAK may have missed a cancellation, and its craft may have called again. The first whole round decides.
-        shown.addAll(saved.shown);
         shown.addAll(saved.cancelled);
+        shown.addAll(saved.alarms.keySet());
+        alarms.putAll(saved.alarms);
     }
 
     /** Runs until it is interrupted or the cluster refuses it. {@code path} is that of the stream, with its query. */
@@ -99,12 +95,11 @@ public final class CotRelay {
                         log.warn("event-unsent detail=\"{}\"", e.getMessage());
                     }
                 },
-                () -> readAlarms(client),
                 state);
         outlet.greetWith(relay::cancellations);
         while (true) {
-            try (var events =
-                    new BufferedReader(new InputStreamReader(client.open(path, interval.plus(PATIENCE)), UTF_8))) {
+            try (var events = new BufferedReader(new InputStreamReader(
+                    open(client, path, relay.nameCasualties(), interval.plus(PATIENCE)), UTF_8))) {
                 relay.follow(events);
             } catch (RefusedException e) {
                 throw e;
@@ -115,28 +110,37 @@ public final class CotRelay {
         }
     }
 
-    private static Predicate<String> readAlarms(HarborClient client) {
-        try {
-            Alerts.Batch open = client.alerts().open();
-            Set<String> tracks = open.alerts().stream()
-                    .filter(alert -> alert.emergency() != null && (alert.active() || Boolean.TRUE.equals(alert.lost())))
-                    .map(alert -> String.valueOf(alert.track()))
-                    .collect(Collectors.toSet());
-            return track -> tracks.contains(track) || !open.missingShards().isEmpty();
-        } catch (IOException e) {
-            log.warn("alerts-unread detail=\"{}; alerts that are out of sight stay\"", e.getMessage());
-            return _ -> true;
+    private static InputStream open(HarborClient client, String path, String casualties, Duration patience)
+            throws IOException {
+        if (!casualties.isEmpty()) {
+            try {
+                return client.open(path + "&casualties=" + casualties, patience);
+            } catch (RefusedException e) {
+                // During an upgrade, a node of 0.12.0 does not know the parameter. The alerts then stand.
+                log.warn("casualties-refused detail=\"{}\"", e.getMessage());
+            }
         }
+        return client.open(path, patience);
     }
 
-    /** Passes on one connection's events. */
+    /** The tracks to name on the next connection. */
+    synchronized String nameCasualties() {
+        named = alarms.keySet().stream().limit(MOST_NAMED).toList();
+        named.forEach(uid -> alarms.putLast(uid, Objects.requireNonNull(alarms.get(uid))));
+        return String.join(",", named).replace(CotEnvelope.EMERGENCY_SUFFIX, "");
+    }
+
+    /** Passes on one connection's events. It ends after a round if there are more casualties to name. */
     void follow(BufferedReader events) throws IOException {
         unheard.addAll(shown);
         for (String event = events.readLine(); event != null; event = events.readLine()) {
             // A stream that breaks can end in half an event.
             if (event.endsWith("</event>")) {
-                note(event);
+                boolean endsWholeRound = note(event);
                 tak.accept(event + "\n");
+                if (endsWholeRound && !named.containsAll(unheard)) {
+                    return;
+                }
             }
         }
     }
@@ -149,16 +153,18 @@ public final class CotRelay {
 
     private void end(String uid) {
         shown.remove(uid);
+        unheard.remove(uid);
+        alarms.remove(uid);
         if (isEmergency(uid)) {
-            emergencies.remove(uid);
             cancelled.add(uid);
         }
     }
 
-    private synchronized void note(String event) {
+    /** True if the event ends a round that lacked no shard. */
+    private synchronized boolean note(String event) {
         Matcher head = HEAD.matcher(event);
         if (!head.lookingAt()) {
-            return;
+            return false;
         }
         unheard.remove(head.group(1));
         switch (head.group(2)) {
@@ -168,51 +174,47 @@ public final class CotRelay {
             }
             case CotEnvelope.PING_TYPE -> {
                 lastEventMs = Instant.parse(head.group(3)).toEpochMilli();
-                if (!event.contains(CotEnvelope.PARTIAL)) {
-
-                    settleUnheard();
-                }
-                newInRound = 0;
-                save();
+                boolean isWhole = !event.contains(CotEnvelope.PARTIAL);
+                endRound(isWhole);
+                return isWhole;
             }
             default -> {
                 cancelled.remove(head.group(1));
                 if (isEmergency(head.group(1))) {
-                    emergencies.put(head.group(1), event);
+                    alarms.put(head.group(1), event);
                 }
                 if (shown.add(head.group(1)) && isEmergency(head.group(1)) && newInRound++ < MOST_SAVES_A_ROUND) {
                     save();
                 }
             }
         }
+        return false;
     }
 
-    /** A casualty that has left the box, or whose track has ended, is not in a new stream. Its alert stays while the cluster's does. */
-    private void settleUnheard() {
-        Supplier<Predicate<String>> goesOn = Suppliers.memoize(alarms::read);
-        List<String> over = unheard.stream()
-                .filter(uid -> !isEmergency(uid)
-                        || (shown.contains(trackOf(uid)) && !unheard.contains(trackOf(uid)))
-                        || !goesOn.get().test(trackOf(uid)))
-                .toList();
-        for (String uid : over) {
-            tak.accept(withdrawal(uid, lastEventMs));
-            end(uid);
-            unheard.remove(uid);
+    private void endRound(boolean isWhole) {
+        for (String uid : List.copyOf(unheard)) {
+            String alarm = alarms.get(uid);
+            String track = uid.replace(CotEnvelope.EMERGENCY_SUFFIX, "");
+            boolean isInSight = shown.contains(track) && !unheard.contains(track);
+            if (alarm != null && !isInSight) {
+                tak.accept(renewed(alarm, lastEventMs) + "\n");
+            } else if (isWhole) {
+                tak.accept(withdrawal(uid, lastEventMs));
+                end(uid);
+            }
         }
-        String times = " time=\"%s\"$1 stale=\"%s\""
-                .formatted(TimeText.of(lastEventMs), TimeText.of(lastEventMs + CotEnvelope.STALE_AFTER_MS));
-        Maps.filterKeys(emergencies, unheard::contains)
-                .values()
-                .forEach(event -> tak.accept(TIMES.matcher(event).replaceFirst(times) + "\n"));
+        newInRound = 0;
+        save();
     }
 
-    private static String trackOf(String uid) {
-        return uid.replace(CotEnvelope.EMERGENCY_SUFFIX, "");
+    private static String renewed(String event, long nowMs) {
+        return TIMES.matcher(event)
+                .replaceFirst(" time=\"%s\"$1 stale=\"%s\""
+                        .formatted(TimeText.of(nowMs), TimeText.of(nowMs + CotEnvelope.STALE_AFTER_MS)));
     }
 
     private void save() {
-        var now = new Emergencies(Set.copyOf(Sets.filter(shown, CotRelay::isEmergency)), List.copyOf(cancelled));
+        var now = new Emergencies(Map.copyOf(alarms), List.copyOf(cancelled));
         if (!now.equals(saved) && state.write(now)) {
             saved = now;
         }
@@ -223,6 +225,8 @@ public final class CotRelay {
     }
 
     private static String withdrawal(String uid, long nowMs) {
-        return isEmergency(uid) ? CotEnvelope.cancellation(trackOf(uid), nowMs) : CotEnvelope.removal(uid, nowMs);
+        return isEmergency(uid)
+                ? CotEnvelope.cancellation(uid.replace(CotEnvelope.EMERGENCY_SUFFIX, ""), nowMs)
+                : CotEnvelope.removal(uid, nowMs);
     }
 }

@@ -25,13 +25,29 @@ final class CotRelayTest {
     private static final String PING = CotEnvelope.ping(NOW, false);
 
     private final List<String> tak = new ArrayList<>();
-    private final List<String> inDistress = new ArrayList<>();
     private final Path file;
     private CotRelay relay;
 
     CotRelayTest(@TempDir Path folder) {
         file = folder.resolve("new/state");
-        relay = new CotRelay(tak::add, () -> inDistress::contains, new StateFile(file));
+        relay = new CotRelay(tak::add, new StateFile(file));
+    }
+
+    @Test
+    void theAlarmOfACasualtyOutOfSightOutlastsAConnectionAndARestart() throws IOException {
+        connection(track("a1") + track("a1" + CotEnvelope.EMERGENCY_SUFFIX) + PING);
+        String ping = CotEnvelope.ping(NOW + 90_000, false);
+        String renewed = CotEnvelope.open("a1-9-1-1", "a-u-S", "2027-01-04T22:00:00.000Z", NOW + 90_000) + "</event>\n";
+
+        connection(ping);
+        assertThat(tak).containsExactlyInAnyOrder(renewed, CotEnvelope.removal("a1", NOW + 90_000), ping);
+
+        relay = new CotRelay(tak::add, new StateFile(file));
+        connection(ping);
+        assertThat(tak).containsExactly(renewed, ping);
+
+        connection(CotEnvelope.cancellation("a1", NOW) + ping + ping);
+        assertThat(tak).containsExactly(CotEnvelope.cancellation("a1", NOW), ping, ping);
     }
 
     @Test
@@ -95,7 +111,7 @@ final class CotRelayTest {
         String goesOn = track("b2" + CotEnvelope.EMERGENCY_SUFFIX);
         connection(track("a1") + track("a1" + CotEnvelope.EMERGENCY_SUFFIX) + goesOn);
 
-        relay = new CotRelay(tak::add, () -> inDistress::contains, new StateFile(file));
+        relay = new CotRelay(tak::add, new StateFile(file));
         connection(track("a1") + goesOn + PING);
 
         assertThat(tak).containsExactly(track("a1"), goesOn, CotEnvelope.cancellation("a1", NOW), PING);
@@ -106,24 +122,10 @@ final class CotRelayTest {
         Files.createDirectories(file.resolve("in-the-way"));
         String emergency = track("a1" + CotEnvelope.EMERGENCY_SUFFIX);
 
-        relay = new CotRelay(tak::add, () -> inDistress::contains, new StateFile(file));
+        relay = new CotRelay(tak::add, new StateFile(file));
         connection(emergency + PING);
 
         assertThat(tak).containsExactly(emergency, PING);
-    }
-
-    @Test
-    void aCasualtyThatANewStreamLacksKeepsItsAlertUntilThatIsOver() throws IOException {
-        String emergency = track("a1" + CotEnvelope.EMERGENCY_SUFFIX);
-        inDistress.add("a1");
-        connection(track("a1") + emergency + CotEnvelope.removal("a1", NOW) + PING);
-
-        connection(PING);
-        assertThat(tak).containsExactly(emergency, PING);
-
-        inDistress.clear();
-        connection(PING);
-        assertThat(tak).containsExactly(CotEnvelope.cancellation("a1", NOW), PING);
     }
 
     private void connection(String events) throws IOException {

@@ -12,10 +12,12 @@ import harborwatch.picture.view.TrackList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,8 +36,15 @@ final class CotChanges {
 
     private Long2ObjectMap<Told> told = new Long2ObjectOpenHashMap<>();
 
+    /** Those that the client shows from an earlier connection, and that this one has not seen. */
+    private final Set<Long> inherited;
+
+    CotChanges(Set<Long> inherited) {
+        this.inherited = new HashSet<>(inherited);
+    }
+
     boolean hasCasualties() {
-        return !casualties.isEmpty();
+        return !casualties.isEmpty() || !inherited.isEmpty();
     }
 
     /**
@@ -53,9 +62,10 @@ final class CotChanges {
             Told last = gone.remove(rows.id(row));
             if (last == null || last.version != rows.version(row) || nowMs - last.atMs >= REPEAT_AFTER_MS) {
                 due.add(row);
+                boolean isInherited = !inherited.isEmpty() && inherited.remove(rows.id(row));
                 if (Condition.emergency(rows.condition(row)) != Emergency.NONE) {
                     casualties.put(rows.id(row), new Casualty(TrackProperties.of(tracks, row), rows.kind(row)));
-                } else if (hasCasualties() && casualties.remove(rows.id(row)) != null) {
+                } else if (isInherited || (hasCasualties() && casualties.remove(rows.id(row)) != null)) {
                     alarms.add(CotEnvelope.cancellation(TrackRows.idText(rows.id(row)), nowMs));
                 }
                 last = new Told(rows.version(row), nowMs);
@@ -78,6 +88,12 @@ final class CotChanges {
                         alarms.add(CotEnvelope.cancellation(TrackRows.idText(id), nowMs));
                     }
                 });
+        for (long id : List.copyOf(inherited)) {
+            if (!partial && !mayBeInDistress.test(id)) {
+                inherited.remove(id);
+                alarms.add(CotEnvelope.cancellation(TrackRows.idText(id), nowMs));
+            }
+        }
         Stream<String> changes = due.build().mapToObj(row -> eventsOf(tracks, row, nowMs));
         Stream<String> removals =
                 gone.keySet().longStream().mapToObj(id -> CotEnvelope.removal(TrackRows.idText(id), nowMs));

@@ -1,6 +1,8 @@
 package harborwatch.api.standards;
 
+import com.google.common.base.Splitter;
 import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Client;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Outlet;
@@ -8,6 +10,7 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.Bbox;
+import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.view.TrackList;
@@ -17,6 +20,8 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -52,13 +57,14 @@ public final class CotEndpoints implements Endpoints {
         private final Outlet outlet;
         private final Bbox box;
         private final long intervalMs;
-        private final CotChanges changes = new CotChanges();
+        private final CotChanges changes;
         private int toldTracks;
 
         Subscription(RoutingContext request, Outlet outlet) {
             this.request = request;
             this.outlet = outlet;
             box = Params.bbox(request);
+            changes = new CotChanges(casualtiesIn(request));
             intervalMs = 1000 * Params.number(request, "interval_s", 1, MAX_INTERVAL_S, DEFAULT_INTERVAL_S);
         }
 
@@ -123,6 +129,16 @@ public final class CotEndpoints implements Endpoints {
             Replies.whileWanted(
                     request, isDue.completeOnTimeout(true, intervalMs, TimeUnit.MILLISECONDS), _ -> beginRound());
         }
+    }
+
+    private static Set<Long> casualtiesIn(RoutingContext request) {
+        List<String> ids = Splitter.on(',')
+                .omitEmptyStrings()
+                .splitToList(request.request().getParam("casualties", ""));
+        if (!ids.stream().allMatch(id -> id.matches("[0-9a-f]{1,16}"))) {
+            throw new ApiException(400, "casualties must be the ids of tracks, with commas between them");
+        }
+        return ids.stream().map(TrackRows::parseId).collect(Collectors.toSet());
     }
 
     private static Buffer sliceOf(Iterator<String> events) {

@@ -63,6 +63,10 @@ paths:
           in: query
           description: The pause between rounds.
           schema: {type: integer, minimum: 1, maximum: 10, default: 5}
+        - name: casualties
+          in: query
+          description: The tracks whose 911 alerts an earlier connection sent, with commas between. Each is cancelled once it is over.
+          schema: {type: string}
       responses:
         '200':
           description: One XML event a line.
