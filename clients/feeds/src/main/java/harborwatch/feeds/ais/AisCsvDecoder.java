@@ -22,6 +22,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Outline;
 import harborwatch.model.Voyage;
 import java.io.ByteArrayOutputStream;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
@@ -31,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 /** Tables of AIS positions with a header row, such as MarineCadastre's and the Danish Maritime Authority's. */
 public final class AisCsvDecoder extends LineDecoder {
     private static final Pattern IMO_NUMBER = Pattern.compile("(?:IMO ?)?([1-9]\\d{6})(?:\\.0)?");
+
+    private static final Pattern BEACON_TEST = Pattern.compile("(SART|MOB|EPIRB) TEST");
+    private static final int LAST_TYPE_WITH_STATUS = 3;
+    private static final int LONG_RANGE_TYPE = 27;
 
     // The most that AIS can state.
     private static final double DEEPEST_DRAUGHT_M = 25.5;
@@ -57,6 +62,7 @@ public final class AisCsvDecoder extends LineDecoder {
     private final Timestamps timestamps = new Timestamps(out, place);
     private final CsvTimes times = new CsvTimes(out, timestamps);
     private final Sensor sensor = out.sensor("ais", "");
+    private final ShipSignals shipSignals = new ShipSignals(out);
     private @Nullable CsvColumns columns;
     private @Nullable CsvZones zones;
     private @Nullable CsvAircraft aircraft;
@@ -187,28 +193,47 @@ public final class AisCsvDecoder extends LineDecoder {
         CsvAircraft flights = Objects.requireNonNull(aircraft);
         boolean flies = flights.has(fields);
         double mmsi = fields.number(header.field(Column.MMSI));
+        double type = fields.number(header.field(Column.MESSAGE_TYPE));
         String identity = null;
+        String text = "";
         Emergency emergency = Emergency.NONE;
         if (flies) {
             emergency = flights.emergency(fields);
             identity = emergency == Emergency.NONE ? null : flights.identity(fields);
         } else if (mmsi == Math.rint(mmsi) && mmsi > 0 && mmsi <= AisValues.MAX_MMSI && !isRounded(header, mmsi)) {
             identity = AisValues.identity((int) mmsi);
-            // A beacon's texts have no status, and so do not tell a test from distress. Its reports do.
-            boolean lacksStatus = header.has(Column.STATUS) && fields.isEmpty(header.field(Column.STATUS));
-            emergency = lacksStatus ? Emergency.NONE : Condition.emergency(condition(header, Identity.keyOf(identity)));
+            text = safetyText(header, Identity.keyOf(identity));
+            // A beacon's other messages do not say whether it is under test.
+            emergency = type > LAST_TYPE_WITH_STATUS
+                            && type != LONG_RANGE_TYPE
+                            && fields.isEmpty(header.field(Column.STATUS))
+                    ? Emergency.NONE
+                    : Condition.emergency(condition(header, Identity.keyOf(identity)));
         }
-        if (identity == null || emergency == Emergency.NONE) {
+        if (identity == null || (emergency == Emergency.NONE && text.isEmpty())) {
             return false;
         }
         timestamps.setZone(Objects.requireNonNull(zones).of(fields));
         long timeMs = times.ofMessage(header, fields, bytes);
         if (timeMs == NO_TIME) {
             skip(BAD_TIME);
-        } else {
+            return true;
+        }
+        if (!text.isEmpty()) {
+            shipSignals.onText(sensor, (int) mmsi, text, timeMs, place);
+        }
+        if (emergency != Emergency.NONE) {
             out.signals().report(flies ? out.sensor("adsb", "") : sensor, identity, emergency, timeMs, place);
         }
         return true;
+    }
+
+    /** Empty unless the row is a safety message. In a table without types, only a beacon's text is surely one. */
+    private String safetyText(CsvColumns header, long identity) {
+        double type = fields.number(header.field(Column.MESSAGE_TYPE));
+        return type == 12 || type == 14 || (Double.isNaN(type) && Emergency.ofBeacon(identity) != Emergency.NONE)
+                ? fields.text(header.field(Column.TEXT)).toUpperCase(Locale.ROOT)
+                : "";
     }
 
     private boolean isRounded(CsvColumns header, double mmsi) {
@@ -218,6 +243,11 @@ public final class AisCsvDecoder extends LineDecoder {
     private char condition(CsvColumns header, long identity) {
         Emergency beacon = CsvCodes.beacon(fields.text(header.field(Column.STATION_TYPE)));
         int status = code(header.field(Column.STATUS), CsvCodes::status);
+        if (status == AisValues.NO_STATUS
+                && header.has(Column.TEXT)
+                && BEACON_TEST.matcher(safetyText(header, identity)).matches()) {
+            status = AisValues.UNDEFINED_STATUS;
+        }
         char condition = AisValues.condition(identity, status, optionalNumber(header, Column.HEADING));
         return beacon != Emergency.NONE && status != AisValues.UNDEFINED_STATUS
                 ? Condition.with(condition, beacon)

@@ -51,7 +51,8 @@ final class CsvColumns {
         TO_PORT(METRES, "toport dimport dimensiontoport dimc sizec c"),
         TO_STARBOARD(METRES, "tostarboard dimstarboard dimensiontostarboard dimd sized d"),
         STATION_TYPE(NONE, "typeofmobile"),
-        MESSAGE_TYPE(NONE, "messagetype msgtype");
+        MESSAGE_TYPE(NONE, "messagetype msgtype"),
+        TEXT(NONE, "safetytext messagetext text");
 
         private final CsvUnit unit;
         private final String names;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class AisCsvDecoderTest {
@@ -47,6 +48,15 @@ final class AisCsvDecoderTest {
         assertThat(heard.rows.courseDeg[0]).isEqualTo(90);
         assertThat(heard.names).containsExactly(new Name("mmsi:240000123", "SEA LARK", null));
         assertThat(heard.damage()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"14,SART TEST,0", "14,'',0", "'',SART TEST,0", "14,SART ACTIVE,1", "1,'',1", "'','',1"})
+    void aBeaconsRowWithNeitherPlaceNorStatusIsJudgedByItsTypeAndText(String type, String text, int calls) {
+        Heard heard = Heard.in("timestamp,mmsi,msg_type,latitude,longitude,status,text\n1710504000,970010123,%s,,,,%s\n"
+                .formatted(type, text));
+
+        assertThat(heard.calls).hasSize(calls);
     }
 
     @Test
