@@ -1,5 +1,6 @@
 package harborwatch.feeds.output;
 
+import com.google.common.base.Stopwatch;
 import harborwatch.client.Follower;
 import harborwatch.client.HarborClient;
 import harborwatch.client.ViewListener;
@@ -24,9 +25,13 @@ public final class Rounds implements ViewListener {
     private final long intervalMs;
     private final Format format;
     private final Outlet outlet;
-    private long roundAtMs;
+    private final Stopwatch running = Stopwatch.createStarted();
+    private long dueAtElapsedMs;
 
-    private Rounds(Duration interval, Format format, Outlet outlet) {
+    /** The cluster's time when this began. The tracks are dated by that, and this machine's clock may be wrong. */
+    private long originMs;
+
+    Rounds(Duration interval, Format format, Outlet outlet) {
         intervalMs = interval.toMillis();
         this.format = format;
         this.outlet = outlet;
@@ -58,9 +63,16 @@ public final class Rounds implements ViewListener {
 
     @Override
     public void onFrame(ViewReader view, ViewReader.Frame frame, int bytes) {
-        long nowMs = System.currentTimeMillis();
-        if (frame.hasPicture() && Math.abs(nowMs - roundAtMs) >= intervalMs) {
-            roundAtMs = nowMs;
+        long elapsedMs = running.elapsed().toMillis();
+        if (frame.hasPicture() && elapsedMs >= dueAtElapsedMs) {
+            dueAtElapsedMs = elapsedMs + intervalMs;
+            // A frame has the time of its stalest shard, which stands still while that is away.
+            long nowMs = frame.staleShards().isEmpty()
+                    ? frame.logTime()
+                    : view.tracks().stream()
+                            .mapToLong(track -> track.time)
+                            .reduce(Math.max(frame.logTime(), originMs + elapsedMs), Math::max);
+            originMs = nowMs - elapsedMs;
             outlet.sendRound(spell(format, view.tracks(), frame.staleShards(), nowMs));
         }
     }

@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.feeds.ais.RelayedAis;
+import harborwatch.feeds.live.Endpoint;
+import harborwatch.feeds.live.Outlet;
 import harborwatch.feeds.live.StateFile;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
+import harborwatch.model.ViewReader;
 import harborwatch.model.ViewReader.Track;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
@@ -27,6 +35,25 @@ final class NmeaRelayTest {
     NmeaRelayTest(@TempDir Path folder) {
         state = new StateFile(folder.resolve("state"));
         relay = new NmeaRelay(null, state);
+    }
+
+    @Test
+    void roundsGoByTheClustersTimeAlsoWhileAShardIsAway() throws IOException {
+        var times = new ArrayList<Long>();
+        try (var receiver = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+                var outlet = new Outlet(Endpoint.parse("udp://127.0.0.1:" + receiver.getLocalPort()))) {
+            var rounds = new Rounds(
+                    Duration.ZERO,
+                    (_, _, nowMs) -> {
+                        times.add(nowMs);
+                        return List.of();
+                    },
+                    outlet);
+            rounds.onFrame(new ViewReader(), new ViewReader.Frame(true, NOW, List.of(), List.of()), 0);
+            rounds.onFrame(new ViewReader(), new ViewReader.Frame(true, NOW - 600_000, List.of(1), List.of()), 0);
+        }
+
+        assertThat(times).hasSize(2).allMatch(time -> time >= NOW && time < NOW + 60_000);
     }
 
     @Test
