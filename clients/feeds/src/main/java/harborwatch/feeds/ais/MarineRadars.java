@@ -4,12 +4,10 @@ import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Decoding;
-import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Fields;
-import java.util.Map;
 import java.util.function.Supplier;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
@@ -18,12 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads marine radars' TTM and TLL sentences, and those that give the places and headings of their platforms. */
 final class MarineRadars {
     private static final int MOST_NUMBER = 9_999;
-    private static final int MOST_RADARS = 256;
-
-    // Two devices on one platform, some seconds apart, differ by less.
-    private static final double ONE_PLATFORM_M = 500;
-    private static final double ONE_HEADING_DEG = 30;
-
     private static final int GGA_SIMULATED = 8;
 
     private static final Skip NOT_SEEN = Skip.noPosition("a radar's lost, reference or reported target");
@@ -37,11 +29,7 @@ final class MarineRadars {
     private final Decoding out;
     private final Supplier<String> place;
     private final Fields fields = new Fields();
-    private final Map<Talker, RadarTargets> radars = new Recent<>(MOST_RADARS);
-    private final Map<String, RadarTargets> byName = new Recent<>(MOST_RADARS);
-    private final OwnData<Site> fixes = new OwnData<>((one, other) -> one.metresTo(other) < ONE_PLATFORM_M);
-    private final OwnData<Double> headings =
-            new OwnData<>((one, other) -> Math.abs(Math.IEEEremainder(one - other, 360)) < ONE_HEADING_DEG);
+    private final Platforms platforms;
 
     /** The last time in a log that no radar's clock gave, or else its first target's. */
     private long statedMs = NO_TIME;
@@ -54,6 +42,7 @@ final class MarineRadars {
     MarineRadars(Decoding out, Supplier<String> place) {
         this.out = out;
         this.place = place;
+        platforms = out.shared().get(Platforms.class, Platforms::new);
     }
 
     /** Takes the body of any sentence, with the source and the time that its envelope may give. */
@@ -62,8 +51,18 @@ final class MarineRadars {
         onStatedTime(out.arrivalMs() == NO_TIME ? loggedMs : out.arrivalMs());
         String address = fields.text(0);
         int typeAt = Math.min(3, address.length());
-        var talker = new Talker(out.link(), source, address.substring(1, typeAt));
-        Skip skip = switch (address.substring(typeAt)) {
+        var talker = new Talker(out.input(), out.link(), source, address.substring(1, typeAt));
+        Skip skip;
+        synchronized (platforms) {
+            skip = onSentence(talker, address.substring(typeAt), loggedMs);
+        }
+        if (skip != null) {
+            out.skip(skip, place);
+        }
+    }
+
+    private @Nullable Skip onSentence(Talker talker, String type, long loggedMs) {
+        return switch (type) {
             case "TTM" -> onTarget(talker, 11, 12, 14, loggedMs);
             case "TLL" -> onTarget(talker, 6, 8, 7, loggedMs);
             case "RMC" ->
@@ -84,9 +83,6 @@ final class MarineRadars {
             case "HDT", "THS", "OSD" -> onHeading(talker);
             default -> AisDecoder.OTHER_SENTENCE;
         };
-        if (skip != null) {
-            out.skip(skip, place);
-        }
     }
 
     void onStatedTime(long timeMs) {
@@ -106,12 +102,13 @@ final class MarineRadars {
             onStatedTime(Units.nearest(nowMs, ofDayMs(timeAt), Units.DAY));
         }
         Site stated = position(latAt);
-        fixes.put(talker, isValid && Decoding.isPlace(stated.lat(), stated.lon()) ? stated : null, nowMs);
+        platforms.fixes.put(talker, isValid && Decoding.isPlace(stated.lat(), stated.lon()) ? stated : null, nowMs);
         return AisDecoder.OTHER_SENTENCE;
     }
 
     private Skip onHeading(Talker talker) {
-        headings.put(talker, fields.text(2).equals("V") || Double.isNaN(direction(1)) ? null : direction(1), nowMs);
+        platforms.headings.put(
+                talker, fields.text(2).equals("V") || Double.isNaN(direction(1)) ? null : direction(1), nowMs);
         return AisDecoder.OTHER_SENTENCE;
     }
 
@@ -134,7 +131,7 @@ final class MarineRadars {
         if (nowMs == NO_TIME) {
             onStatedTime(out.firstMidnightMs("the radar's log has times of day but no dates") + ofDayMs);
         }
-        RadarTargets radar = radarOf(talker);
+        RadarTargets radar = platforms.radarOf(talker, out, nowMs);
         long timeMs = NO_TIME;
         if (loggedMs != NO_TIME) {
             timeMs = ofDayMs == NO_TIME ? loggedMs : radar.clock.date(ofDayMs, loggedMs);
@@ -151,8 +148,9 @@ final class MarineRadars {
         Site site = siteOf(talker);
         Site at = position(2);
         if (isPolar) {
-            Double headingDeg =
-                    fields.text(4).equals("R") ? headings.of(talker, nowMs, this::hasNoRadar) : Double.valueOf(0);
+            Double headingDeg = fields.text(4).equals("R")
+                    ? platforms.headings.of(talker, nowMs, platforms::hasNoRadar)
+                    : Double.valueOf(0);
             if (site == null || headingDeg == null) {
                 return site == null ? NO_SITE : NO_HEADING;
             }
@@ -182,46 +180,16 @@ final class MarineRadars {
         return null;
     }
 
-    /** A sender may use a new port for each datagram, so a port tells a radar apart only if it has fixes of its own. */
-    private RadarTargets radarOf(Talker talker) {
-        Talker key = fixes.isSentBeside(talker) ? talker : talker.onAnyPort();
-        RadarTargets radar = radars.get(key);
-        if (radar == null) {
-            // Its first targets may have come before its first fix.
-            RadarTargets early = radars.remove(talker.onAnyPort());
-            radar = early == null ? newRadar(talker) : early;
-            radars.put(key, radar);
-        }
-        radar.heardMs = nowMs;
-        return radar;
-    }
-
-    /** Radars that work at once are sensors of their own, since two plots in one sensor's scan are two objects. */
-    private RadarTargets newRadar(Talker talker) {
-        String plain = talker.source().isEmpty() ? talker.host() : talker.source();
-        String name = plain;
-        for (int count = 2; isAtWork(byName.get(name)); count++) {
-            name = plain + (plain.isEmpty() ? "" : "-") + count;
-        }
-        var radar = new RadarTargets(out, out.sensor("radar", name));
-        radars.values().remove(byName.put(name, radar));
-        return radar;
-    }
-
-    private boolean isAtWork(@Nullable RadarTargets radar) {
-        return radar != null && Math.abs(nowMs - radar.heardMs) <= OwnData.LASTS_MS;
-    }
-
     private @Nullable Site siteOf(Talker radar) {
         Site given = out.options().sites().get(DecodeOptions.ANY_RADAR);
-        Site fix = fixes.of(
-                radar, nowMs, other -> (given == null || other.source().equals(radar.source())) && hasNoRadar(other));
+        Site fix = platforms.fixes.of(
+                radar,
+                nowMs,
+                other -> (given == null
+                                || (other.input().equals(radar.input())
+                                        && other.source().equals(radar.source())))
+                        && platforms.hasNoRadar(other));
         return fix == null ? given : fix;
-    }
-
-    /** A source with both fixes and targets is a platform of its own. */
-    private boolean hasNoRadar(Talker device) {
-        return radars.keySet().stream().noneMatch(device::sharesSourceWith);
     }
 
     private long ofDayMs(int field) {

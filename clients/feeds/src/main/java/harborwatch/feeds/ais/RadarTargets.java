@@ -3,7 +3,6 @@ package harborwatch.feeds.ais;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.Decoding;
-import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.TargetNumbers;
@@ -58,16 +57,30 @@ public final class RadarTargets {
     final RadarClock clock = new RadarClock();
     long heardMs;
 
+    /** It changes if a namesake appears that comes before it. */
+    volatile String name;
+
     private final Decoding out;
-    private final Sensor sensor;
     private final TargetNumbers numbers = new TargetNumbers();
     private final Map<Integer, Dated> reported = new HashMap<>();
     private final Map<Integer, Dated> velocities = new HashMap<>();
     private final List<Arrival> burst = new ArrayList<>();
 
-    RadarTargets(Decoding out, Sensor sensor) {
+    RadarTargets(Decoding out, String name) {
         this.out = out;
-        this.sensor = sensor;
+        this.name = name;
+    }
+
+    String input() {
+        return out.input();
+    }
+
+    boolean isReadBy(Decoding decoding) {
+        return out.equals(decoding);
+    }
+
+    boolean isAtWork(long nowMs) {
+        return !out.isDisconnected() && Math.abs(nowMs - heardMs) <= OwnData.LASTS_MS;
     }
 
     /** For a target on a live link. {@code ofDayMs} may be {@link Decoding#NO_TIME}. */
@@ -124,7 +137,7 @@ public final class RadarTargets {
             out.skip(REPEAT, place);
             return;
         }
-        int row = out.begin(sensor, timeMs, target.at.lat(), target.at.lon(), Kind.UNKNOWN, place);
+        int row = out.begin(out.sensor("radar", name), timeMs, target.at.lat(), target.at.lon(), Kind.UNKNOWN, place);
         if (row >= 0) {
             Observations batch = out.batch();
             stateError(batch, row, target);

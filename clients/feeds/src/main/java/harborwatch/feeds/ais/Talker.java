@@ -5,17 +5,18 @@ import harborwatch.feeds.decode.Decoding;
 /**
  * A device that sends NMEA sentences.
  *
+ * @param input as {@link Decoding#input} gives it
  * @param link as {@link Decoding#link} gives it
  * @param source from its tag blocks, or empty
  * @param id the two letters that open its sentences
  */
-record Talker(String link, String source, String id) {
+record Talker(String input, String link, String source, String id) {
     String host() {
         return link.substring(0, Math.max(0, link.lastIndexOf(':')));
     }
 
     Talker onAnyPort() {
-        return new Talker(host() + ":", source, id);
+        return new Talker(input, host() + ":", source, id);
     }
 
     boolean sharesSourceWith(Talker other) {

@@ -55,6 +55,8 @@ public final class Decoding {
     private final DecodeOptions options;
     private final LocalDate assumedDate;
     private final Sink sink;
+    private final Shared shared;
+    private final String input;
     private final Calls calls;
     private final Signals signals;
     private final Observations batch = new Observations();
@@ -63,17 +65,20 @@ public final class Decoding {
     private final List<Runnable> atEndOfBurst = new ArrayList<>();
     private long arrivalMs = NO_TIME;
     private long burstSinceMs = NO_TIME;
+    private volatile boolean isDisconnected;
     private String link = "";
     private Pause pause = () -> false;
 
     /** {@code assumedDate} is the best guess at the day of a recording that has no dates. */
     public Decoding(DecodeOptions options, LocalDate assumedDate, Sink sink) {
-        this(options, assumedDate, new Calls(), sink);
+        this(options, assumedDate, new Shared(), "", sink);
     }
 
-    /** For one of several inputs, which share their calls. */
-    public Decoding(DecodeOptions options, LocalDate assumedDate, Calls calls, Sink sink) {
-        this.calls = calls;
+    /** For one connection of one of several inputs. */
+    public Decoding(DecodeOptions options, LocalDate assumedDate, Shared shared, String input, Sink sink) {
+        this.shared = shared;
+        this.input = input;
+        calls = shared.get(Calls.class, Calls::new);
         signals = new Signals(this, calls);
         this.options = options;
         this.assumedDate = assumedDate;
@@ -82,6 +87,24 @@ public final class Decoding {
 
     public DecodeOptions options() {
         return options;
+    }
+
+    public Shared shared() {
+        return shared;
+    }
+
+    /** The socket as the user named it; empty for a file. */
+    public String input() {
+        return input;
+    }
+
+    public void disconnect() {
+        isDisconnected = true;
+    }
+
+    /** Any thread may ask. */
+    public boolean isDisconnected() {
+        return isDisconnected;
     }
 
     public Signals signals() {

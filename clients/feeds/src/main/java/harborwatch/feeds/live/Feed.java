@@ -6,7 +6,7 @@ import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.client.Sender;
 import harborwatch.feeds.decode.Aid;
-import harborwatch.feeds.decode.Calls;
+import harborwatch.feeds.decode.Shared;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.SkipTally;
 import harborwatch.feeds.live.Spool.Batch;
@@ -77,7 +77,7 @@ public final class Feed implements AutoCloseable {
     private final LateForwarder late;
     private final CallForwarder callForwarder;
     private final Resumption resumption;
-    private final Calls calls = new Calls();
+    private final Shared shared = new Shared();
     private final SkipTally skips = new SkipTally();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final List<Thread> readers = new CopyOnWriteArrayList<>();
@@ -204,8 +204,8 @@ public final class Feed implements AutoCloseable {
         return clock;
     }
 
-    Calls calls() {
-        return calls;
+    Shared shared() {
+        return shared;
     }
 
     Resumption resumption() {

@@ -31,14 +31,14 @@ public record LiveInputs(@Nullable Format format, DecodeOptions options) {
         }
         return feed -> endpoint.forEachConnection((socket, peer) -> {
             socket.setSoTimeout(endpoint.isListening() ? 0 : SILENCE_TIMEOUT_MS);
-            new Receiver(feed, peer, format, options)
+            new Receiver(feed, endpoint.toString(), peer, format, options)
                     .readStream(socket.getInputStream(), Datagrams.linkOf((InetSocketAddress)
                             socket.getRemoteSocketAddress()));
         });
     }
 
     public Input stream(String origin, InputStream in) {
-        return feed -> new Receiver(feed, origin, format, options).readStream(in, "");
+        return feed -> new Receiver(feed, origin, origin, format, options).readStream(in, "");
     }
 
     private void receiveDatagrams(Feed feed, Endpoint endpoint) throws IOException {
@@ -52,7 +52,7 @@ public record LiveInputs(@Nullable Format format, DecodeOptions options) {
                 socket.joinGroup(address, null);
             }
             log.info("listening at={}", endpoint);
-            new Receiver(feed, endpoint.toString(), format, options).readDatagrams(socket);
+            new Receiver(feed, endpoint.toString(), endpoint.toString(), format, options).readDatagrams(socket);
         } catch (SocketException e) {
             throw new IOException("cannot listen at " + endpoint + ": " + e.getMessage(), e);
         }

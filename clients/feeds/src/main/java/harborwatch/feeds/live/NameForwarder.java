@@ -9,6 +9,7 @@ import harborwatch.model.Verdict;
 import harborwatch.model.Voyage;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Passes on names that are new or changed. They are not spooled, since transponders repeat them. Thread-safe. */
+/** Passes on names that are new or changed, and then some that are not. They are not spooled, since transponders repeat them. Thread-safe. */
 final class NameForwarder {
     private static final Logger log = LoggerFactory.getLogger(NameForwarder.class);
     private static final int MAX_NAMES = 200_000;
@@ -31,6 +32,9 @@ final class NameForwarder {
     private final InstantSource clock;
     private final Map<String, Heard> heard = new Recent<>(MAX_NAMES);
     private final Map<String, Heard> unsent = new Recent<>(MAX_NAMES);
+
+    /** They tell the cluster that a late message from another feed is out of date. */
+    private final Map<Name, Heard> repeats = new LinkedHashMap<>();
 
     NameForwarder(HarborClient client, InstantSource clock) {
         this.client = client;
@@ -50,6 +54,9 @@ final class NameForwarder {
                     : new Heard(part.over(earlier.name), heardMs, nowMs);
             if (next.name.equals(earlier.name) && nowMs - earlier.queuedMs <= RESEND_AFTER_MS) {
                 heard.put(part.identity(), new Heard(next.name, next.heardMs, earlier.queuedMs));
+                if (!isOlder && (repeats.size() < MAX_NAMES || repeats.containsKey(part))) {
+                    repeats.put(part, new Heard(part, heardMs, nowMs));
+                }
                 return;
             }
         }
@@ -61,12 +68,7 @@ final class NameForwarder {
     void flush() {
         for (List<Heard> names = peek(); !names.isEmpty(); names = peek()) {
             try {
-                byte[] reply = client.post(
-                        "/v1/names",
-                        JsonMapper.shared()
-                                .writeValueAsBytes(Map.of(
-                                        "names",
-                                        names.stream().map(this::toJson).toList())));
+                byte[] reply = post(names, Verdict.LATE_AFTER_MS);
                 JsonNode refused = JsonMapper.shared().readTree(reply).path("refused");
                 if (!refused.isEmpty()) {
                     log.warn("names refused count={} first={}", refused.size(), refused.path(0));
@@ -80,9 +82,40 @@ final class NameForwarder {
             }
             forget(names);
         }
+        sendRepeats();
     }
 
-    private JsonNode toJson(Heard each) {
+    /** One request at most, and with their true ages, so that none undoes a change that another feed has just heard. */
+    private void sendRepeats() {
+        List<Heard> some = takeRepeats();
+        try {
+            if (!some.isEmpty()) {
+                post(some, 0);
+            }
+        } catch (IOException e) {
+            log.debug("repeated names dropped detail=\"{}\"", e.getMessage());
+        }
+    }
+
+    /** Without those that have changed since. */
+    private synchronized List<Heard> takeRepeats() {
+        List<Heard> some = repeats.values().stream().limit(NAMES_PER_REQUEST).toList();
+        some.forEach(each -> repeats.remove(each.name));
+        return some.stream()
+                .filter(each -> {
+                    Heard last = heard.get(each.name.identity());
+                    return last != null && each.name.over(last.name).equals(last.name);
+                })
+                .toList();
+    }
+
+    private byte[] post(List<Heard> names, long lateAfterMs) throws IOException {
+        List<JsonNode> entries =
+                names.stream().map(each -> toJson(each, lateAfterMs)).toList();
+        return client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", entries)));
+    }
+
+    private JsonNode toJson(Heard each, long lateAfterMs) {
         Name name = each.name;
         long ageMs = clock.millis() - each.heardMs;
         String eta = name.voyage().eta();
@@ -96,7 +129,7 @@ final class NameForwarder {
                 .put("beam_m", name.hull().beamM())
                 .put("imo", name.voyage().imo())
                 .put("draught_m", name.voyage().draughtDm() / 10.0)
-                .put("age_ms", ageMs > Verdict.LATE_AFTER_MS ? ageMs : 0)
+                .put("age_ms", ageMs > lateAfterMs ? ageMs : 0)
                 .put(Voyage.isDay(eta) ? "eta_day" : "eta", Strings.emptyToNull(eta))
                 .put("destination", Strings.emptyToNull(name.voyage().destination()));
     }

@@ -60,12 +60,12 @@ final class Receiver implements Sink {
     private long burstFromMs;
     private boolean foundBacklog;
 
-    Receiver(Feed feed, String origin, @Nullable Format named, DecodeOptions options) {
+    Receiver(Feed feed, String input, String origin, @Nullable Format named, DecodeOptions options) {
         this.feed = feed;
         this.origin = origin;
         this.named = named;
-        this.decoding =
-                new Decoding(options, LocalDate.ofInstant(feed.clock().instant(), ZoneOffset.UTC), feed.calls(), this);
+        this.decoding = new Decoding(
+                options, LocalDate.ofInstant(feed.clock().instant(), ZoneOffset.UTC), feed.shared(), input, this);
         lastArrivalMs = feed.clock().millis() - LONGEST_BACKLOG_MS;
     }
 
@@ -96,6 +96,7 @@ final class Receiver implements Sink {
                 onFormat(format);
             });
         } finally {
+            decoding.disconnect();
             endBurst(true);
         }
     }

@@ -12,6 +12,7 @@ import harborwatch.feeds.recording.Recording;
 import harborwatch.feeds.recording.Timeline;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
+import harborwatch.model.Name;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -82,6 +83,35 @@ final class FeedTest {
     @AfterEach
     void stopNode() {
         node.close();
+    }
+
+    @Test
+    void aNameThatIsHeardAgainIsSentAgain() throws Exception {
+        try (var client = new HarborClient(addresses, "token")) {
+            var names = new NameForwarder(client, () -> Instant.ofEpochMilli(60_000));
+            for (long heardMs : List.of(40_000L, 58_000L)) {
+                names.submit(new Name("mmsi:240000001", "ARGO", null), heardMs);
+                names.flush();
+            }
+        }
+
+        assertThat(node.nameBodies).hasSize(2).last().asString().contains("\"age_ms\":2000");
+    }
+
+    @Test
+    void radarsOnTwoConnectionsOfOneHostAreTwoSensorsAndShareItsGps() throws Exception {
+        try (var gps = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var one = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var other = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            long untilMs = System.currentTimeMillis() + 20_000;
+            runUntil(
+                    () -> sensors().size() == 2 || System.currentTimeMillis() > untilMs,
+                    repeating(gps, "GPGGA,,3900.0,N,02300.0,E,1"),
+                    repeating(one, "RATLL,01,3930.0,N,02301.0,E,,,T,"),
+                    repeating(other, "RATTM,07,1.0,90.0,T,10.0,45.0,T,,,N,,T,,,A"));
+        }
+
+        assertThat(sensors()).containsExactlyInAnyOrder("radar-127.0.0.1", "radar-127.0.0.1-2");
     }
 
     @Test
@@ -659,6 +689,26 @@ final class FeedTest {
                 + ",39,23,IMO9074729,7.5,VOLOS\n"));
 
         assertThat(String.join("", node.nameBodies)).contains("\"imo\":9074729", "\"draught_m\":7.5", "VOLOS");
+    }
+
+    private List<String> sensors() {
+        return node.latitudeById.keySet().stream()
+                .map(id -> id.substring(0, id.indexOf('/')))
+                .distinct()
+                .toList();
+    }
+
+    /** A device that sends one sentence until the feed hangs up. */
+    private static Feed.Input repeating(ServerSocket device, String body) {
+        Thread.startVirtualThread(new FutureTask<>(() -> {
+            try (Socket feed = device.accept()) {
+                while (true) {
+                    feed.getOutputStream().write(("$" + AisSentences.withChecksum(body) + "\n").getBytes(UTF_8));
+                    Thread.sleep(200);
+                }
+            }
+        }));
+        return LIVE.at(Endpoint.parse("tcp://127.0.0.1:" + device.getLocalPort()));
     }
 
     private static String buoy(String name, int lat) {

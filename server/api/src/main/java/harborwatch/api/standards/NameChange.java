@@ -35,10 +35,14 @@ final class NameChange {
     /** Those that were found to need no change, or to allow none. */
     private final Set<String> unwritten = new HashSet<>();
 
+    /** By key, when the stored text was last repeated to this node. Repeats are too many to write. */
+    private final Map<String, Long> repeatedMs;
+
     private Set<String> validHolders = Set.of();
 
     /** @param unbrokenSinceMs the table may have lost changes before this time, but none since */
-    NameChange(Map<String, String> table, long nowMs, long unbrokenSinceMs) {
+    NameChange(Map<String, String> table, Map<String, Long> repeatedMs, long nowMs, long unbrokenSinceMs) {
+        this.repeatedMs = repeatedMs;
         this.unbrokenSinceMs = unbrokenSinceMs;
         this.table = table;
         this.nowMs = nowMs;
@@ -86,7 +90,7 @@ final class NameChange {
             return true;
         }
         StoredName old = stored(key);
-        if (old != null && heardMs < nowMs && heardMs < old.heardMs()) {
+        if (old != null && heardMs < nowMs && heardMs < Math.max(old.heardMs(), repeatedMs.getOrDefault(key, 0L))) {
             unwritten.add(key);
             return true;
         }
@@ -101,6 +105,9 @@ final class NameChange {
                     puts.put(key, old.heardAgainAt(heardMs).encode());
                 } else {
                     unwritten.add(key);
+                }
+                if (same) {
+                    repeatedMs.put(key, heardMs);
                 }
                 return same;
             }

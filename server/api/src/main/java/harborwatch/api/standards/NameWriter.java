@@ -1,5 +1,6 @@
 package harborwatch.api.standards;
 
+import com.google.common.cache.CacheBuilder;
 import harborwatch.api.access.Grant;
 import harborwatch.api.http.ApiException;
 import harborwatch.control.Refusal;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
 final class NameWriter {
     private static final int NAMES_AT_ONCE = 5_000;
     private static final int ATTEMPTS = 8;
+    private static final int MOST_REPEATS = 100_000;
 
     /** What was heard of one identity, so long ago. An ETA or a destination that is left out is kept, unlike a null. */
     record Entry(Name name, long ageMs, boolean keepsEta, boolean keepsDestination) {
@@ -58,6 +60,10 @@ final class NameWriter {
     private final BooleanSupplier isFull;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private final LongSupplier controllerTerm;
+    private final Map<String, Long> repeatedMs = CacheBuilder.newBuilder()
+            .maximumSize(MOST_REPEATS)
+            .<String, Long>build()
+            .asMap();
     private boolean isWriting;
     private long term = -1;
     private long termSinceMs;
@@ -138,7 +144,7 @@ final class NameWriter {
     private boolean tryToWrite(List<Waiting> batch, boolean copyIsCurrent) {
         Map<String, String> table = registry.table(NameDirectory.TABLE);
         long nowMs = clock.millis();
-        var change = new NameChange(table, nowMs, unbrokenSince(nowMs));
+        var change = new NameChange(table, repeatedMs, nowMs, unbrokenSince(nowMs));
         var expected = new LinkedHashSet<Expected>();
         var answers = new ArrayList<Runnable>();
         for (Waiting one : batch) {

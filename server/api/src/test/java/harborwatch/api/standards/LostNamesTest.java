@@ -29,7 +29,7 @@ class LostNamesTest {
     }
 
     private static Map<String, String> posted(Map<String, String> table, int minute, String name) {
-        var change = new NameChange(table, at(minute), at(minute));
+        var change = new NameChange(table, new HashMap<>(), at(minute), at(minute));
         var _ = change.add(new NameWriter.Post(
                 List.of(new NameWriter.Entry(new Name(SHIP, name, null), 0, true, true)),
                 FEED,

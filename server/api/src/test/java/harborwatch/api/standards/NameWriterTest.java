@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,30 @@ class NameWriterTest {
     private volatile long term;
     private final Node one = new Node();
     private final Node other = new Node();
+
+    @Test
+    void aLateNameDoesNotReplaceOneThatWasRepeatedSince() {
+        assertThat(afterALateNameBetweenRepeats(one)).isEqualTo("FIRST");
+
+        one.putLate(NORTH, 35_000, named(1, "NEWER")).join();
+        assertThat(committedName(1)).isEqualTo("NEWER");
+    }
+
+    @Test
+    @KnownBug("late-voyage-at-another-node")
+    void norDoesItAtANodeThatMissedTheRepeat() {
+        assertThat(afterALateNameBetweenRepeats(other)).isEqualTo("FIRST");
+    }
+
+    private @Nullable String afterALateNameBetweenRepeats(Node takingTheLate) {
+        long start = nowMs;
+        for (int repeat = 1; repeat <= 2; repeat++) {
+            one.put(NORTH, named(1, "FIRST")).join();
+            nowMs = start + repeat * 60_000L;
+        }
+        takingTheLate.putLate(NORTH, 90_000, named(1, "BETWEEN")).join();
+        return committedName(1);
+    }
 
     @Test
     void aNameIsSavedThoughThisNodesOldCopyHasItAlready() {
@@ -217,8 +242,12 @@ class NameWriterTest {
         final NameDirectory directory = new NameDirectory(this, () -> Instant.ofEpochMilli(nowMs), () -> term);
 
         CompletableFuture<List<Name>> put(Grant caller, Name... names) {
+            return putLate(caller, 0, names);
+        }
+
+        CompletableFuture<List<Name>> putLate(Grant caller, long ageMs, Name... names) {
             List<NameWriter.Entry> entries = Stream.of(names)
-                    .map(name -> new NameWriter.Entry(name, 0, true, true))
+                    .map(name -> new NameWriter.Entry(name, ageMs, true, true))
                     .toList();
             return directory.writer().put(new NameWriter.Post(entries, caller, List.of(NORTH, SOUTH), () -> {
                 if (table(Tables.TOKENS).containsKey(caller.hash())) {
