@@ -14,6 +14,7 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A radar's target number over 9,999 is counted as damaged. NMEA has no such number, and the skip is named.
 - `feed --late` dates a sentence with no time by its arrival. There is no other time, and it now says so.
 - A satellite feed's token holds a voyage against the coast's. That is the stated hold of names.
+- `icao:` in capitals doubles an aircraft. The interface asks for lower case, and takes any other text as an identity of its own.
 - The Java client cannot shelve, and does not pass on `last_known`. It names the missing shards.
 - A repeated post can issue two tokens. Nobody has received the first one's secret, and `token list` shows it.
 - A mistyped `admin_token_sha256` on the second node retires the right one. That cannot be told from a second replacement, and the same steps with a fresh token recover.

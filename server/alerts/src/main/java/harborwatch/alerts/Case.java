@@ -271,9 +271,22 @@ final class Case {
     @Nullable
     Signal asCallByLabelOf(Craft craft, Fleet fleet) {
         String identity = Callers.labelOf(craft, calledAs, fleet);
-        if (identity == null || !trace.isByIdentityAlone || callByLabel != null) {
-            return null;
-        }
+        return (identity == null || !trace.isByIdentityAlone || callByLabel != null) ? null : asSignalOf(identity);
+    }
+
+    /** The same, if it is a fresh call that any other bearer of that craft's identity may as well have made. */
+    @Nullable
+    Signal asCallOfANamesakeOf(Craft craft) {
+        boolean isAnybodys = isCall()
+                && !alert.isStale
+                && alert.doubt == null
+                && trace.isByIdentityAlone
+                && trace.statedPlace() == null
+                && calledAs == craft.shownIdentity();
+        return (isAnybodys && craft.identity() != null) ? asSignalOf(craft.identity()) : null;
+    }
+
+    private Signal asSignalOf(String identity) {
         return new Signal(
                 isCall() ? Signal.Type.CALL : Signal.Type.MENTION,
                 alert.emergency,

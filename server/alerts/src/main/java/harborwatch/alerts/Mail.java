@@ -30,7 +30,7 @@ final class Mail {
 
     private static final int MOST_CALLS = 500;
 
-    /** A call that the receiver was too slow for, and the craft that it has been taken for. */
+    /** A call for which the receiver may have another craft, and the craft that it has been taken for. */
     record MissedCall(Signal signal, String source, Sighting caller) {
         private void write(ByteWriter out) {
             caller.write(out.putBlob(QueryCodec.encode(signal)).putString(source));
@@ -63,7 +63,7 @@ final class Mail {
 
         /** In place of its earlier repeats. */
         void add(MissedCall call) {
-            calls.removeIf(other -> other.signal.identityKey() == call.signal.identityKey()
+            calls.removeIf(other -> Objects.equals(other.signal.identity(), call.signal.identity())
                     && other.signal.emergency() == call.signal.emergency()
                     && other.signal.madeMs() <= call.signal.madeMs()
                     && Objects.equals(other.signal.text(), call.signal.text())

@@ -120,9 +120,23 @@ final class Queries {
     /** It sounds for any other craft that fits it as well as the one that it was taken for. */
     void hear(MissedCall missed, Fleet fleet, long nowMs) {
         for (Sighting candidate : callers.of(missed.signal().sighting(), fleet)) {
-            if (!candidate.mayBe(missed.caller().at(candidate.timeMs()))) {
+            Craft craft = fleet.craft(candidate.track());
+            // A track that is heard of only since the call, and is not shown, is most likely a wild fix.
+            boolean counts = (craft != null && craft.isOnScreen())
+                    || candidate.timeMs() <= missed.signal().latestMs();
+            if (counts && !candidate.mayBe(missed.caller().at(candidate.timeMs()))) {
                 var _ = hearFrom(candidate, missed.signal(), missed.source(), fleet, nowMs);
             }
+        }
+    }
+
+    /** A call with no position is also that of a namesake which is found only later. */
+    void offerToNamesakes(Case called, Craft craft, Fleet fleet, long nowMs) {
+        Signal call = called.asCallOfANamesakeOf(craft);
+        if (call != null) {
+            var missed = new MissedCall(call, called.source, craft.sighting());
+            hear(missed, fleet, nowMs);
+            mail.toAll().forEach(letter -> letter.add(missed));
         }
     }
 

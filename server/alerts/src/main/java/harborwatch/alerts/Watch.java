@@ -40,6 +40,7 @@ public final class Watch {
     public static final int MOST_CLOSED = 20_000;
 
     private static final long REVIEW_MS = 500;
+    private static final long NAMESAKES_MS = 10_000;
     private static final long LEAP_MS = 60_000;
     private static final long TRIM_MS = 30_000;
     private static final Finding ASK_AGAIN = Finding.of(Finding.Holding.LEAVING);
@@ -227,6 +228,7 @@ public final class Watch {
     }
 
     private void review(Fleet fleet, long nowMs) {
+        boolean seeksNamesakes = nowMs / NAMESAKES_MS != reviewedMs / NAMESAKES_MS;
         reviewedMs = nowMs;
         List<Case> open = cases.matching(Case::isOpen);
         for (Case one : open) {
@@ -250,6 +252,9 @@ public final class Watch {
             if (one.published == null || (one.stands() && isStale != one.alert.isStale)) {
                 one.alert.isStale = isStale;
                 cases.touchLazily(one);
+            }
+            if (craft != null && seeksNamesakes) {
+                queries.offerToNamesakes(one, craft, fleet, nowMs);
             }
         }
         search.ask(open, fleet, nowMs);

@@ -389,6 +389,23 @@ final class DistressSignalsTest {
         assertThat(coast.only()).matches(alert -> alert.isActive() && alert.track() == 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aCallWithNoPositionSoundsOnceForANamesakeThatAppearsLater(int shard) {
+        coast.ship(0, SHIP, 0);
+        say(CALL, "dsc", 0);
+        coast.pass(MINUTE_MS);
+        Ship later = coast.ship(shard, SHIP, 100_000);
+        coast.pass(MINUTE_MS);
+        assertThat(later.emergency).isEqualTo(DISTRESS);
+
+        act(Action.CLOSE, coast.active().getFirst());
+        coast.pass(MINUTE_MS);
+
+        assertThat(coast.alerts).hasSize(2);
+        assertThat(coast.active()).map(Alert::track).containsExactly(later.id);
+    }
+
     @Test
     void aLateCopyOfAnUndatedCancellationEndsNoNewCall() {
         say(CALL, "dsc", 0);

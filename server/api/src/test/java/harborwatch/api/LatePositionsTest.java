@@ -7,12 +7,14 @@ import harborwatch.api.sensors.LastKnown;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.stream.gateway.Outcome;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,18 +26,36 @@ final class LatePositionsTest {
     private static final int DEGREE = 10_000_000;
     private static final int LINES = 20;
 
+    private final FakeNode node = new FakeNode();
+    private final List<AlertCommand> heard = new CopyOnWriteArrayList<>();
+    private final LatePositionEndpoint endpoint = new LatePositionEndpoint(
+            LatePositionsTest::store,
+            () -> CELLS,
+            new LastKnown(node, InstantSource.system()),
+            commands -> {
+                heard.addAll(commands);
+                return CompletableFuture.completedFuture(List.of());
+            },
+            _ -> false,
+            () -> true,
+            InstantSource.system());
+
+    @Test
+    void aCancellationIsHeardAtAnyAgeAsItsCallIs() throws IOException {
+        String line =
+                "{'sensor':'sat','seq':1,'time':%d,'lat':1,'lon':1,'identity':'uas:1','nav_status':'distress_cancelled'}"
+                        .formatted(System.currentTimeMillis() - 2 * LastKnown.KEPT_MS);
+
+        try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
+            server.send(server.post("/v1/late-positions?partial=true", TestServer.ADMIN, line.replace('\'', '"')));
+        }
+
+        assertThat(heard).hasSize(1);
+    }
+
     /** Each line's number is its latitude, and the first is too old. */
     @Test
     void aShardThatIsDownFailsOnlyItsOwnLinesIfTheSenderAsksForThat() throws IOException {
-        var node = new FakeNode();
-        var endpoint = new LatePositionEndpoint(
-                LatePositionsTest::store,
-                () -> CELLS,
-                new LastKnown(node, InstantSource.system()),
-                _ -> CompletableFuture.completedFuture(List.of()),
-                _ -> false,
-                () -> true,
-                InstantSource.system());
         String body = IntStream.rangeClosed(1, LINES)
                 .mapToObj(line -> "{'sensor':'sat','seq':1,'time':%d,'lat':%d,'lon':1,'identity':'uas:%2$d'}\n"
                         .formatted(System.currentTimeMillis() - (line == 1 ? 2 * LastKnown.KEPT_MS : 0), line))

@@ -243,6 +243,24 @@ class AlarmLifeTest {
         assertThat(desk.alarms()).isEmpty();
     }
 
+    @Test
+    void aNamelessManOverboardStaysBehindTheShipThatHeFellFrom() {
+        desk.play(0, 90, second -> {
+            desk.fix("ais", SHIP, 5 * second, 0, 5, 90);
+            desk.stateError(10);
+            if (second == 80) {
+                desk.cancel();
+            }
+            if (second == 20) {
+                desk.report("lookout", 5 * second, 10);
+                desk.stateError(10);
+                desk.signal(Emergency.MAN_OVERBOARD);
+            }
+        });
+
+        assertThat(desk.alerts()).singleElement().matches(alert -> alert.isActive() && alert.identity() == null);
+    }
+
     /** The boat comes from the west along the casualty's parallel, waits abeam of it, and goes on. */
     @ParameterizedTest
     @CsvSource({

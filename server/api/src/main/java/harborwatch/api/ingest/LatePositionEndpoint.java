@@ -157,7 +157,9 @@ public record LatePositionEndpoint(
                 lines.refuse(row, row + 1, Verdict.INVALID, "a late position needs an identity, and is no bearing");
             } else if (rows.time[row] > nowMs + Verdict.FUTURE_AFTER_MS) {
                 lines.refuse(row, row + 1, Verdict.FUTURE, Refusal.explain(Verdict.FUTURE, rows.time[row], nowMs));
-            } else if (rows.time[row] < nowMs - LastKnown.KEPT_MS && !DistressLane.isDistress(rows, row)) {
+            } else if (rows.time[row] < nowMs - LastKnown.KEPT_MS
+                    && !DistressLane.isDistress(rows, row)
+                    && !Condition.cancels(rows.condition[row])) {
                 lines.refuse(row, row + 1, Verdict.LATE, "over a day old");
             }
         }

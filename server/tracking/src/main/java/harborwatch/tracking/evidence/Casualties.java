@@ -1,5 +1,7 @@
 package harborwatch.tracking.evidence;
 
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.tracking.Tuning;
@@ -61,6 +63,15 @@ public final class Casualties {
                 || (report.hasIdentity() && report.identity == track.identity)) {
             return false;
         }
+        boolean isOfAPerson = !report.hasIdentity() && report.emergency() == Emergency.MAN_OVERBOARD;
+        if (isOfAPerson
+                ? !isOverboard(track)
+                : (isOverboard(track)
+                        && !track.hasIdentity()
+                        && report.hasIdentity()
+                        && Emergency.ofBeacon(report.identity) == Emergency.NONE)) {
+            return true;
+        }
         if (!report.signals()) {
             return !report.cancels() && (isLost(track, report.timeMs) || isRoughBeside(track, report.errorM));
         }
@@ -76,6 +87,9 @@ public final class Casualties {
 
     /** True if one of the two is in distress, and the other may be a boat that has come by. */
     public static boolean areApart(Track track, Track other) {
+        if (isOverboard(track) != isOverboard(other) && !(isOverboard(track) ? track : other).hasIdentity()) {
+            return true;
+        }
         if (track.isInDistress() == other.isInDistress()) {
             return false;
         }
@@ -109,6 +123,12 @@ public final class Casualties {
                 && !plot.signals()
                 && !neighbour.isInDistress()
                 && (isEstablished || (track.hasCompany && neighbour.id == track.companionId));
+    }
+
+    /** A person in the water is not the ship beside him, however close. A ship that calls for one has her own identity. */
+    private static boolean isOverboard(Track track) {
+        return Condition.emergency(track.condition) == Emergency.MAN_OVERBOARD
+                && (!track.hasIdentity() || Emergency.ofBeacon(track.identity) != Emergency.NONE);
     }
 
     /** Any other track is taken to have swerved. */
