@@ -95,10 +95,13 @@ class CensusTest {
         assertThat(live).isGreaterThanOrEqualTo(layouts * (SHIPS - 4));
     }
 
-    @KnownBug(value = "g8-vanished-ship-lingers", intermittent = true)
+    @KnownBug("g8-vanished-ship-lingers")
     @Test
     void soDoesOneWhoseNeighboursPlotsHappenToFallOnItsBerth() {
-        assertThat(isOnScreen(vanish(114), 20)).isFalse();
+        for (int seed : new int[] {513, 690, 848}) {
+            var layout = new CensusTest();
+            assertThat(layout.isOnScreen(layout.vanish(seed), 20)).isFalse();
+        }
     }
 
     @ParameterizedTest

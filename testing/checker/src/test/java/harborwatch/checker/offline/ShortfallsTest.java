@@ -42,10 +42,12 @@ class ShortfallsTest {
         assertThat(play("one-radar", 300, 90).screen().completeness()).isGreaterThan(0.99);
     }
 
-    @KnownBug(value = "f10-rough-input", intermittent = true)
+    @KnownBug("f10-rough-input")
     @Test
     void heavyRainPutsNoShipOnTheScreenTwiceForLong() {
-        assertThat(play("heavy-rain", 1_000, 120).screen().spells()).noneMatch(spell -> spell.seconds() > 10);
+        for (long seed : new long[] {22, 24, 26, 28}) {
+            assertThat(play("heavy-rain", 1_000, 120, seed).screen().spells()).noneMatch(spell -> spell.seconds() > 10);
+        }
     }
 
     @KnownBug(value = "f11-doubles-when-a-hot-spot-jumps", intermittent = true)
