@@ -151,7 +151,7 @@ final class Parts {
 
     private boolean touches(Track track, Track ship) {
         pair.of(ship, track);
-        return pair.isTouching() || pair.isClose() || Antennas.mayLeadToEcho(ship, pair.gap);
+        return pair.isTouching() || pair.isClose() || (Hull.isStatedLong(ship) && Hull.covers(ship, pair.gap, 1));
     }
 
     /** Makes one track of a named ship and a nameless one that scans see in its place, and then returns true. */
