@@ -2,7 +2,6 @@ package harborwatch.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import harborwatch.node.config.ClusterFolder;
 import java.io.File;
@@ -58,7 +57,10 @@ final class LauncherTest {
 
     @Test
     void aNodeRunsPrivatelyInASmallContainerThatForbidsProgramsInItsTemporaryFolder() throws Exception {
-        assumeTrue(new ProcessBuilder("unshare", "-rm", "true").start().waitFor() == 0, "it needs a mount namespace");
+        assertThat(new ProcessBuilder("unshare", "-rm", "true").start().waitFor())
+                .withFailMessage(
+                        "This test needs 'unshare -rm'. Run it as root, where user and mount namespaces are allowed.")
+                .isZero();
         var folder = ClusterFolder.create(
                 root.resolve("coast"), List.of(ClusterFolder.Host.LOCAL), FreePorts.base(), Map.of());
         Path data = Files.createDirectory(folder.config(1).data());
