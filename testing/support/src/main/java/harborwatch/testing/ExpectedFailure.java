@@ -29,9 +29,7 @@ final class ExpectedFailure implements InvocationInterceptor {
             // Any other exception is a broken test, and not the bug.
             throw new TestAbortedException("known bug " + bug.value() + ": " + shown.getMessage(), shown);
         }
-        if (!bug.intermittent()) {
-            throw new AssertionError("the known bug " + bug.value()
-                    + " no longer shows. If it is fixed, take the mark off, and update the journal and the README.");
-        }
+        throw new AssertionError("the known bug " + bug.value()
+                + " no longer shows. If it is fixed, take the mark off, and update the journal and the README.");
     }
 }

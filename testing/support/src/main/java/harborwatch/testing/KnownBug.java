@@ -16,7 +16,4 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface KnownBug {
     /** The name of the bug's file in {@code journal/bugs}, without its extension. */
     String value();
-
-    /** Whether the bug shows only now and then, so that a pass proves nothing. */
-    boolean intermittent() default false;
 }

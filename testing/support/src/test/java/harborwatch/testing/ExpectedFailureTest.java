@@ -1,6 +1,5 @@
 package harborwatch.testing;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
@@ -14,14 +13,11 @@ class ExpectedFailureTest {
     interface Marks {
         @KnownBug("steady")
         void steady();
-
-        @KnownBug(value = "rare", intermittent = true)
-        void rare();
     }
 
     @Test
     void aFailedAssertionIsExpected() {
-        assertThatThrownBy(() -> judge("steady", () -> {
+        assertThatThrownBy(() -> judge(() -> {
                     throw new AssertionError("two tracks");
                 }))
                 .isInstanceOf(TestAbortedException.class)
@@ -30,21 +26,20 @@ class ExpectedFailureTest {
 
     @Test
     void anyOtherExceptionStillFails() {
-        assertThatThrownBy(() -> judge("steady", () -> {
+        assertThatThrownBy(() -> judge(() -> {
                     throw new IllegalStateException();
                 }))
                 .isInstanceOf(IllegalStateException.class);
     }
 
     @Test
-    void aPassFailsUnlessTheBugIsIntermittent() {
-        assertThatThrownBy(() -> judge("steady", PASSES))
+    void aPassFails() {
+        assertThatThrownBy(() -> judge(PASSES))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("no longer shows");
-        assertThatCode(() -> judge("rare", PASSES)).doesNotThrowAnyException();
     }
 
-    private static void judge(String mark, Invocation<Void> test) throws Throwable {
-        ExpectedFailure.judge(test, Marks.class.getMethod(mark).getAnnotation(KnownBug.class));
+    private static void judge(Invocation<Void> test) throws Throwable {
+        ExpectedFailure.judge(test, Marks.class.getMethod("steady").getAnnotation(KnownBug.class));
     }
 }

@@ -40,14 +40,16 @@ class FullCoreFloodTest {
         watch(rig, flood(rig, 7, 24), 15);
     }
 
-    /** The gateway sheds bodies at random, so one radar can go unheard for the whole flood. */
+    /** The seed decides which bodies the gateway sheds. */
     @Test
-    @KnownBug(value = "f8-ships-leave-screen-in-flood", intermittent = true)
+    @KnownBug("f8-ships-leave-screen-in-flood")
     void evenThenEachRadarKeepsItsShipsOnTheScreen() {
-        var rig = new LoadRig(4, 3_900);
-        watch(rig, flood(rig, 7, 24), 15);
+        for (int seed = 1; seed <= 8; seed++) {
+            var rig = new LoadRig(seed, 3_900);
+            watch(rig, flood(rig, 7, 24), 15);
 
-        assertThat(leastOfARadar).isGreaterThanOrEqualTo(0.99);
+            assertThat(leastOfARadar).as("seed %d", seed).isGreaterThanOrEqualTo(0.99);
+        }
     }
 
     private List<Feed> flood(LoadRig rig, double slowness, double inFlood) {

@@ -13,10 +13,10 @@ import org.junit.jupiter.api.Test;
 class ShortfallsTest {
     private static final Supplier<Score> STORM = Suppliers.memoize(() -> play("tessaly-storm", 4_000, 120, 22));
 
-    @KnownBug(value = "f2-storm-doubles", intermittent = true)
+    @KnownBug("f2-storm-doubles")
     @Test
     void aStormPutsNoObjectOnTheScreenTwiceForLong() {
-        assertThat(STORM.get().screen().spells()).noneMatch(spell -> spell.seconds() > 10);
+        assertNoLongDouble("tessaly-storm", 4_000);
     }
 
     @KnownBug("fewer-live-tracks-than-before")
@@ -50,15 +50,24 @@ class ShortfallsTest {
         }
     }
 
-    @KnownBug(value = "f11-doubles-when-a-hot-spot-jumps", intermittent = true)
+    @KnownBug("f11-doubles-when-a-hot-spot-jumps")
     @Test
     void aHotSpotThatJumpsPutsNoShipOnTheScreenTwiceForLong() {
-        assertThat(play("hot-spot-jumps", 2_000, 120).screen().spells()).noneMatch(spell -> spell.seconds() > 10);
+        assertNoLongDouble("hot-spot-jumps", 2_000);
     }
 
     @Test
     void noNameIsShownOnAnotherShipAfterAnOutage() {
         assertThat(play("outage", 1_000, 120).names().wrong()).isZero();
+    }
+
+    /** Any change of the tracker draws anew which seeds have one. */
+    private static void assertNoLongDouble(String scenario, int objects) {
+        for (int seed = 21; seed <= 26; seed++) {
+            assertThat(play(scenario, objects, 120, seed).screen().spells())
+                    .as("seed %d", seed)
+                    .noneMatch(spell -> spell.seconds() > 10);
+        }
     }
 
     private static Score play(String scenario, int objects, int seconds) {
