@@ -5,9 +5,7 @@
 - Found by: independent readings of the changed tests
 - Test: none yet
 
-- Two cases of `ReturningDiskTest` no longer ask for a stop. `LogFixture` skips the first draw of an era, and `LocalReplicasTest`'s fake decides what is new.
 - `PassagesTest` is handed its detour already split. `AuditLogTest`'s floods go round `AuditLog.add`.
-- `RollingUpgradeTest` begins from 0.12.0 in place of 0.11.0.
 
 Those of distress are strict again. The shuffles of `WatchTest` and `CallOrderTest` allow one warning, and only where a sensor's own last word is a call. `Coastguard` checks that a refused close left the survivor alone.
 Two old expectations were unsafe, so their inputs are back with the safe ones: `AlertDeskTest`'s call from 22 km off is cancelled only from there, and `AlarmLifeTest`'s fast sensor [only once it dates that after its call](order-across-a-small-clock-step.md).

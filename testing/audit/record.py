@@ -226,8 +226,6 @@ class Label(NamedTuple):
     identity: str
     name: str | None
     callsign: str | None
-    received: float = 0
-    """Later than `answered` if the read was of the past."""
 
 
 class Search(NamedTuple):
@@ -374,7 +372,7 @@ def load(folder: Path) -> Record:
                 record.playbacks.append(Playback(Box(*event["box"]), event["span"], event["asked"], event["lines"][0]))
                 # Playback gives the names that held at its end.
                 end = event["span"][1] / 1000
-                then = {"asked": min(event["asked"], end), "at": min(event["at"], end + CLOCK_SLACK_S), "received": event["at"]}
+                then = {"asked": min(event["asked"], end), "at": min(event["at"], end + CLOCK_SLACK_S)}
                 _add_labels(record, event | then, event["lines"][0]["tracks"])
             case "cluster":
                 record.workers |= {(s["id"], s["epoch"], s["worker"]) for s in event["lines"][0] if s.get("worker")}
@@ -447,8 +445,7 @@ def _add_labels(record: Record, event: Json, lines: list[Json]) -> None:
     read = "binary view" if event.get("binary") else event["event"]
     for line in lines:
         if line.get("identity", "").startswith(DRONE_PREFIX):
-            parts, received = (line.get("name"), line.get("callsign")), event.get("received", 0)
-            record.labels.add(Label(read, event["asked"], event["at"], line["identity"], *parts, received))
+            record.labels.add(Label(read, event["asked"], event["at"], line["identity"], line.get("name"), line.get("callsign")))
 
 
 def _picture(event: Json, lines: list[Json], complete: bool) -> Picture:

@@ -226,7 +226,7 @@ def name_early(record: Record, read: str, name: str) -> None:
 def forget_name(record: Record, renamings: int) -> None:
     rename(record, "THETIS")
     record.namings += [Naming(SHIP, {"name": f"N{turn}"}, 30 + turn, 30.1 + turn, saved=True) for turn in range(renamings)]
-    record.labels.add(Label("playback", 20, 20.1, SHIP, None, "SVQ", received=100))
+    record.labels.add(Label("playback", 20, 20.1, SHIP, None, "SVQ"))
 
 
 def search(record: Record, query: str, *changes: Json, at: float = 20.5, **reply: object) -> None:
@@ -385,7 +385,7 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "name invented": lambda r: rename(r, "THETIS", at=5),
     "name invented, a first one too early": lambda r: name_early(r, "snapshot", "ARGO"),
     "name invented, a second one too early in playback": lambda r: name_early(r, "playback", "THETIS"),
-    "name lost, in playback within the limit": lambda r: forget_name(r, 12),
+    "name lost, in playback after many renamings": lambda r: forget_name(r, 50),
     "not found": lambda r: search(r, "2400"),
     "not found, by name": lambda r: search(r, "heti"),
     "not found, by id": lambda r: search(r, "a"),
@@ -429,7 +429,6 @@ SOUND: dict[str, Callable[[Record], object]] = {
     "an old name, if the new one got no answer": lambda r: rename(r, "ARGO", saved=False),
     "a new name that got no answer": lambda r: rename(r, "THETIS", saved=False),
     "a first name in a playback of the time before": lambda r: name_early(r, "playback", "ARGO"),
-    "a former name past the limit": lambda r: forget_name(r, 13),
     "a search": lambda r: search(r, "heti", {}),
     "a search for an old name": lambda r: search(r, "argo"),
     "a search that says that it lacks a shard": lambda r: search(r, SHIP, missing_shards=[0]),

@@ -6,10 +6,9 @@ from collections.abc import Iterator
 
 from audit.judges.evidence import Breach, Evidence
 from audit.judges.timeliness import DEADLINE_S
-from audit.record import Label, Naming, Record
+from audit.record import Naming, Record
 
 PARTS = ("name", "callsign")
-FORMER_NAMES_KEPT = 12  # The audit's are long.
 
 
 class Register:
@@ -26,10 +25,6 @@ class Register:
         values: set[str | None] = {naming.parts[part] for naming in sent if naming.asked >= due or not naming.saved}
         return values | {None} if due == -math.inf else values
 
-    def may_have_forgotten(self, label: Label, part: str) -> bool:
-        since = [naming for naming in self._namings[label.identity, part] if label.answered < naming.asked < label.received]
-        return len(since) > FORMER_NAMES_KEPT
-
     def first(self, identity: str | None, part: str) -> set[str]:
         """Playback also gives this for the time before it was heard."""
         namings = self._namings.get((identity, part), [])
@@ -44,8 +39,6 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
             allowed = register.allowed(label.identity, part, label.asked, label.answered)
             if label.read == "playback" and None in allowed:
                 allowed |= register.first(label.identity, part)
-            if register.may_have_forgotten(label, part):
-                allowed.add(None)
             if shown not in allowed:
                 earlier = register.allowed(label.identity, part, -math.inf, label.answered)
                 kind = "name lost" if shown is None else "old name shown" if shown in earlier else "name invented"

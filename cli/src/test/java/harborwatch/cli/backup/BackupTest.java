@@ -93,7 +93,11 @@ final class BackupTest {
                 observations = lines(client, "/v1/observations");
                 String track = "/v1/tracks/" + trackOf(observations.getFirst());
                 // These reports were late, so their trail is revised some seconds later, which may be during a backup.
+                int backups = 0;
                 do {
+                    assertThat(++backups)
+                            .as("backups during which the trail changed")
+                            .isLessThanOrEqualTo(3);
                     trail = JSON.readTree(client.get(track));
                     run("backup", old, 0);
                 } while (!JSON.readTree(client.get(track)).required("trail").equals(trail.required("trail")));

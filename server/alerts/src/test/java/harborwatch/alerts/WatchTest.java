@@ -50,7 +50,7 @@ final class WatchTest {
     void aCallWithNoPositionGoesStaleAndStaysUntilAPersonClosesIt() {
         Hear call = call("dsc", 0);
         assertThat(coast.tell(0, call).result()).isEqualTo(Result.LISTED);
-        coast.pass(24 * 60 * MINUTE_MS);
+        coast.pass(40 * 24 * 60 * MINUTE_MS);
         assertThat(coast.only()).matches(alert -> alert.isActive() && alert.isStale() && alert.place() == null);
 
         act(0, Action.CLOSE, coast.only());

@@ -12,6 +12,7 @@ import harborwatch.control.topology.Topology;
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,11 +65,23 @@ final class StateKeeperTest {
 
     @Test
     void aSignOutThatARewoundControllerLacksIsGivenToItAgain() {
+        assertThatASignOutIsGivenAgain(true);
+    }
+
+    @Test
+    @KnownBug("unmarked-sign-out-undone-by-vouch")
+    void soIsASignOutWhoseMarkIsGone() {
+        assertThatASignOutIsGivenAgain(false);
+    }
+
+    private void assertThatASignOutIsGivenAgain(boolean isMarked) {
         var session = new Grant("session", "officer", Role.OFFICER, List.of(), 1, 2, Bbox.WORLD, List.of(), true);
         ClusterState signedIn = edited(ISSUED, Tables.TOKENS, session.hash(), session.encode());
         ClusterState signedOut = signedIn.after(
                 new Entry(signedIn.version(), new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of(session.hash()))));
-        signedOut = edited(signedOut, Tables.ENDED_SESSIONS, session.hash(), "1");
+        if (isMarked) {
+            signedOut = edited(signedOut, Tables.ENDED_SESSIONS, session.hash(), "1");
+        }
         var resumed = new ClusterState(1L << 40, signedIn.topology(), signedIn.tables());
         assertThat(new StateKeeper(file, signedOut, () -> 0).revocationsMissingFrom(resumed))
                 .isNotEmpty();

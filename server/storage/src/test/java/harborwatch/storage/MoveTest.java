@@ -125,6 +125,16 @@ class MoveTest extends LogFixture {
     }
 
     @Test
+    void onlyALogThatACurrentTopologyLackedIsKnownToBeNew() throws Exception {
+        LogServer server = nodes.start(1);
+        assertThat(server.declareIfNew(0)).isFalse();
+
+        server.onNoLogFrom(2);
+        assertThat(server.declareIfNew(1)).isFalse();
+        assertThat(server.declareIfNew(2)).isTrue();
+    }
+
+    @Test
     void aNodeKnowsALogToBeNewThoughItHasRestartedButNotOnceItHasRebootedOrHeldIt() throws Exception {
         for (int node : THREE) {
             nodes.start(node).onNoLogFrom(GROUP);

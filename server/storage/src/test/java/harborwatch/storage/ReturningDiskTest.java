@@ -96,12 +96,16 @@ class ReturningDiskTest extends LogFixture {
         assertKept();
     }
 
-    @Test
-    void aLogThatIsMadeAgainAfterAVouchOverwritesNothingOfTheFirst() throws Exception {
+    @ParameterizedTest(name = "checkpointed: {0}")
+    @ValueSource(booleans = {false, true})
+    void aLogThatIsMadeAgainAfterAVouchOverwritesNothingOfTheFirst(boolean checkpointed) throws Exception {
+        if (!checkpointed) {
+            nodes.retention = NO_CHECKPOINTS;
+        }
         start(1, 2, 3);
         write(5, 100);
         awaitComplete(1, 2, 3);
-        await("a checkpoint", () -> checkpointIndex(3) >= 0);
+        await("a checkpoint", () -> !checkpointed || checkpointIndex(3) >= 0);
         stop(1, 2, 3);
         holder = 3;
         lastOnlyOnHolder = written.getLast();
@@ -113,7 +117,12 @@ class ReturningDiskTest extends LogFixture {
         }
         write(1, 100);
 
-        restartTheHolderAfterItsStop();
+        if (checkpointed) {
+            restartTheHolderAfterItsStop();
+        } else {
+            start(holder);
+            awaitComplete(1, 2, 3);
+        }
         assertKept();
     }
 

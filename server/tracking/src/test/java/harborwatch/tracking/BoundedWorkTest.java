@@ -11,6 +11,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundedWorkTest {
     private final Desk desk = new Desk();
@@ -23,19 +25,25 @@ class BoundedWorkTest {
         desk.assertAllApplied();
     }
 
-    @Test
-    void tracksThatAllEndAtOnceAreSpreadOverSteps() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tracksThatAllEndAtOnceAreSpreadOverSteps(boolean isTakenOver) {
         IntStream.range(0, 50_000)
-                .forEach(plot -> desk.report("radar", plot % 250 * 1_000, 1_000.0 * Math.floorDiv(plot, 250)));
+                .forEach(plot -> desk.report("radar", plot % 250 * 400, 400.0 * Math.floorDiv(plot, 250)));
         desk.step();
-        desk.failOver(0);
+        assertThat(desk.picture.rows().size()).isEqualTo(50_000);
+        if (isTakenOver) {
+            desk.failOver(0);
+        }
         var rows = new IntArrayList();
         desk.onlooker = step -> rows.add(step.changes().size());
 
-        // No scan misses them, so they end after 75 s of silence, as they would with no takeover.
+        // No scan misses them, so they end after 75 s of silence.
         for (int step = 0; step < 18; step++) {
             desk.nowMs += 4_500;
             desk.step();
+            assertThat(desk.liveRows()).isEmpty();
+            assertThat(desk.unconfirmedRows()).isEmpty();
         }
 
         assertThat(rows.intStream().max().orElseThrow()).isLessThanOrEqualTo(20_000);

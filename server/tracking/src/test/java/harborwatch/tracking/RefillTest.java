@@ -2,6 +2,8 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -42,6 +44,7 @@ final class RefillTest {
     private final List<Integer> senders = new ArrayList<>();
 
     private final Map<Long, Deque<Integer>> lastSenders = new HashMap<>();
+    private final ListMultimap<Long, Integer> mergedIntoUnused = ArrayListMultimap.create();
     private int falseMerges;
     private int longestDoubleS;
     private long live;
@@ -60,13 +63,16 @@ final class RefillTest {
         assertThat(live).isGreaterThan(SHIPS * 95 / 100);
         assertThat(longestDoubleS).isLessThanOrEqualTo(10);
         assertThat(falseMerges).isZero();
+        assertThat(mergedIntoUnused.entries()).isEmpty();
     }
 
     private void follow(Step done) {
         TrackRows rows = done.changes();
         for (int entry = 0; entry < done.lineage().size(); entry++) {
-            Deque<Integer> last = lastSendersOf(rows.id(done.lineage().trackRow(entry)));
+            long id = rows.id(done.lineage().trackRow(entry));
+            Deque<Integer> last = lastSendersOf(id);
             last.add(senders.get((int) done.lineage().seq(entry)));
+            mergedIntoUnused.removeAll(id).forEach(ship -> judgeMerge(ship, id));
             if (last.size() > LAST_REPORTS) {
                 last.remove();
             }
@@ -78,10 +84,18 @@ final class RefillTest {
                     && ship != null
                     && ship % 2 == 1
                     && desk.everLive.contains(rows.id(row))) {
-                // An id that has had no report is no other ship's.
-                Deque<Integer> theirs = lastSendersOf(rows.mergedInto(row));
-                falseMerges += theirs.isEmpty() || theirs.contains(ship) ? 0 : 1;
+                judgeMerge(ship, rows.mergedInto(row));
             }
+        }
+    }
+
+    /** Only its first report shows whose an unused id is. */
+    private void judgeMerge(int ship, long into) {
+        Deque<Integer> theirs = lastSendersOf(into);
+        if (theirs.isEmpty()) {
+            mergedIntoUnused.put(into, ship);
+        } else if (!theirs.contains(ship)) {
+            falseMerges++;
         }
     }
 

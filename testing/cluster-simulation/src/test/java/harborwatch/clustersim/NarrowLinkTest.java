@@ -84,6 +84,19 @@ class NarrowLinkTest {
         assertInTimeAt(0.85 * 0.77, 1, 2);
     }
 
+    /** What they sent to that node during its pause is as late as they are patient, on any link. So the count begins when it wakes. */
+    @Test
+    void norDoSensorsThatHaveWaitedForItAllThatTime() {
+        sites.narrowTo(1.5);
+        sites.cluster.host(3).pause();
+        sites.cluster.scheduler.after(5_000, sites.cluster.host(3)::resume);
+
+        holdAndRecover();
+
+        assertInTimeFrom(fromMs + 5_000, 0.85 * 0.77, 1, 2);
+        assertThat(sites.seenAt(1, fromMs, fromMs + 5_000).p99Ms()).isLessThan(5_000 + PROMISED_MS);
+    }
+
     @Test
     void oneNodesNarrowLinksCostTheOthersNothing() {
         sites.ways.stream()
@@ -115,8 +128,12 @@ class NarrowLinkTest {
     }
 
     private void assertInTimeAt(double leastSavedShare, int... nodes) {
+        assertInTimeFrom(fromMs, leastSavedShare, nodes);
+    }
+
+    private void assertInTimeFrom(long firstMs, double leastSavedShare, int... nodes) {
         for (int node : nodes) {
-            for (long ms = fromMs; ms <= fromMs + NARROW_MS - 10_000; ms += 5_000) {
+            for (long ms = firstMs; ms <= fromMs + NARROW_MS - 10_000; ms += 5_000) {
                 assertThat(sites.seenAt(node, ms, ms + 10_000).p99Ms())
                         .as("p99 at node %d, from %d ms", node, ms - fromMs)
                         .isLessThan(PROMISED_MS);

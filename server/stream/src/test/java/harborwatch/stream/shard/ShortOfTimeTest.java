@@ -6,6 +6,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
 import harborwatch.stream.shard.LoadRig.Feed;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,7 +146,7 @@ class ShortOfTimeTest {
         Feed flood = rig.feed(500, 0, 1).at(50_000);
         Feed resender = rig.feed(500, 0, 1).at(0).sentBy(flood);
         rig.run(5_000);
-        Observations rows = inDoubt(flood);
+        Observations rows = inDoubt(flood, 20_000);
         resender.deadline = rig.shard.nowMs + 2_000;
 
         resender.submit(rows, true);
@@ -175,7 +176,7 @@ class ShortOfTimeTest {
         Feed flood = rig.feed(500, 0, 1).at(50_000);
         Feed resender = rig.feed(500, 0, 1).at(0).sentBy(flood);
         rig.run(5_000);
-        Observations rows = inDoubt(flood);
+        Observations rows = inDoubt(flood, 20_000);
 
         for (int attempt = 0; attempt < 3; attempt++) {
             rig.resetCounts();
@@ -186,9 +187,34 @@ class ShortOfTimeTest {
         assertThat(resender.saved).isEqualTo(20_000);
     }
 
-    private Observations inDoubt(Feed flood) {
+    @Test
+    void halfAsManyAreAllSavedInTimeOnceTheFloodIsOver() {
+        assertThatOneAttemptSavesAllInTime(0);
+    }
+
+    @Test
+    @KnownBug("report-in-doubt-without-deadline")
+    void halfAsManyAreAllSavedInTimeWhileTheFloodLasts() {
+        assertThatOneAttemptSavesAllInTime(50_000);
+    }
+
+    private void assertThatOneAttemptSavesAllInTime(int floodRate) {
+        rig.laterRowsPerBirth = 0;
+        Feed flood = rig.feed(500, 0, 1).at(50_000);
+        Feed resender = rig.feed(500, 0, 1).at(0).sentBy(flood);
+        rig.run(5_000);
+        flood.at(floodRate);
+        rig.run(5_000);
+
+        resender.submit(inDoubt(flood, 10_000), true);
+        rig.run(3_000);
+
+        assertThat(resender.saved).isEqualTo(10_000);
+    }
+
+    private Observations inDoubt(Feed flood, int count) {
         var rows = new Observations();
-        for (int row = 0; row < 20_000; row++) {
+        for (int row = 0; row < count; row++) {
             long time = rig.shard.nowMs - 2_500 + row % 10_000 / 50;
             rows.add(flood.sensor, 1_000_000_000L + row, time, 30_000 * (1 + row % 50), 0);
         }
