@@ -359,6 +359,14 @@ final class StandardsTest {
         }
     }
 
+    @Test
+    void aShipThatStatesNoVoyageLosesItsDestination() throws Exception {
+        postNames("{\"identity\":\"mmsi:240000778\",\"name\":\"ARGO\",\"destination\":\"VOLOS\"}");
+        postNames("{\"identity\":\"mmsi:240000778\",\"name\":\"ARGO\",\"destination\":null,\"no_voyage\":true}");
+
+        assertThat(names.find(Identity.mmsi(240_000_778))).isEqualTo(new Name("mmsi:240000778", "ARGO", null));
+    }
+
     private CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
         var rows = new TrackRows();
         List<@Nullable Name> found = new ArrayList<>();

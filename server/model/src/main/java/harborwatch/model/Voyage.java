@@ -4,13 +4,27 @@ package harborwatch.model;
  * What a ship states beside its name and size. Zero or empty means unknown.
  *
  * @param eta month, day, hour and minute in UTC, as in {@code 03-15 14:30}, or the month and day alone. AIS has no year.
+ * @param isBlank true only for {@link #BLANK}
  */
-public record Voyage(int imo, int draughtDm, String eta, String destination) {
+public record Voyage(int imo, int draughtDm, String eta, String destination, boolean isBlank) {
     public static final Voyage UNKNOWN = new Voyage(0, 0, "", "");
+
+    /** The ship was heard to leave every field empty, which ends the voyage that was known. */
+    public static final Voyage BLANK = new Voyage(0, 0, "", "", true);
+
     public static final int MAX_IMO = 9_999_999;
     public static final int MAX_DRAUGHT_M = 100;
 
     private static final String DAY = "(0[1-9]|1[0-2])-(0[1-9]|[12]\\d|3[01])";
+
+    public Voyage(int imo, int draughtDm, String eta, String destination) {
+        this(imo, draughtDm, eta, destination, false);
+    }
+
+    /** For one that was stated. */
+    public Voyage orBlank() {
+        return isKnown() ? this : BLANK;
+    }
 
     public boolean isKnown() {
         return !equals(UNKNOWN);
@@ -28,7 +42,11 @@ public record Voyage(int imo, int draughtDm, String eta, String destination) {
     public Voyage over(Voyage earlier) {
         return isKnown()
                 ? new Voyage(
-                        imo == 0 ? earlier.imo : imo, draughtDm == 0 ? earlier.draughtDm : draughtDm, eta, destination)
+                                imo == 0 ? earlier.imo : imo,
+                                draughtDm == 0 ? earlier.draughtDm : draughtDm,
+                                eta,
+                                destination)
+                        .orBlank()
                 : earlier;
     }
 }

@@ -34,7 +34,10 @@ final class MarineRadars {
     /** The last time in a log that no radar's clock gave, or else its first target's. */
     private long statedMs = NO_TIME;
 
-    private boolean isStatedOften;
+    /** A day while it is unknown. */
+    private long statedEveryMs = Units.DAY;
+
+    private final RadarClock clockOfRadarsFixes = new RadarClock();
 
     /** How far the input has got. */
     private long nowMs = NO_TIME;
@@ -87,7 +90,7 @@ final class MarineRadars {
 
     void onStatedTime(long timeMs) {
         if (timeMs != NO_TIME && timeMs != statedMs) {
-            isStatedOften = statedMs != NO_TIME && Math.abs(timeMs - statedMs) <= OwnData.LASTS_MS;
+            statedEveryMs = statedMs == NO_TIME ? Units.DAY : Math.abs(timeMs - statedMs);
             statedMs = timeMs;
             nowMs = timeMs;
         }
@@ -99,7 +102,11 @@ final class MarineRadars {
                 && out.arrivalMs() == NO_TIME
                 && nowMs != NO_TIME
                 && ofDayMs(timeAt) != NO_TIME) {
-            onStatedTime(Units.nearest(nowMs, ofDayMs(timeAt), Units.DAY));
+            if (talker.id().equals("RA")) {
+                nowMs = clockOfRadarsFixes.dateInLog(ofDayMs(timeAt), statedMs, statedEveryMs);
+            } else {
+                onStatedTime(Units.nearest(nowMs, ofDayMs(timeAt), Units.DAY));
+            }
         }
         Site stated = position(latAt);
         platforms.fixes.put(talker, isValid && Decoding.isPlace(stated.lat(), stated.lon()) ? stated : null, nowMs);
@@ -136,7 +143,7 @@ final class MarineRadars {
         if (loggedMs != NO_TIME) {
             timeMs = ofDayMs == NO_TIME ? loggedMs : radar.clock.date(ofDayMs, loggedMs);
         } else if (out.arrivalMs() == NO_TIME) {
-            nowMs = ofDayMs == NO_TIME ? nowMs : radar.clock.dateInLog(ofDayMs, statedMs, isStatedOften);
+            nowMs = ofDayMs == NO_TIME ? nowMs : radar.clock.dateInLog(ofDayMs, statedMs, statedEveryMs);
             timeMs = nowMs;
         }
         return locate(talker, radar, ofDayMs, timeMs);

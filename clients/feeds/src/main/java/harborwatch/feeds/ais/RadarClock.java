@@ -52,14 +52,14 @@ final class RadarClock {
      * For a log without times of reception.
      *
      * @param trueMs the last time that a satellite receiver stated there
-     * @param isStatedOften whether the next is due within seconds, so that a target cannot be much later
+     * @param dueInMs when the next is due, so that a target cannot be much later
      */
-    long dateInLog(long ofDayMs, long trueMs, boolean isStatedOften) {
+    long dateInLog(long ofDayMs, long trueMs, long dueInMs) {
         if (trueMs != lastTrueMs) {
             long lagMs = trueMs - Units.nearest(trueMs, ofDayMs, Units.DAY);
-            if (lagMs <= OwnData.LASTS_MS && (lagMs >= -OwnData.LASTS_MS || !isStatedOften)) {
+            if (isPlausible(lagMs, dueInMs)) {
                 slowMs = 0;
-            } else if (Math.abs(lagMs - slowMs) > OwnData.LASTS_MS) {
+            } else if (!isPlausible(lagMs - slowMs, dueInMs)) {
                 slowMs = lagMs;
             }
             lastTrueMs = trueMs;
@@ -67,6 +67,10 @@ final class RadarClock {
         }
         lastMs = Units.nearest(lastMs, ofDayMs + slowMs, Units.DAY);
         return lastMs;
+    }
+
+    private static boolean isPlausible(long lagMs, long dueInMs) {
+        return lagMs <= OwnData.LASTS_MS && lagMs >= -dueInMs - OwnData.LASTS_MS;
     }
 
     private boolean isHeldUp(long timeMs, long receivedMs) {

@@ -31,10 +31,11 @@ final class StaticData {
                 bits.unsigned(288, 6));
         String day = eta.substring(0, eta.indexOf(' '));
         return new Voyage(
-                imo >= LEAST_IMO && imo <= Voyage.MAX_IMO ? imo : 0,
-                bits.unsigned(294, 8),
-                Voyage.isEta(eta) ? eta : Voyage.isDay(day) ? day : "",
-                bits.text(DESTINATION, 20).strip());
+                        imo >= LEAST_IMO && imo <= Voyage.MAX_IMO ? imo : 0,
+                        bits.unsigned(294, 8),
+                        Voyage.isEta(eta) ? eta : Voyage.isDay(day) ? day : "",
+                        bits.text(DESTINATION, 20).strip())
+                .orBlank();
     }
 
     static void readAid(Bits bits, Decoding.Sensor sensor, long receivedMs, Decoding out) {

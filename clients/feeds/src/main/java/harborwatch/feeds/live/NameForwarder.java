@@ -129,6 +129,7 @@ final class NameForwarder {
                 .put("beam_m", name.hull().beamM())
                 .put("imo", name.voyage().imo())
                 .put("draught_m", name.voyage().draughtDm() / 10.0)
+                .put("no_voyage", name.voyage().isBlank())
                 .put("age_ms", ageMs > lateAfterMs ? ageMs : 0)
                 .put(Voyage.isDay(eta) ? "eta_day" : "eta", Strings.emptyToNull(eta))
                 .put("destination", Strings.emptyToNull(name.voyage().destination()));

@@ -278,6 +278,6 @@ final class AisDecoderTest {
 
         assertThat(heard.names)
                 .map(Name::voyage)
-                .containsExactly(new Voyage(9_074_729, 122, "03-15 14:30", "VOLOS, GR"), Voyage.UNKNOWN);
+                .containsExactly(new Voyage(9_074_729, 122, "03-15 14:30", "VOLOS, GR"), Voyage.BLANK);
     }
 }

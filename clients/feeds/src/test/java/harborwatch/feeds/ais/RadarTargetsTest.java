@@ -7,6 +7,7 @@ import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -200,6 +201,35 @@ final class RadarTargetsTest {
         assertThat(heard.times()).hasSize(1);
         assertThat(heard.lat(0)).isEqualTo(39);
         assertThat(heard.damage()).hasSize(2);
+    }
+
+    @Test
+    void aFastClockInALogIsCorrectedByFixesThatAreHalfAMinuteApart() {
+        Heard heard = in(
+                FIX.replace("120000", "115930"),
+                FIX,
+                target("120500", 0),
+                target("120520", 1),
+                FIX.replace("120000", "120030"),
+                target("120555", 2));
+
+        assertThat(heard.times()).containsExactly(Heard.NOON, Heard.NOON + 20_000, Heard.NOON + 55_000);
+    }
+
+    @Test
+    void aRadarsOwnFixDoesNotVouchForItsClock() {
+        Heard heard =
+                in(FIX.replace("120000", "115959"), FIX, "RAGGA,120500,3900.0,N,02300.0,E,1", target("120500", 0));
+
+        assertThat(heard.times()).containsExactly(Heard.NOON);
+    }
+
+    @Test
+    @KnownBug("radar-log-begins-with-fast-clock")
+    void aFastClockIsCorrectedBeforeALogsSecondFix() {
+        Heard heard = in(FIX, target("120500", 0), FIX.replace("120000", "120030"), target("120530", 1));
+
+        assertThat(heard.times()).containsExactly(Heard.NOON, Heard.NOON + 30_000);
     }
 
     private static String target(String time, int step) {

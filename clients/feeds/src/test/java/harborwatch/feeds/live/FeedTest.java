@@ -691,6 +691,20 @@ final class FeedTest {
         assertThat(String.join("", node.nameBodies)).contains("\"imo\":9074729", "\"draught_m\":7.5", "VOLOS");
     }
 
+    @Test
+    void aShipThatClearsItsWholeVoyageIsBoundNowhere() throws Exception {
+        String table = "MMSI,BaseDateTime,LAT,LON,Destination\n240000001,"
+                + Instant.now().minusSeconds(5) + ",39,23,VOLOS\n";
+        String cleared = AisSentences.sentences(AisSentences.staticData(240_000_001, "ARGO", "SV1"), 'A', 0);
+
+        runToEnd(feed -> {
+            input(table).run(feed);
+            input(cleared).run(feed);
+        });
+
+        assertThat(node.nameBodies.getLast()).contains("\"no_voyage\":true").doesNotContain("VOLOS");
+    }
+
     private List<String> sensors() {
         return node.latitudeById.keySet().stream()
                 .map(id -> id.substring(0, id.indexOf('/')))

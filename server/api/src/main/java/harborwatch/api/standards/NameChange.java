@@ -74,10 +74,12 @@ final class NameChange {
         return !puts.keySet().containsAll(unwritten);
     }
 
-    private String voyageAfter(NameWriter.Entry entry) {
+    private @Nullable String voyageAfter(NameWriter.Entry entry) {
         StoredName old = stored(NameDirectory.VOYAGE + entry.name().identity());
-        return NameDirectory.textOf(
-                entry.voyageOver(old == null ? Voyage.UNKNOWN : NameDirectory.voyageOf(old.text())));
+        return old == null && entry.name().voyage().isBlank()
+                ? null
+                : NameDirectory.textOf(
+                        entry.voyageOver(old == null ? Voyage.UNKNOWN : NameDirectory.voyageOf(old.text())));
     }
 
     private @Nullable StoredName stored(String key) {

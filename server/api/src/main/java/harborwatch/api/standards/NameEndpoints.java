@@ -65,8 +65,8 @@ public final class NameEndpoints implements Endpoints {
             names.add(new NameWriter.Entry(
                     new Name(identity, name, callsign, hull, voyage),
                     (long) exact(entry, where, "age_ms", Long.MAX_VALUE),
-                    !entry.has("eta") && !entry.has("eta_day"),
-                    !entry.has("destination")));
+                    !voyage.isBlank() && !entry.has("eta") && !entry.has("eta_day"),
+                    !voyage.isBlank() && !entry.has("destination")));
         }
         List<Grant> valid =
                 tokens.all().stream().filter(grant -> !tokens.hasExpired(grant)).toList();
@@ -89,11 +89,12 @@ public final class NameEndpoints implements Endpoints {
         if (day != null && !Voyage.isDay(day)) {
             throw new ApiException(400, where + ".eta_day must be a month and a day, as in 03-15");
         }
-        return new Voyage(
+        var voyage = new Voyage(
                 number(entry, where, "imo", Voyage.MAX_IMO),
                 (int) Math.round(10 * exact(entry, where, "draught_m", Voyage.MAX_DRAUGHT_M)),
                 Strings.nullToEmpty(eta == null ? day : eta),
                 Strings.nullToEmpty(text(entry, where, "destination", Name.MAX_LENGTH)));
+        return entry.path("no_voyage").booleanValue(false) ? voyage.orBlank() : voyage;
     }
 
     private static int number(JsonNode entry, String where, String field, int max) {

@@ -30,6 +30,7 @@ paths:
                       draught_m: {type: number, minimum: 0, maximum: 100}
                       eta: {type: [string, 'null'], description: 'In UTC, as in 03-15 14:30. Beside another part of the voyage, null clears it.'}
                       eta_day: {type: string, description: 'In place of `eta`, if that has no hour, as in 03-15.'}
+                      no_voyage: {type: boolean, description: 'The ship states none, so its ETA and destination go.'}
                       destination: {type: [string, 'null'], maxLength: 64, description: Null clears it as it does `eta`.}
                       age_ms: {type: integer, format: int64, minimum: 0, description: How long ago this was heard. It replaces nothing that was heard since.}
       responses:
