@@ -1,8 +1,13 @@
 # Past retention, a held track gives 404, and search can miss its ship
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: an independent test of the archive
 - Test: `ArchiveTest.aHeldTrackIsFoundThoughItsEndHasExpired`
 
-An update from before a gap was discarded unless it was final, since it may not be the track's newest. Giving such a track as ended, with the last version that is kept, was tried and undone. An independent test saw a track go from version 445 back to 78, and a silent one given as ended and then as live.
+An update from before a gap was discarded unless it was final, since it may not be the track's newest. Giving such a track as ended, with
+the last version that is kept, was tried and undone. A track went from version 445 back to 78, and a silent one was ended and then live.
+
+Now only a track from the expired time is given as ended, and only if three whole hours of history since have no update of it. It gets the
+highest version. Its time and place are the last that are kept, and a merge that has expired reads as an end. Keeping the true end would
+have each shard look up every other's held tracks at each expiry. The test's retention went from one hour to three; the product's least is a day.

@@ -1,4 +1,6 @@
+import { covers, latOf, lonOf, type Bbox } from '../geo/mercator';
 import type { RecordedTrack } from '../server/shapes';
+import { Recording } from './recording';
 
 /** A track with the positions that an export of an area and a period holds. There is at least one. */
 export interface Excerpt extends Omit<RecordedTrack, 'shown' | 'unconfirmed_during' | 'before' | 'after'> {
@@ -19,4 +21,13 @@ export function excerptOf(recorded: RecordedTrack): Excerpt {
     points: [...byTime.values()].sort(([one], [other]) => one - other),
     beforePeriod: stoodAt.length > 0,
   };
+}
+
+/** Its last report was from the area, but playback has it outside on its way to the next as the period begins. */
+export function hadLeft(recorded: RecordedTrack, area: Bbox, fromMs: number): boolean {
+  if (recorded.points.length > 0 || recorded.crossings || !recorded.exits) return false;
+  return new Recording([recorded], 0, Infinity).moversAt(fromMs).some((mover) => {
+    const [lon, lat] = [lonOf(mover.xAt(fromMs)), latOf(mover.yAt(fromMs))];
+    return !covers(area, [lon, lat, lon, lat]);
+  });
 }

@@ -2,7 +2,7 @@ import { padded, type Bbox } from '../geo/mercator';
 import { dateText } from '../geo/units';
 import { bboxParameter } from '../picture/coverage';
 import type { History, RecordedTrack, Span } from '../server/shapes';
-import { excerptOf } from './excerpt';
+import { excerptOf, hadLeft } from './excerpt';
 import { Recording } from './recording';
 
 /** The step is chosen to give about this many positions. Loading stops at three times as many. */
@@ -122,6 +122,9 @@ export async function fetchRecording(ask: Ask, area: Bbox, period: Period, expec
 export async function fetchExcerpt(ask: Ask, area: Bbox, period: Period) {
   const all = await ask(`${bboxParameter(area)}&from=${period.fromMs}&to=${period.toMs}&step_ms=${COARSEST_STEP_MS}`);
   const { tracks, summary } = await fetchTracks(ask, area, period, all.tracks.length);
-  const excerpt = tracks.map(excerptOf).filter(({ points }) => points.length > 0);
+  const excerpt = tracks
+    .filter((track) => !hadLeft(track, area, period.fromMs))
+    .map(excerptOf)
+    .filter(({ points }) => points.length > 0);
   return { excerpt: excerpt.sort((one, other) => (one.track < other.track ? -1 : 1)), summary };
 }

@@ -54,8 +54,10 @@ export class Recording {
       if (frozen && time < frozen.from) track.state = 'stale';
       else if (spanAt(recorded.unconfirmed_during, timeMs)) track.state = 'unconfirmed';
       const mover = new Mover(track);
-      const [nextTime = Infinity, nextLat = lat, nextLon = lon] = points[index + 1] ?? after ?? [];
-      const staysShown = nextTime <= shown.to || shown.to >= this.endMs;
+      const next = points[index + 1] ?? after;
+      const exit = recorded.exits?.find(([left]) => time < left && left < (next?.[0] ?? Infinity));
+      const [nextTime = Infinity, nextLat = lat, nextLon = lon] = exit ?? next ?? [];
+      const staysShown = exit !== undefined || nextTime <= shown.to || shown.to >= this.endMs;
       const isNear = time < nextTime && nextTime - time <= 2 * this.stepMs + LONGEST_GAP_MS;
       if (staysShown && isNear) mover.headFor(nextLon, nextLat, nextTime);
       return [mover];

@@ -2,7 +2,8 @@
 import { signal, useSignalEffect } from '@preact/signals';
 import { render } from 'preact';
 import type { Bbox } from '../geo/mercator';
-import { clockText, dateText } from '../geo/units';
+import { clockText, dateText, durationText } from '../geo/units';
+import { titleOf } from '../picture/track';
 import { addPage } from '../playback/history';
 import { Recording } from '../playback/recording';
 import type { Alert, History, RecordedTrack, Span } from '../server/shapes';
@@ -16,8 +17,22 @@ interface About extends Span {
   exported_by: string;
   trail_gaps: Span[];
   alert_gaps: Span[];
+  action_gaps: Span[];
+  zone_names: Record<string, string>;
   observation_gaps: Span[];
   holds: { id: string; placed: number }[];
+}
+
+interface Action {
+  time: number;
+  by: string;
+  action: string;
+  alert?: string;
+  track?: string;
+  text?: string;
+  into?: string;
+  identity?: string;
+  for_s?: number;
 }
 
 const TICK_MS = 100;
@@ -27,9 +42,10 @@ function decoded({ textContent }: Element): unknown {
   return JSON.parse(new TextDecoder().decode(new Uint8Array(text.length).map((_, at) => text.charCodeAt(at))));
 }
 
-const [about, alerts, ...pages] = [...document.querySelectorAll('script[type]')].map(decoded) as [
+const [about, alerts, actions, ...pages] = [...document.querySelectorAll('script[type]')].map(decoded) as [
   About,
   Alert[],
+  Action[],
   ...History[],
 ];
 const tracks = new Map<string, RecordedTrack>();
@@ -37,17 +53,42 @@ for (const page of pages) addPage(tracks, page);
 const frozen = pages.flatMap((page) => page.frozen ?? []);
 const recording = new Recording([...tracks.values()], 1000, about.to, frozen);
 
-const events = alerts
-  .flatMap((alert) => {
-    const { raised, acknowledged, notes, closed_by } = alert;
-    return [
-      { time: raised, text: alert.text ? `raised: ${alert.text}` : 'raised' },
-      ...(acknowledged ? [{ ...acknowledged, text: `acknowledged by ${acknowledged.by}` }] : []),
-      ...notes.map(({ time, by, text }) => ({ time, text: `${by} noted: ${text}` })),
-      ...(closed_by ? [{ ...closed_by, text: `closed by ${closed_by.by}` }] : []),
-    ].map((event) => ({ ...event, alert }));
-  })
-  .sort((one, other) => one.time - other.time);
+function actionText({ by, action, text, into, identity, for_s = 0 }: Action): string {
+  const shelving = for_s > 0 ? `shelved for ${durationText(for_s * 1000)}` : 'unshelved';
+  const done: Record<string, string> = {
+    acknowledge: 'acknowledged',
+    close: 'closed',
+    shelve: shelving,
+    ask_to_shelve: `asked to be ${shelving}`,
+    merge: `merged into ${into}`,
+    end: 'ended',
+    identify: `identified as ${identity ?? 'unknown'}`,
+    undo: 'correction undone',
+  };
+  return action === 'note' ? `${by} noted: ${text}` : `${done[action] ?? action} by ${by}`;
+}
+
+const zoneNames = new Map(Object.entries(about.zone_names));
+const subjects = new Map(
+  alerts.map((alert) => [
+    alert.alert,
+    { kind: kindText(alert), subject: subjectText(alert, zoneNames.get(alert.zone ?? '')), track: alert.track },
+  ]),
+);
+
+function subjectOf({ alert = '', track = '' }: Pick<Action, 'alert' | 'track'>) {
+  const { identity = '', name = '' } = tracks.get(track) ?? {};
+  return subjects.get(alert) ?? { kind: 'track', subject: titleOf({ id: track, identity, name }), track };
+}
+
+const events = [
+  ...alerts.map((alert) => ({
+    time: alert.raised,
+    text: alert.text ? `raised: ${alert.text}` : 'raised',
+    ...subjectOf(alert),
+  })),
+  ...actions.map((action) => ({ time: action.time, text: actionText(action), ...subjectOf(action) })),
+].sort((one, other) => one.time - other.time);
 
 const timeMs = signal(about.from);
 const rate = signal(0);
@@ -99,6 +140,7 @@ render(
       </p>
       <Gaps of="Tracks" spans={about.trail_gaps} />
       <Gaps of="Alerts" spans={about.alert_gaps} />
+      <Gaps of="Corrections, shelvings and notes on tracks" spans={about.action_gaps} />
       <Gaps of="Observations" spans={about.observation_gaps} />
       {frozen.map(({ from, to }) => (
         <p class="problem">
@@ -110,13 +152,13 @@ render(
           Nothing under the hold {id} has expired since {dateText(placed)}.
         </p>
       ))}
-      {events.map(({ time, text, alert }) => (
+      {events.map(({ time, text, kind, subject, track }) => (
         <button
           onClick={() =>
-            ([timeMs.value, selected.value] = [Math.min(about.to, Math.max(about.from, time)), alert.track ?? ''])
+            ([timeMs.value, selected.value] = [Math.min(about.to, Math.max(about.from, time)), track ?? ''])
           }
         >
-          {clockText(time)} {kindText(alert)}, <bdi>{subjectText(alert)}</bdi>: <bdi>{text}</bdi>
+          {clockText(time)} {kind}, <bdi>{subject}</bdi>: <bdi>{text}</bdi>
         </button>
       ))}
     </aside>

@@ -161,6 +161,8 @@ export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kin
   /** The nearest positions outside the period. */
   before?: TrailPoint;
   after?: TrailPoint;
+  /** Its first position outside the box, each time that it left. */
+  exits?: TrailPoint[];
   identities?: (Span & { identity: string })[];
   /** What the identity was called up to each time, if it was renamed in the period. */
   former_names?: { to: number; name?: string; callsign?: string }[];

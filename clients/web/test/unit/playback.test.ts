@@ -127,6 +127,15 @@ test('an export asks for just its area, and has both ends of a way through it, o
   });
 });
 
+test('a ship that seldom reports sails out of the area, and is exported only while it is still there', async () => {
+  const tracks = [{ track: 'a', before: at(0, 23), points: [], exits: [at(180, 23.018)], shown: [span(0, 179)] }];
+  expect(lonsAt(new Recording(tracks, 1000, 900_000), 90)).toEqual(['23.009']);
+  const ask = () => Promise.resolve({ oldest: 0, newest: 900_000, tracks });
+  const exportedFrom = async (fromMs: number) =>
+    (await fetchExcerpt(ask, [22.99, -39.01, 23.01, -38.99], { fromMs, toMs: 170_000 })).excerpt.length;
+  expect([await exportedFrom(90_000), await exportedFrom(110_000)]).toEqual([1, 0]);
+});
+
 const plain = { beforePeriod: false };
 
 test.each(['=1+1', '+A', '-A', '@A', '\tA', ' =A'])('the name %j stays text in a spreadsheet', async (name) => {

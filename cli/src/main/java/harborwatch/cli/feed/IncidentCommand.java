@@ -159,6 +159,9 @@ final class IncidentCommand implements Callable<Integer> {
                 .forEach(gap -> System.out.println("Trails " + text(gap.from(), gap.to()) + " may be missing."));
         about.alertGaps()
                 .forEach(gap -> System.out.println("Alerts " + text(gap.from(), gap.to()) + " may be missing."));
+        about.actionGaps()
+                .forEach(gap -> System.out.println("Corrections, shelvings and notes on tracks "
+                        + text(gap.from(), gap.to()) + " may be missing."));
         about.holds()
                 .forEach(hold -> System.out.printf(
                         "Nothing in %s %s has expired since the hold %s was placed, at %s.%n",

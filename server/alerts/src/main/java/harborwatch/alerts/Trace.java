@@ -100,6 +100,9 @@ final class Trace {
         if (shown != null && !isBorrowed && place.metresTo(shown) > Sighting.CALL_M) {
             note(isBetter ? shown : place, isBetter ? placeMs : timeMs, nowMs);
         }
+        if (shown != null && !isBorrowed && place.metresTo(shown) > (isBetter ? 0 : OtherPlaces.SAME_M)) {
+            OtherPlaces.add(of.alert.otherPlaces, isBetter ? shown : place);
+        }
         if (isBetter || isBorrowed) {
             of.alert.place = place;
             placeMs = timeMs;
@@ -145,6 +148,7 @@ final class Trace {
     }
 
     void absorb(Trace other, long nowMs) {
+        other.of.alert.otherPlaces.forEach(box -> OtherPlaces.add(of.alert.otherPlaces, box));
         if (!other.isBorrowed) {
             locate(other.of.alert.place, other.placeMs, nowMs);
         }

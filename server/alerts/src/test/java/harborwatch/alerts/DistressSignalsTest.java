@@ -115,6 +115,18 @@ final class DistressSignalsTest {
     }
 
     @Test
+    void anAlertKnowsEveryPlaceThatItsCasualtyHasCalledFrom() {
+        List<Integer> ranges = List.of(0, 9_000, 36_000, 18_000);
+        ranges.forEach(rangeM -> sayAt(CALL, SHIP, Coast.north(rangeM), (rangeM - 36_000) * 1_000L));
+
+        assertThat(coast.only().place()).isEqualTo(Coast.north(36_000));
+        assertThat(List.of(0, 9_000, 18_000))
+                .map(rangeM -> Coast.north(rangeM))
+                .allMatch(place -> coast.only().otherPlaces().stream()
+                        .anyMatch(box -> box.contains(place.latE7(), place.lonE7())));
+    }
+
+    @Test
     void aLostCasualtyIsShownWhereItsTrackEnded() {
         Ship ship = coast.ship(0, SHIP, 0);
         ship.reports("ais", DISTRESS);

@@ -44,7 +44,9 @@ final class AreaScan {
     private final Bbox surroundings;
     private final List<Period> stalls;
     private final Map<Integer, LongSet> identifiedByEra = new HashMap<>();
-    private final LongSet restored = new LongOpenHashSet();
+    /** By each restored track, the stalls that held it up. */
+    private final Map<Long, List<Period>> restored = new HashMap<>();
+
     private int blocksRead;
     private int noted;
 
@@ -81,9 +83,9 @@ final class AreaScan {
             presences.clear();
             return coveredTo;
         }
-        presences.forEach((id, presence) -> presence.holdUp(restored.contains(id.longValue()) ? List.of() : stalls));
+        presences.forEach((id, presence) -> presence.holdUp(restored.getOrDefault(id, stalls)));
         Phase end = ShardHistory.endOfRestoredTracks(origin).orElse(Presence.UNDATED_END);
-        restored.forEach(id -> presenceOf(id).add(end));
+        restored.keySet().forEach(id -> presenceOf(id).add(end));
         return coveredTo;
     }
 
@@ -233,7 +235,12 @@ final class AreaScan {
         noted -= presence.size();
         List<Phase> phases =
                 (isRestored ? stored.shownWithin(minute) : stored.heldUpBy(stalls, minute)).phasesIn(minute);
+        boolean isFirst = presence.size() == 0;
         phases.forEach(presence::add);
+        if (isFirst && stored.points().isEmpty() && !surroundings.contains(last.latE7(0), last.lonE7(0))) {
+            // It fell silent far off, in a minute that was not read.
+            presence.addOutside(Point.of(last, 0));
+        }
         Predicate<Point> isInside = point -> isIn(question.box(), point);
         var inside = new ArrayList<Point>();
         for (Point point : chunk.points()) {
@@ -244,7 +251,9 @@ final class AreaScan {
         }
         noted += presence.size();
         if (isRestored) {
-            restored.add(chunk.id());
+            stalls.stream()
+                    .filter(stored::isMarkedWith)
+                    .forEach(restored.computeIfAbsent(chunk.id(), _ -> new ArrayList<>())::add);
         }
         // An update that came after the span can be dated before it.
         boolean isLater = stored.points().isEmpty() && phases.getFirst().since() > question.to();

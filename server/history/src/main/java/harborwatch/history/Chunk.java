@@ -40,6 +40,8 @@ public record Chunk(
     /** No update has it. */
     static final long NO_VERSION = 0;
 
+    static final long HIGHEST_VERSION = (1L << 40) - 1;
+
     private static final int VERSION = 4;
 
     public Chunk(int shard, long epoch, TrackRows last, List<Point> points, List<Contribution> sensors) {
@@ -131,6 +133,28 @@ public record Chunk(
         return held.equals(dated) ? this : with(held);
     }
 
+    /** A backup does not say which shard a stall was of. So a chunk that has a point in one gets a phase that begins as it ends. */
+    Chunk markedWith(List<Period> stalls, long minute) {
+        Chunk marked = heldUpBy(stalls, minute);
+        for (Period stall : stalls) {
+            if (points.stream().anyMatch(point -> stall.contains(point.time())) && !marked.isMarkedWith(stall)) {
+                var all = new ArrayList<>(marked.phasesIn(minute));
+                int earlier = (int) all.stream()
+                        .takeWhile(phase -> phase.since() <= stall.to())
+                        .count();
+                if (earlier > 0) {
+                    all.add(earlier, all.get(earlier - 1).since(stall.to() + 1));
+                    marked = marked.with(all);
+                }
+            }
+        }
+        return marked;
+    }
+
+    boolean isMarkedWith(Period stall) {
+        return phases.stream().anyMatch(phase -> phase.since() == stall.to() + 1);
+    }
+
     /** For a restored one. Backups before 0.13.0 could have it held up for hours by a wrong clock's leap. */
     Chunk shownWithin(long minute) {
         long latest = OpenMinutes.finalAt(minute + 1);
@@ -161,6 +185,12 @@ public record Chunk(
             int lasting = last.flags(0) & (TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_IDENTITY_CORRECTED);
             last.setHead(0, last.version(0), Status.ENDED, last.kind(0), lasting);
         }
+        return this;
+    }
+
+    /** Clients may have seen any version of a track whose last updates have expired, so it gets the highest. */
+    Chunk withExpiredEnd() {
+        ended().last.setHead(0, HIGHEST_VERSION, Status.ENDED, last.kind(0), last.flags(0));
         return this;
     }
 

@@ -3,6 +3,7 @@ package harborwatch.history;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
+import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A playback reads only 3 km around its box, and a fast craft or one that seldom reports can go further between two points. So a
@@ -23,6 +25,12 @@ final class LongLegs {
     private static final double SLOWEST_MPS = 4;
     /** Of an aircraft's minute. A wrong speed or position must not fill an index. */
     private static final int MOST_PLACES_A_LEG = 20;
+
+    /** Every place between those of such a grid is within 3 km of one. */
+    private static final double GRID_M = 4_000;
+
+    /** About what an airliner flies before its silence ends its track. */
+    private static final double LONGEST_SILENT_M = 55_000;
 
     private static final long ASKED_TOGETHER_MS = 15 * Minute.LENGTH_MS;
 
@@ -37,9 +45,42 @@ final class LongLegs {
 
     private LongLegs() {}
 
-    /** Places on its long legs, and on its course to each end of its minute. Most chunks have none. */
+    /** Places on its long legs, on its course to each end of its minute, and wherever a silence may take it. Most chunks have none. */
     static List<Point> placesOn(Chunk chunk, long minute) {
-        List<Point> points = chunk.points();
+        List<Point> ahead = mayFallSilent(chunk) ? placesAhead(Point.of(chunk.last(), 0)) : List.of();
+        List<Point> within = placesWithin(chunk.points(), minute);
+        return ahead.isEmpty()
+                ? within
+                : Stream.concat(within.stream(), ahead.stream()).toList();
+    }
+
+    /** A minute with no point indexes nothing of the way, so the one before it must. */
+    private static boolean mayFallSilent(Chunk chunk) {
+        TrackRows last = chunk.last();
+        return !last.status(0).isFinal()
+                && !chunk.hasOnlyCounts()
+                && (chunk.points().size() <= 1
+                        || !last.isOnScreen(0)
+                        || (last.flags(0) & TrackRows.FLAG_COASTING) != 0);
+    }
+
+    /** The half of its reach that lies ahead, since it may turn. */
+    private static List<Point> placesAhead(Point from) {
+        double reach = Math.min(LONGEST_SILENT_M, from.speedMps() * Crossing.LONGEST_MS / 1_000) / GRID_M;
+        var places = new ArrayList<Point>();
+        for (int along = 1; along <= Math.round(reach); along++) {
+            long stepMs = Math.round(1_000 * GRID_M / from.speedMps());
+            Point ahead = from.carriedTo(from.time() + along * stepMs);
+            var turned = new Point(0, ahead.latE6(), ahead.lonE6(), from.northDmps(), -from.eastDmps(), from.altM());
+            long most = Math.round(Math.sqrt(Math.max(0, reach * reach - along * along)));
+            for (long across = -most; across <= most; across++) {
+                places.add(turned.carriedTo(across * stepMs));
+            }
+        }
+        return places;
+    }
+
+    private static List<Point> placesWithin(List<Point> points, long minute) {
         if (points.isEmpty()
                 || Math.max(points.getFirst().speedMps(), points.getLast().speedMps()) < SLOWEST_MPS) {
             return List.of();

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Finds tracks' newest updates. Any shard that a track has been on may have an older one, so all are compared. */
 final class NewestUpdates {
@@ -14,6 +16,9 @@ final class NewestUpdates {
     private static final int CHUNKS_FOR_NEWEST = 2;
     /** An update is filed under a minute that is open when it is committed, so never this long before an earlier one. */
     private static final long OPEN_SPAN_MS = Minute.LENGTH_MS;
+
+    /** Several times the half hour for which the tracker keeps a silent ship. */
+    private static final long SURELY_ENDED_MS = 180 * Minute.LENGTH_MS;
 
     private final Past shards;
 
@@ -118,11 +123,29 @@ final class NewestUpdates {
         long wholeFrom = Period.after(Period.union(answers.stream()
                 .flatMap(answer -> answer.holes().trails().stream())
                 .filter(gap -> gap.to() < now)));
+        long endedBefore = endedBefore(answers.stream().map(Answer::holes).reduce(Gaps.NONE, Gaps::and), now);
         return join(answers).stream()
                 .filter(chunk -> isFinal(chunk) || chunk.last().time(0) >= droppedBefore)
                 .filter(chunk -> !chunk.hasOnlyCounts() && !mayHaveUnstoredUpdates(chunk))
+                .map(chunk -> isFinal(chunk) || chunk.last().time(0) >= endedBefore ? chunk : chunk.withExpiredEnd())
                 .filter(chunk -> isFinal(chunk) || chunk.last().time(0) >= wholeFrom)
                 .toList();
+    }
+
+    /** What a hold has kept from before this time is of tracks that have ended, unless they have an update in the whole hours since. */
+    private static long endedBefore(Gaps holes, long now) {
+        if (holes.trails().isEmpty() || holes.trails().getFirst().from() > 0) {
+            return 0;
+        }
+        List<Period> stopped =
+                Stream.concat(holes.stalls().stream(), holes.outages().stream()).toList();
+        boolean isLongPast = new Period(0, now)
+                .without(holes.trails()).stream()
+                        .anyMatch(whole -> whole.without(stopped).stream()
+                                        .mapToLong(run -> run.to() - run.from())
+                                        .sum()
+                                >= SURELY_ENDED_MS);
+        return isLongPast ? holes.trails().getFirst().to() + 1 : 0;
     }
 
     private static boolean isFinal(Chunk chunk) {

@@ -4,6 +4,7 @@ import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The tracks that were in an area.
@@ -34,6 +35,21 @@ public record Playback(
         Map<Long, List<List<Point>>> ways) {
     public List<Period> gaps() {
         return missing.periods();
+    }
+
+    public Playback alsoFrozen(Stream<Period> more) {
+        return new Playback(
+                missing,
+                newest,
+                coveredFrom,
+                coveredTo,
+                Period.union(Stream.concat(frozen.stream(), more)),
+                tracks,
+                shown,
+                unconfirmed,
+                crossings,
+                distress,
+                ways);
     }
 
     public long oldest() {

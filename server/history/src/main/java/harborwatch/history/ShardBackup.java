@@ -97,7 +97,6 @@ final class ShardBackup {
 
     private List<Chunk> chunks(long number, Optional<Phase> endOfRestored, LongPredicate wanted) {
         var chunks = new ArrayList<Chunk>();
-        // A backup does not say which shard a stall was of, so its chunks have their true times.
         List<Period> stalls = ShardHistory.stallsNear(history.origin(), number, number);
         if (number <= view.lastStoredMinute()) {
             for (long block : history.stored.blocksIn(number, Bbox.WORLD)) {
@@ -105,7 +104,7 @@ final class ShardBackup {
                     chunks.add(
                             StoredMinutes.isRestored(block)
                                     ? endOfRestored.map(chunk::endedBy).orElse(chunk)
-                                    : chunk.heldUpBy(stalls, number));
+                                    : chunk.markedWith(stalls, number));
                 }
             }
         }
@@ -114,7 +113,7 @@ final class ShardBackup {
                 Map<Long, List<Chunk>> stored = chunks.stream().collect(Collectors.groupingBy(Chunk::id));
                 view.forEachChunk(minute, slot -> wanted.test(minute.rows().id(slot)), chunk -> {
                     if (stored.getOrDefault(chunk.id(), List.of()).stream().noneMatch(chunk::isCopyOf)) {
-                        chunks.add(chunk.heldUpBy(stalls, number));
+                        chunks.add(chunk.markedWith(stalls, number));
                     }
                 });
             }

@@ -37,7 +37,6 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.stream.segment.SegmentEncoder;
-import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -59,6 +58,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -483,11 +483,10 @@ class ArchiveTest {
     }
 
     @Test
-    @KnownBug("held-track-is-not-found")
     void aHeldTrackIsFoundThoughItsEndHasExpired() {
-        use(new Twins(10, Duration.ofHours(1), Duration.ofHours(1), ROOMY));
+        use(new Twins(10, Duration.ofHours(1), Duration.ofHours(3), ROOMY));
         coast.holds = Optional.of(List.of(new Extent(Bbox.WORLD, new Period(minute(1), minute(3)))));
-        coast.run(170);
+        coast.run(290);
 
         List<Chunk> held = coast.archived
                 .history
@@ -495,6 +494,15 @@ class ArchiveTest {
                 .join()
                 .tracks();
         assertThat(held).isNotEmpty().allSatisfy(track -> {
+            List<Long> versions = Stream.of(coast.whole, coast.archived)
+                    .map(node -> node.history
+                            .trail(track.id(), OptionalLong.empty(), OptionalLong.empty())
+                            .join()
+                            .orElseThrow()
+                            .track()
+                            .version())
+                    .toList();
+            assertThat(versions).isSorted();
             assertThat(coast.archived
                             .history
                             .trail(track.id(), OptionalLong.of(minute(0)), OptionalLong.of(minute(3)))

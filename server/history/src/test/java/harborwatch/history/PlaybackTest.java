@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
@@ -32,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares playback with a record of what screens showed. */
 final class PlaybackTest {
     private static final long START = 1_799_100_000_000L;
+
+    private static final Bbox OVERFLOWN = Bbox.ofDegrees(22.999, 38.99, 23.001, 39.01);
 
     private OneNode node = new OneNode(Retention.DEFAULT);
     private int second;
@@ -634,17 +637,36 @@ final class PlaybackTest {
     }
 
     @Test
-    @KnownBug("restored-playback-dates-entries-early")
     void aRestoredShipCrossesABoxesEdgeAsTheStallEnds() {
         crossAnEdgeInAStall();
+        Gaps gaps = node.backups.list().join().gaps();
         restoreAllBut(-1);
+        node.backups.restoreGaps(gaps, at(200)).join();
         assertThat(play(Bbox.ofDegrees(23.005, 38, 23.1, 40), 0, 150, 1).shown())
                 .containsEntry(1L, List.of(new Period(at(76), at(150))));
     }
 
     @Test
-    @KnownBug("long-silent-flight-is-missed")
     void anAircraftIsFoundInTheMiddleOfALongSilence() {
+        flyAcrossInSilence();
+        assertThat(play(OVERFLOWN, 0, 200, 1).tracks()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("old-trails-miss-long-legs")
+    void soItIsInMinutesThatAreIndexedByTheirPointsAlone() {
+        flyAcrossInSilence();
+        long minute = Minute.of(START);
+        node.shards
+                .getFirst()
+                .store
+                .put(
+                        Keys.of(Keys.eraOfMinute(minute), Keys.Table.BOUNDS, minute, 0),
+                        ByteWriter.bytesOf(Bbox.ofDegrees(22.9, 39, 22.9, 39)::write));
+        assertThat(play(OVERFLOWN, 0, 200, 1).tracks()).hasSize(1);
+    }
+
+    private void flyAcrossInSilence() {
         var aircraft = new Ship(1);
         while (second < 300) {
             if (second == 55 || second == 125) {
@@ -654,8 +676,6 @@ final class PlaybackTest {
             }
             tick();
         }
-        assertThat(play(Bbox.ofDegrees(22.999, 38.99, 23.001, 39.01), 0, 200, 1).tracks())
-                .hasSize(1);
     }
 
     private void crossAnEdgeInAStall() {
@@ -681,5 +701,32 @@ final class PlaybackTest {
                 .containsEntry(1L, List.of(new Period(at(76), at(150))));
         assertThat(play(Bbox.ofDegrees(22.9, 38, 23.005, 40), 0, 150, 1).shown())
                 .containsEntry(1L, List.of(new Period(START, at(76) - 1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShipThatGoesRoundABoxHasNoLegThroughIt(boolean goesRound) {
+        var ship = new Ship(1);
+        double[][] course = {{39, 22.995}, {39.005, 23}, {39, 23.005}, {39, 23.002}};
+        while (second < 100) {
+            if (second % (goesRound ? 30 : 90) == 0) {
+                double[] place = course[second / 30];
+                ship.report();
+                node.shards
+                        .getFirst()
+                        .updates
+                        .setPosition(0, at(second), Degrees.toE7(place[0]), Degrees.toE7(place[1]), 5, Float.NaN);
+            }
+            tick();
+        }
+        Bbox box = Bbox.ofDegrees(22.999, 38.999, 23.003, 39.001);
+        Bbox cable = Bbox.ofDegrees(22.999, 38.999, 23.001, 39.001);
+        List<List<Point>> ways = play(box, 0, 99, 1).ways().getOrDefault(1L, List.of());
+        assertThat(ways).isNotEmpty();
+        assertThat(ways.stream()
+                        .flatMap(way -> IntStream.range(1, way.size())
+                                .boxed()
+                                .flatMap(end -> Crossing.of(way.get(end - 1), way.get(end), cable).stream())))
+                .hasSize(goesRound ? 0 : 1);
     }
 }

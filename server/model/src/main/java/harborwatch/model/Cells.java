@@ -3,6 +3,7 @@ package harborwatch.model;
 import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2LatLng;
+import com.google.common.geometry.S2LatLngRect;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.stream.IntStream;
 
@@ -45,5 +46,14 @@ public final class Cells {
     public static boolean contains(long cell, long leaf) {
         long lowestBit = Long.lowestOneBit(cell);
         return ((leaf & -lowestBit) | lowestBit) == cell;
+    }
+
+    public static Bbox boundsOf(long cell) {
+        S2LatLngRect bounds = new S2Cell(new S2CellId(cell)).getRectBound();
+        return Bbox.ofDegrees(
+                bounds.lngLo().degrees(),
+                bounds.latLo().degrees(),
+                bounds.lngHi().degrees(),
+                bounds.latHi().degrees());
     }
 }

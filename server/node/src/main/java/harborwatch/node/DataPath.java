@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
 record DataPath(
+        Directory directory,
         StreamNetwork network,
         HostedShards shards,
         Picture picture,
@@ -100,6 +101,7 @@ record DataPath(
                                 () -> ArchiveKeeper.shardsBegun(registry, archive.url()))));
         var backups = new Backups(history, peers, directory, shards);
         return new DataPath(
+                directory,
                 network,
                 shards,
                 picture,

@@ -21,6 +21,7 @@ import harborwatch.api.cluster.MapEndpoints;
 import harborwatch.api.history.ArchiveAlarm;
 import harborwatch.api.history.ArchiveKeeper;
 import harborwatch.api.history.BackupEndpoints;
+import harborwatch.api.history.Closures;
 import harborwatch.api.history.HistoryEndpoints;
 import harborwatch.api.history.IncidentEndpoint;
 import harborwatch.api.history.ObservationEndpoints;
@@ -64,6 +65,7 @@ import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
 import harborwatch.storage.disk.DiskSpace;
+import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.stream.message.Message.Submit;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -77,6 +79,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +98,7 @@ final class HttpFront implements AutoCloseable {
     private final Tokens tokens;
     private final SessionReview sessionReview;
     private final AuditLog auditLog;
+    private final Directory directory;
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
     private final Pauses pauses = new Pauses(Timers::monotonicMs);
@@ -154,11 +158,10 @@ final class HttpFront implements AutoCloseable {
                 cluster.controller(),
                 cluster.upgrade()::level,
                 clock);
-        auditLog = new AuditLog(
-                new SavedDeeds(
-                        cluster.controller(), data.history().archiver().map(Archiver::deeds), archive::holds, clock),
-                new DeedFolder(config.data().resolve("unsaved-deeds")),
-                clock);
+        directory = data.directory();
+        var deeds = new SavedDeeds(
+                cluster.controller(), data.history().archiver().map(Archiver::deeds), archive::holds, clock);
+        auditLog = new AuditLog(deeds, new DeedFolder(config.data().resolve("unsaved-deeds")), clock);
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
@@ -199,14 +202,14 @@ final class HttpFront implements AutoCloseable {
                         clock),
                 new ObservationEndpoints(data.history()),
                 archive,
-                new HistoryEndpoints(data.history(), data.picture(), data.names()),
+                new HistoryEndpoints(data.history(), data.picture(), data.names(), cluster.controller()),
                 sensors,
                 new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
                 new AlertEndpoints(data.alerts(), oldAlerts, desk, data.names(), clock),
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),
                 new IncidentEndpoint(
-                        data.history(), data.alerts(), oldAlerts, data.names(), cluster.controller(), clock),
+                        data.history(), data.alerts(), oldAlerts, data.names(), deeds, cluster.controller(), clock),
                 new PassageEndpoint(data.history(), data.names()),
                 new SectorEndpoints(cluster.controller(), tokens, clock),
                 new NoteEndpoints(
@@ -264,6 +267,15 @@ final class HttpFront implements AutoCloseable {
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> {
             var _ = oldAlerts.review(clock.millis());
         });
+        var closures = new Closures(cluster.controller());
+        vertx.setPeriodic(
+                Closures.REVIEW_EVERY_MS,
+                _ -> closures.review(
+                        IntStream.range(0, lowerNodesUp() == 0 ? directory.shardCount() : 0)
+                                .mapToObj(
+                                        shard -> directory.strainedAreas(shard).closed())
+                                .toList(),
+                        clock.millis()));
         archive.start();
         auditLog.start();
         vertx.setPeriodic(AuditLog.TIDY_EVERY_MS, _ -> {

@@ -36,7 +36,7 @@ public record NoteEndpoints(
     private static final int USUAL_S = 86_400;
     private static final int LONGEST_S = 30 * USUAL_S;
 
-    private record Note(
+    public record Note(
             String note, String track, @Nullable String identity, String by, long time, long until, String text) {
         boolean isOn(Trail trail) {
             long id = TrackRows.parseId(track);
@@ -116,6 +116,11 @@ public record NoteEndpoints(
     }
 
     private Stream<Note> all() {
+        return allIn(registry);
+    }
+
+    /** With those that have run out and are still kept. */
+    public static Stream<Note> allIn(Registry registry) {
         return registry.table(TABLE).values().stream().map(row -> Replies.JSON.readValue(row, Note.class));
     }
 

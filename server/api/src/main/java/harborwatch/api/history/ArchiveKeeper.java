@@ -13,7 +13,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -55,12 +54,7 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
         this.clock = clock;
         this.registry = registry;
         holds = new Holds(registry);
-        distress = new DistressHolds(
-                registry,
-                level,
-                (track, span) -> history.trail(track, OptionalLong.of(span.from()), OptionalLong.of(span.to()))
-                        .thenApply(trail ->
-                                trail.map(found -> found.track().points()).orElse(List.of())));
+        distress = new DistressHolds(registry, level, new Casualties(history));
     }
 
     /** The highest {@link Archiver#shardsBegun} that any node has noted for an archive. */

@@ -22,6 +22,7 @@ public enum BackupTable {
     AUDIT_DROPPED("audit-dropped", Levels.THIRD),
     ENDINGS("endings", Levels.THIRD),
     OLD_ALERTS(OldAlerts.TABLE, Levels.THIRD),
+    CLOSURES(Closures.TABLE, Levels.THIRD),
     HOLDS("holds", Levels.THIRD),
     LAST_KNOWN("last-known", Levels.THIRD);
 

@@ -4,9 +4,9 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
-import harborwatch.history.Point;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Levels;
@@ -41,14 +41,15 @@ final class DistressHolds {
     private static final long PATIENCE_S = 5;
     static final int MOST_IN_AN_EDIT = 200;
 
+    /** Gives where a casualty has been, as boxes of no size. */
     interface Trails {
-        CompletableFuture<List<Point>> of(long track, Period span);
+        CompletableFuture<List<Bbox>> of(Alert alert, Period span);
     }
 
     /** How far a casualty's trail is held, and the round in which that was last read. */
     private record Followed(long track, long untilMs, long round) {}
 
-    private record Way(List<Point> points, Followed followed) {}
+    private record Way(List<Bbox> places, Followed followed) {}
 
     private final Registry registry;
     private final IntSupplier level;
@@ -98,7 +99,8 @@ final class DistressHolds {
     /** From the trails, so that it does not matter for how long no node has done this. */
     private Map<Long, Way> readWays(List<Alert> distress, long nowMs) {
         Map<Long, CompletableFuture<Way>> asked = distress.stream()
-                .filter(alert -> alert.track() != 0 && followed(alert).untilMs - OVERLAP_MS < endOf(alert))
+                .filter(alert -> (alert.track() != 0 || alert.identity() != null)
+                        && followed(alert).untilMs - OVERLAP_MS < endOf(alert))
                 .sorted(Comparator.<Alert>comparingLong(alert -> followed(alert).round)
                         .thenComparingLong(alert -> -alert.raisedMs()))
                 .limit(TRAILS_AT_ONCE)
@@ -110,9 +112,9 @@ final class DistressHolds {
         long fromMs = Math.min(followed(alert).untilMs, nowMs);
         long untilMs = Math.min(fromMs + LONGEST_TRAIL_MS, nowMs);
         return trails.of(
-                        alert.track(),
+                        alert,
                         new Period(fromMs - OVERLAP_MS, Math.min(untilMs, endOf(alert)) + Verdict.FUTURE_AFTER_MS))
-                .thenApply(points -> new Way(points, new Followed(alert.track(), untilMs, round)))
+                .thenApply(places -> new Way(places, new Followed(alert.track(), untilMs, round)))
                 .orTimeout(PATIENCE_S, TimeUnit.SECONDS)
                 .exceptionally(_ -> new Way(List.of(), new Followed(alert.track(), fromMs, round)));
     }
@@ -122,7 +124,7 @@ final class DistressHolds {
         return known != null && known.track == alert.track() ? known : new Followed(alert.track(), startOf(alert), 0);
     }
 
-    private static long startOf(Alert alert) {
+    static long startOf(Alert alert) {
         return Math.clamp(alert.calledMs(), alert.raisedMs() - LATEST_CALL_MS, alert.raisedMs()) - HOUR_MS;
     }
 
@@ -144,15 +146,11 @@ final class DistressHolds {
     }
 
     private static List<Bbox> boxesOf(Alert alert, @Nullable Way way) {
-        return Stream.concat(
-                        Stream.ofNullable(alert.place()).map(place -> around(place.latE7(), place.lonE7())),
-                        Stream.ofNullable(way)
-                                .flatMap(found -> found.points.stream())
-                                .map(point -> around(10 * point.latE6(), 10 * point.lonE6())))
+        return Streams.concat(
+                        Stream.ofNullable(alert.place()).map(place -> Casualties.boxAt(place.latE7(), place.lonE7())),
+                        alert.otherPlaces().stream(),
+                        Stream.ofNullable(way).flatMap(found -> found.places.stream()))
+                .map(box -> box.widened(AROUND_DEG))
                 .toList();
-    }
-
-    private static Bbox around(int latE7, int lonE7) {
-        return new Bbox(lonE7, latE7, lonE7, latE7).widened(AROUND_DEG);
     }
 }

@@ -8,6 +8,7 @@ import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.standards.NameDirectory;
+import harborwatch.control.registry.Registry;
 import harborwatch.history.History;
 import harborwatch.model.Bbox;
 import harborwatch.model.SearchText;
@@ -35,11 +36,13 @@ public final class HistoryEndpoints implements Endpoints {
     private final History history;
     private final Picture picture;
     private final NameDirectory names;
+    private final Registry registry;
     private final HistoryJson json;
     private final Permits trails = new Permits(TRAILS_AT_ONCE);
     private final Permits playbacks = new Permits(PLAYBACKS_AT_ONCE);
 
-    public HistoryEndpoints(History history, Picture picture, NameDirectory names) {
+    public HistoryEndpoints(History history, Picture picture, NameDirectory names, Registry registry) {
+        this.registry = registry;
         this.picture = picture;
         this.names = names;
         this.history = history;
@@ -93,7 +96,9 @@ public final class HistoryEndpoints implements Endpoints {
                 playbacks,
                 "application/json",
                 () -> history.playback(box, identities, from, to, stepMs)
-                        .thenApplyAsync(playback -> json.playback(playback, from, to, stepMs), Replies.SPARE_TIME));
+                        .thenApplyAsync(
+                                playback -> json.playback(Closures.markedIn(playback, box, registry), from, to, stepMs),
+                                Replies.SPARE_TIME));
     }
 
     /** Those that were given, and those that have a given name or callsign. */

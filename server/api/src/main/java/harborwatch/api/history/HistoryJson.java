@@ -2,6 +2,7 @@ package harborwatch.api.history;
 
 import static harborwatch.model.JsonBytes.literal;
 
+import com.google.common.collect.Iterables;
 import harborwatch.api.http.Replies;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
@@ -92,6 +93,7 @@ final class HistoryJson {
                 writePeriods(out.put(UNCONFIRMED), unconfirmed);
             }
             writeCrossings(out, playback.crossings().getOrDefault(track.id(), List.of()));
+            writeExits(out, points, playback.ways().getOrDefault(track.id(), List.of()));
             if (!points.isEmpty() && points.getFirst().time() < playback.coveredFrom()) {
                 writePoint(out.put(BEFORE), points.getFirst());
                 points = points.subList(1, points.size());
@@ -163,6 +165,23 @@ final class HistoryJson {
         }
         if (!crossings.isEmpty()) {
             out.put(']');
+        }
+    }
+
+    private static void writeExits(JsonBytes out, List<Point> inside, List<List<Point>> ways) {
+        var exits = new ArrayList<Point>();
+        int next = 0;
+        boolean wasInside = false;
+        for (Point point : Iterables.concat(ways)) {
+            boolean isInside = next < inside.size() && inside.get(next).time() == point.time();
+            if (wasInside && !isInside) {
+                exits.add(point);
+            }
+            next += isInside ? 1 : 0;
+            wasInside = isInside;
+        }
+        if (!exits.isEmpty()) {
+            writePoints(out.put(literal(",\"exits\":")), exits);
         }
     }
 

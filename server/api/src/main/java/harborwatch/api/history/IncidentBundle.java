@@ -3,11 +3,12 @@ package harborwatch.api.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.Resources;
+import harborwatch.api.alerts.NoteEndpoints.Note;
 import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Deed;
 import harborwatch.api.http.Replies;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
@@ -24,6 +25,7 @@ import harborwatch.model.Name;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.PublishedAlert;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -35,13 +37,15 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,7 +74,16 @@ public final class IncidentBundle {
 
         /** The wanted ones of those that were open in it. */
         Alerts alerts(Period span, Predicate<Alert> isWanted, int limit);
+
+        /** Only a cluster has any. */
+        default Entered entered(Period span, Predicate<Deed> isWanted) {
+            return new Entered(List.of(), List.of(span), List.of(), _ -> Optional.empty());
+        }
     }
+
+    /** What people have entered: the wanted deeds of a span, its parts that may lack some, all notes on tracks, and zones' names by id. */
+    public record Entered(
+            List<Deed> deeds, List<Period> gaps, List<Note> notes, Function<String, Optional<String>> zoneNames) {}
 
     public record Alerts(List<Alert> found, List<Period> gaps) {}
 
@@ -92,19 +105,16 @@ public final class IncidentBundle {
             List<Period> observationGaps,
             List<Period> trailGaps,
             List<Period> alertGaps,
+            List<Period> actionGaps,
+            Map<String, String> zoneNames,
             List<Holds.Hold> holds) {
         public About {
             // A node of 0.12.0 states none.
             alertGaps = Objects.requireNonNullElse(alertGaps, List.of());
+            actionGaps = Objects.requireNonNullElse(actionGaps, List.of());
+            zoneNames = Objects.requireNonNullElse(zoneNames, Map.of());
         }
     }
-
-    private record Action(
-            long time,
-            String by,
-            String action,
-            String alert,
-            @Nullable String text) {}
 
     private record Named(
             String identity,
@@ -121,6 +131,9 @@ public final class IncidentBundle {
     private final Set<String> identities = new TreeSet<>();
     private final List<PublishedAlert> alerts;
     private final List<Period> alertGaps;
+    private final List<Actions.Action> actions;
+    private final List<Period> actionGaps;
+    private final Map<String, String> zoneNames = new TreeMap<>();
     private final StringBuilder checksums = new StringBuilder();
 
     /** Reads all but the observations, so that most failures come before anything is written. */
@@ -154,6 +167,21 @@ public final class IncidentBundle {
                                 .map(Name::name)
                                 .orElse(null)))
                 .toList();
+        var wanted = new Actions(alerts, tracks, identities);
+        // A shelving from before the period can last into it.
+        Entered entered = source.entered(
+                new Period(Math.max(0, span.from() - 1_000L * AlertCommand.LONGEST_SHELVING_S), span.to()),
+                deed -> wanted.in(deed).findAny().isPresent());
+        actions = wanted.among(
+                entered.deeds,
+                entered.notes.stream()
+                        .filter(note -> span.overlaps(new Period(note.time(), note.until())))
+                        .toList());
+        actionGaps = within(entered.gaps);
+        alerts.stream()
+                .flatMap(alert -> Stream.ofNullable(alert.zone()))
+                .distinct()
+                .forEach(zone -> entered.zoneNames.apply(zone).ifPresent(name -> zoneNames.put(zone, name)));
     }
 
     /** It does not close the stream. After a failure, what was written is no zip file. */
@@ -173,14 +201,7 @@ public final class IncidentBundle {
         });
         add(zip, "trails.jsonl", out -> writeLines(out, trails));
         add(zip, "alerts.jsonl", out -> writeJsonLines(out, alerts.stream()));
-        add(
-                zip,
-                "actions.jsonl",
-                out -> writeJsonLines(
-                        out,
-                        alerts.stream()
-                                .flatMap(IncidentBundle::actionsOn)
-                                .sorted(Comparator.comparingLong(Action::time))));
+        add(zip, "actions.jsonl", out -> writeJsonLines(out, actions.stream()));
         add(zip, "names.jsonl", out -> writeJsonLines(out, identities.stream().flatMap(this::namesOf)));
         var about = new About(
                 Holds.edgesOf(extent.box()),
@@ -194,6 +215,8 @@ public final class IncidentBundle {
                 within(gaps),
                 within(trailGaps),
                 alertGaps,
+                actionGaps,
+                zoneNames,
                 holds.stream().filter(hold -> hold.extent().overlaps(extent)).toList());
         add(
                 zip,
@@ -215,6 +238,8 @@ public final class IncidentBundle {
         trailGaps.addAll(page.gaps());
         for (Chunk track : page.tracks()) {
             tracks.add(track.id());
+            // One that only passed through has no point.
+            Stream.ofNullable(track.identity()).forEach(identities::add);
             track.points().stream()
                     .flatMap(point -> Stream.ofNullable(point.identity()))
                     .forEach(identities::add);
@@ -270,21 +295,16 @@ public final class IncidentBundle {
                                 .stream());
     }
 
-    private static Stream<Action> actionsOn(PublishedAlert alert) {
-        BiFunction<String, PublishedAlert.Entry, Action> action =
-                (what, entry) -> new Action(entry.time(), entry.by(), what, alert.alert(), entry.text());
-        return Streams.concat(
-                Stream.ofNullable(alert.acknowledged()).map(entry -> action.apply("acknowledge", entry)),
-                alert.notes().stream().map(entry -> action.apply("note", entry)),
-                Stream.ofNullable(alert.closedBy()).map(entry -> action.apply("close", entry)));
-    }
-
     /** One file that needs no network. Its data is in Base 64, so that no name can end the element. */
     private void writePlayer(OutputStream out, About about) throws IOException {
         out.write("<!doctype html><html lang=en><meta charset=utf-8><title>Harbor Watch incident</title><body>"
                 .getBytes(UTF_8));
         for (byte[] json : Iterables.concat(
-                List.of(Replies.JSON.writeValueAsBytes(about), Replies.JSON.writeValueAsBytes(alerts)), trails)) {
+                List.of(
+                        Replies.JSON.writeValueAsBytes(about),
+                        Replies.JSON.writeValueAsBytes(alerts),
+                        Replies.JSON.writeValueAsBytes(actions)),
+                trails)) {
             out.write("<script type=text/plain>".getBytes(UTF_8));
             out.write(Base64.getEncoder().encode(json));
             out.write("</script>\n".getBytes(UTF_8));

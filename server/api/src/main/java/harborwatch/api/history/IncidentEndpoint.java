@@ -1,13 +1,17 @@
 package harborwatch.api.history;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Deed;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.api.people.SavedDeeds;
 import harborwatch.api.standards.NameDirectory;
+import harborwatch.api.zones.ZoneEndpoints;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.History;
 import harborwatch.history.Playback;
@@ -38,6 +42,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,10 +53,13 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
     /** A second apart, so that a bundle outlasts a takeover. */
     private static final int ATTEMPTS = 10;
 
+    private static final long DEEDS_PATIENCE_S = 20;
+
     private final History history;
     private final AlertSource alerts;
     private final OldAlerts old;
     private final NameDirectory names;
+    private final SavedDeeds deeds;
     private final Holds holds;
     private final InstantSource clock;
     private final Permits bundles = new Permits(1);
@@ -61,12 +69,14 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
             AlertSource alerts,
             OldAlerts old,
             NameDirectory names,
+            SavedDeeds deeds,
             Registry registry,
             InstantSource clock) {
         this.history = history;
         this.alerts = alerts;
         this.old = old;
         this.names = names;
+        this.deeds = deeds;
         this.clock = clock;
         holds = new Holds(registry);
     }
@@ -83,7 +93,8 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
 
     @Override
     public Playback playback(Bbox box, long from, long to, long stepMs) {
-        return patiently(() -> history.playback(box, List.of(), from, to, stepMs));
+        return Closures.markedIn(
+                patiently(() -> history.playback(box, List.of(), from, to, stepMs)), box, holds.registry());
     }
 
     @Override
@@ -94,6 +105,23 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
             }
             return new IncidentBundle.Alerts(found.list().alerts(), found.gaps());
         }));
+    }
+
+    /** A recent incident needs no archive, so deeds that cannot be read are a gap. */
+    @Override
+    public IncidentBundle.Entered entered(Period span, Predicate<Deed> isWanted) {
+        SavedDeeds.Page page = deeds.read(span, isWanted)
+                .orTimeout(DEEDS_PATIENCE_S, TimeUnit.SECONDS)
+                .exceptionally(_ -> new SavedDeeds.Page(List.of(), span.from(), null))
+                .join();
+        return new IncidentBundle.Entered(
+                page.deeds(),
+                Stream.concat(
+                                Stream.ofNullable(page.droppedUntil()).map(time -> new Period(0, time)),
+                                Stream.ofNullable(page.next()).map(time -> new Period(time, span.to())))
+                        .toList(),
+                NoteEndpoints.allIn(holds.registry()).toList(),
+                zone -> ZoneEndpoints.nameOf(holds.registry(), zone));
     }
 
     private void export(RoutingContext request) {

@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -59,7 +60,7 @@ public final class SavedDeeds {
     private static final int MOST_IN_A_PAGE = 10_000;
     private static final Executor WAITING = Executors.newVirtualThreadPerTaskExecutor();
 
-    record Page(
+    public record Page(
             List<Deed> deeds, @Nullable Long next, @Nullable Long droppedUntil) {}
 
     /** How many objects a day has been given, and the time of its newest deed. */
@@ -90,7 +91,11 @@ public final class SavedDeeds {
     }
 
     CompletableFuture<Page> read(Period span) {
-        return registry.sync().thenApplyAsync(_ -> pageOf(span), WAITING);
+        return read(span, _ -> true);
+    }
+
+    public CompletableFuture<Page> read(Period span, Predicate<Deed> isWanted) {
+        return registry.sync().thenApplyAsync(_ -> pageOf(span, isWanted), WAITING);
     }
 
     /** Moves deeds to the archive, and lets the oldest expire there. */
@@ -99,11 +104,11 @@ public final class SavedDeeds {
     }
 
     /** The registry is read first, since deeds leave it only once they are in the archive. */
-    private Page pageOf(Period span) {
+    private Page pageOf(Period span, Predicate<Deed> isWanted) {
         var byId = new TreeMap<String, Deed>();
         Consumer<String> take = row -> {
             Deed deed = deedIn(row);
-            if (span.contains(deed.time())) {
+            if (span.contains(deed.time()) && isWanted.test(deed)) {
                 byId.merge(deed.id(), deed, (one, other) -> one.status() == null ? other : one);
             }
             if (byId.size() > MOST_IN_A_PAGE + 1) {
@@ -135,12 +140,15 @@ public final class SavedDeeds {
     private CompletableFuture<Void> makeRoom() {
         CompletableFuture<Void> shelved =
                 archive.isPresent() && chars() > MOST_CHARS / 4 ? shelve() : CompletableFuture.allOf();
+        // If the archive has made room, others may have taken that already. The next deed then waits in turn.
         return chars() <= MOST_CHARS
                 ? CompletableFuture.allOf()
                 : shelved.copy()
                         .orTimeout(ARCHIVE_PATIENCE_S, TimeUnit.SECONDS)
-                        .exceptionally(_ -> null)
-                        .thenRunAsync(this::dropIfFull, WAITING);
+                        .handle((_, failure) -> archive.isPresent() && failure == null)
+                        .thenCompose(hasMadeRoom -> hasMadeRoom
+                                ? CompletableFuture.allOf()
+                                : CompletableFuture.runAsync(this::dropIfFull, WAITING));
     }
 
     private void dropIfFull() {

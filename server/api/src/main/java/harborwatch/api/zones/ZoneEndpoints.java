@@ -55,6 +55,14 @@ public final class ZoneEndpoints implements Endpoints {
         this.desk = desk;
     }
 
+    public static Optional<String> nameOf(Registry registry, String zone) {
+        return Optional.ofNullable(registry.table(Tables.ORDERS).get(Shelf.ZONES.keyOf(zone)))
+                .flatMap(row -> Replies.JSON
+                        .readTree(Shelf.jsonOf(Shelf.unstamped(row)))
+                        .at("/properties/name")
+                        .stringValueOpt());
+    }
+
     @Override
     public void addTo(Routes routes) {
         add(routes, "/v1/zones", "zone", Shelf.ZONES, "{\"type\":\"FeatureCollection\",\"features\":[");

@@ -161,7 +161,7 @@ paths:
                   oldest: {type: integer, format: int64, description: 'Nothing is missing from this time on, except from a backup to its restore.'}
                   gaps: {$ref: '#/components/schemas/Gaps'}
                   frozen:
-                    description: When some of the box was not being updated, for 5 s or more.
+                    description: When some of the box was not being updated, or was closed for overload or full disks, for 5 s or more.
                     type: array
                     items: {$ref: '#/components/schemas/Period'}
                   newest: {type: integer, format: int64}
@@ -180,6 +180,10 @@ paths:
                             points: {$ref: '#/components/schemas/Points'}
                             before: {$ref: '#/components/schemas/Point'}
                             after: {$ref: '#/components/schemas/Point'}
+                            exits:
+                              description: Its first point outside the box, each time that it left.
+                              type: array
+                              items: {$ref: '#/components/schemas/Point'}
                             identities: {$ref: '#/components/schemas/Identities'}
                             former_names:
                               description: If the identity was renamed in the period, what it was called up to each `to`.

@@ -6,11 +6,16 @@ import harborwatch.api.FakeNode;
 import harborwatch.api.http.Replies;
 import harborwatch.history.Point;
 import harborwatch.history.archive.Extent;
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.model.Levels;
+import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Place;
@@ -35,8 +40,10 @@ class HoldsTest {
     private final DistressHolds distress = new DistressHolds(
             node,
             () -> level,
-            (_, span) -> CompletableFuture.completedFuture(
-                    trail.stream().filter(point -> span.contains(point.time())).toList()));
+            (_, span) -> CompletableFuture.completedFuture(trail.stream()
+                    .filter(point -> span.contains(point.time()))
+                    .map(point -> Casualties.boxAt(10 * point.latE6(), 10 * point.lonE6()))
+                    .toList()));
     private final AlertDraft call =
             new AlertDraft(10, Cause.DISTRESS, Priority.EMERGENCY, RAISED, new Alert.Origin(0, 1, RAISED));
 
@@ -182,6 +189,26 @@ class HoldsTest {
                 .forEach(minute -> trail.add(pointAt(RAISED + minute * 60_000L, 39 + minute * 0.14, 23)));
         List<Holds.Hold> held = heldAt(RAISED);
         assertThat(trail).allMatch(point -> covers(held, point));
+    }
+
+    @Test
+    void aCasualtyWithNoTrackIsHeldWhereItCalledFromAndWhereSatellitesHeardIt() {
+        call.identity = "mmsi:240000123";
+        call.place = new Place(Degrees.toE7(39), Degrees.toE7(23), 5);
+        call.otherPlaces.add(Bbox.ofDegrees(23, 39.3, 23, 39.3));
+        var saved = new TrackedObservations();
+        Aside.setLate(
+                saved.rows(),
+                saved.rows().add("satellite", 1, RAISED - HOUR, Degrees.toE7(38.7), Degrees.toE7(23)),
+                RAISED);
+        saved.tracks().add(0);
+        new DistressHolds(
+                        node,
+                        () -> level,
+                        (alert, span) -> CompletableFuture.completedFuture(Casualties.latePositionsOf(
+                                alert, span, query -> new ObservationPage(saved, query.through(), 0, Gaps.NONE, 0))))
+                .follow(List.of(AlertCodec.decode(AlertCodec.encode(call.toAlert()))), true, RAISED);
+        assertThat(List.of(38.7, 39.0, 39.3)).allMatch(lat -> covers(holds.all().join(), pointAt(RAISED, lat, 23)));
     }
 
     private static Point pointAt(long time, double lat, double lon) {

@@ -3,6 +3,9 @@ package harborwatch.api.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.alerts.NoteEndpoints.Note;
+import harborwatch.api.http.Deed;
+import harborwatch.history.Chunk;
 import harborwatch.history.Playback;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Gaps;
@@ -13,6 +16,7 @@ import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertDraft;
@@ -36,6 +40,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
     private static final long NOW = FROM + 7_200_000;
 
     private final TrackedObservations saved = new TrackedObservations();
+    private final List<Deed> deeds = new ArrayList<>();
     private final List<Alert> open = new ArrayList<>();
 
     @Test
@@ -58,6 +63,43 @@ class IncidentBundleTest implements IncidentBundle.Source {
         assertThat(linesOf("observations.jsonl")).singleElement().asString().contains("" + (FROM + 1_000));
     }
 
+    @Test
+    void correctionsNotesAndShelvingsOfItsTracksAndAlertsAreAmongTheActions() throws IOException {
+        var alert = new AlertDraft(10, Cause.DISTRESS, Priority.WARNING, FROM, new Alert.Origin(0, 1, FROM));
+        alert.zone = "z1";
+        open.add(alert.toAlert());
+        log("POST /v1/corrections", "{'action':'merge','track':'9','into':'7'}", 200);
+        log("POST /v1/corrections", "{'action':'end','track':'8'}", 200);
+        log("POST /v1/corrections", "{'action':'end','track':'7'}", 409);
+        log("POST /v1/tracks/7/notes", "{'text':'since deleted'}", 200);
+        log("POST /v1/tracks/7/notes", "{'text':'kept'}", 200);
+        log("POST /v1/alerts/a", "{'action':'shelve','for_s':60}", 200);
+        log("POST /v1/alerts", "{'action':'shelve','for_s':0,'versions':{'a':1,'b':1}}", 200);
+        log("POST /v1/tokens", "{'name':'cut sh…", 200);
+        assertThat(linesOf("actions.jsonl"))
+                .map(line -> line.replaceAll(".*\"action\":|[\"}]", ""))
+                .containsExactly(
+                        "note,track:7,text:kept",
+                        "merge,track:9,into:7",
+                        "note,track:7,text:since deleted",
+                        "shelve,alert:a,for_s:60",
+                        "ask_to_shelve,alert:a,for_s:0");
+        assertThat(linesOf("incident.json")).anyMatch(line -> line.contains("Cable z1"));
+    }
+
+    private void log(String request, String body, int status) {
+        deeds.add(new Deed("", FROM + deeds.size(), "t", "Ada", "f", request, body.replace('\'', '"'), status));
+    }
+
+    @Override
+    public IncidentBundle.Entered entered(Period span, Predicate<Deed> isWanted) {
+        return new IncidentBundle.Entered(
+                deeds.stream().filter(isWanted).toList(),
+                List.of(),
+                List.of(new Note("n", "7", null, "Ada", FROM - 1, NOW, "kept")),
+                zone -> Optional.of("Cable " + zone));
+    }
+
     @Override
     public ObservationPage observations(ObservationQuery query) {
         var span = new Period(query.after().time(), query.through().time() - 1);
@@ -69,13 +111,15 @@ class IncidentBundleTest implements IncidentBundle.Source {
 
     @Override
     public Playback playback(Bbox box, long from, long to, long stepMs) {
+        var last = new TrackRows(1);
+        last.add(7);
         return new Playback(
                 Gaps.NONE.ofObservations(0),
                 NOW,
                 from,
                 to,
                 List.of(),
-                List.of(),
+                List.of(new Chunk(0, 1, last, List.of(), List.of())),
                 Map.of(),
                 Map.of(),
                 Map.of(),

@@ -22,12 +22,13 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -173,7 +174,7 @@ final class AuditLogTest {
     }
 
     @Test
-    void aDeedThatIsDoneWhileTheControllerIsAwayOutlastsAKill() throws InterruptedException {
+    void aDeedThatIsDoneWhileTheControllerIsAwayOutlastsAKill() {
         node.commit = new CompletableFuture<>();
         for (int each = 0; each < 3; each++) {
             nowMs.incrementAndGet();
@@ -183,9 +184,7 @@ final class AuditLogTest {
         node.commit = CompletableFuture.allOf();
         startWith(null);
         log.start();
-        while (!spool.rows.isEmpty()) {
-            Thread.sleep(10);
-        }
+        awaitEmptySpool();
         assertThat(read().deeds()).map(Deed::status).containsExactly(200, 200, 200);
     }
 
@@ -216,6 +215,24 @@ final class AuditLogTest {
         assertThat(page.next()).isEqualTo(START_MS + 10_000);
     }
 
+    @Test
+    void roomThatOtherNodesTakeAtOnceDropsNothing() {
+        Runnable fill = () -> node.tables.put(
+                "audit",
+                IntStream.range(0, 700)
+                        .mapToObj(_ -> {
+                            nowMs.incrementAndGet();
+                            return deed("t", "n", 200);
+                        })
+                        .collect(Collectors.toMap(Deed::id, Replies.JSON::writeValueAsString)));
+        fill.run();
+        // This node learns of those only by asking the controller.
+        node.unheard.put("audit", node.table("audit"));
+        fill.run();
+        flood("t", "n", 1);
+        assertThat(read().droppedUntil()).isNull();
+    }
+
     private Path anObject() {
         return Objects.requireNonNull(Iterables.getLast(
                 MoreFiles.fileTraverser().breadthFirst(archive.folder().resolve("audit"))));
@@ -239,9 +256,17 @@ final class AuditLogTest {
     private void flood(String token, String name, int deeds) {
         for (int each = 0; each < deeds; each++) {
             nowMs.incrementAndGet();
-            Deed deed = deed(token, name, 200);
-            saved.add(Map.of(deed.id(), Replies.JSON.writeValueAsString(deed))).join();
+            log.add(deed(token, name, 200)).join();
+            awaitEmptySpool();
         }
+    }
+
+    /** A deed that takes over a second goes there first. */
+    private void awaitEmptySpool() {
+        for (int waits = 0; waits < 3_000 && !spool.rows.isEmpty(); waits++) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        assertThat(spool.rows).isEmpty();
     }
 
     private SavedDeeds.Page read() {

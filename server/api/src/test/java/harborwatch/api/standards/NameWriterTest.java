@@ -222,6 +222,14 @@ class NameWriterTest {
         assertThat(Table.copyOf(one.table(NameDirectory.TABLE)).chars()).isLessThan(Registry.MAX_CHARS * 3L / 4);
     }
 
+    @Test
+    @KnownBug("names-stale-on-cut-off-node")
+    void aConfirmedNameIsShownByANodeThatHasYetToHearOfIt() {
+        one.put(NORTH, named(1, "FIRST")).join();
+        other.put(NORTH, named(1, "SECOND")).join();
+        assertThat(one.directory.find(Identity.mmsi(1))).isEqualTo(named(1, "SECOND"));
+    }
+
     private String committedName(int ship) {
         other.sync().join();
         return String.valueOf(Objects.requireNonNull(other.directory.find(Identity.mmsi(ship)))

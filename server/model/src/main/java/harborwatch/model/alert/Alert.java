@@ -1,5 +1,6 @@
 package harborwatch.model.alert;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.Emergency;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sensor the one whose report raised it
  * @param calledMs when the call that raised it was made, if that came late; else {@code raisedMs}
  * @param place where it was raised, or where its craft was first found
+ * @param otherPlaces a few boxes around all the other positions that its calls have given
  * @param isActive its condition still holds, for all that is known
  * @param isStale nothing has confirmed its condition for a long time
  * @param isLost its track has ended
@@ -43,6 +45,7 @@ public record Alert(
         long raisedMs,
         long calledMs,
         @Nullable Place place,
+        List<Bbox> otherPlaces,
         boolean isActive,
         boolean isStale,
         boolean isLost,
@@ -66,6 +69,7 @@ public record Alert(
     public record Note(String by, long timeMs, String text) {}
 
     public Alert {
+        otherPlaces = List.copyOf(otherPlaces);
         notes = List.copyOf(notes);
     }
 

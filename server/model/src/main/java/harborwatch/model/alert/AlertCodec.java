@@ -1,5 +1,6 @@
 package harborwatch.model.alert;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Emergency;
@@ -27,8 +28,9 @@ public final class AlertCodec {
     private static final int ZONE = 13;
     private static final int OTHER_TRACK = 14;
     private static final int OTHER_IDENTITY = 15;
-    /** Optional. */
+    // These are optional.
     private static final int CALLED = 80;
+    private static final int OTHER_PLACES = 83;
 
     private AlertCodec() {}
 
@@ -47,6 +49,9 @@ public final class AlertCodec {
             out.putSection(CALLED, body -> body.putLong(alert.calledMs()));
         }
         putPlace(out, PLACE, alert.place());
+        if (!alert.otherPlaces().isEmpty()) {
+            out.putSection(OTHER_PLACES, body -> alert.otherPlaces().forEach(box -> box.write(body)));
+        }
         putText(out, DOUBT, alert.doubt());
         putText(out, TEXT, alert.text());
         putMark(out, ACKNOWLEDGED, alert.acknowledged());
@@ -76,6 +81,9 @@ public final class AlertCodec {
         alert.sensor = text(sections, SENSOR);
         alert.calledMs = sections.has(CALLED) ? sections.reader(CALLED).getLong() : alert.raisedMs;
         alert.place = place(sections, PLACE);
+        for (ByteReader boxes = sections.reader(OTHER_PLACES); boxes.remaining() > 0; ) {
+            alert.otherPlaces.add(Bbox.read(boxes));
+        }
         alert.doubt = text(sections, DOUBT);
         alert.text = text(sections, TEXT);
         alert.acknowledged = mark(sections.reader(ACKNOWLEDGED));

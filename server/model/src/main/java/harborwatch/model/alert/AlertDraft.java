@@ -1,5 +1,6 @@
 package harborwatch.model.alert;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.Emergency;
 import harborwatch.model.alert.Alert.Mark;
 import harborwatch.model.alert.Alert.Note;
@@ -15,6 +16,7 @@ public final class AlertDraft {
     public final long raisedMs;
     public final List<Note> notes = new ArrayList<>();
 
+    public final List<Bbox> otherPlaces = new ArrayList<>();
     public long version = 1;
     public long calledMs;
     public Origin origin;
@@ -62,6 +64,7 @@ public final class AlertDraft {
         otherIdentity = alert.otherIdentity();
         sensor = alert.sensor();
         place = alert.place();
+        otherPlaces.addAll(alert.otherPlaces());
         isActive = alert.isActive();
         isStale = alert.isStale();
         isLost = alert.isLost();
@@ -94,6 +97,7 @@ public final class AlertDraft {
                 raisedMs,
                 calledMs,
                 place,
+                otherPlaces,
                 isActive,
                 isStale,
                 isLost,

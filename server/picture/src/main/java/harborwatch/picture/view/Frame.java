@@ -1,8 +1,5 @@
 package harborwatch.picture.view;
 
-import com.google.common.geometry.S2Cell;
-import com.google.common.geometry.S2CellId;
-import com.google.common.geometry.S2LatLngRect;
 import harborwatch.model.Bbox;
 import harborwatch.picture.view.ViewFormat.StrainedArea;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -63,14 +60,5 @@ final class Frame {
         var section = new Section(tile, form.since, count);
         section.encode(scratch, tile.introductions.after(form.since, slots), form.binary ? binary : json, now);
         return section;
-    }
-
-    static Bbox boundsOf(long cell) {
-        S2LatLngRect bounds = new S2Cell(new S2CellId(cell)).getRectBound();
-        return Bbox.ofDegrees(
-                bounds.lngLo().degrees(),
-                bounds.latLo().degrees(),
-                bounds.lngHi().degrees(),
-                bounds.latHi().degrees());
     }
 }

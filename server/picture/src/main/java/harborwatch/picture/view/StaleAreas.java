@@ -61,7 +61,7 @@ final class StaleAreas {
             if (occupied != null) {
                 long leaf = Cells.leafAt(entry.tile.rows.latE7(entry.slot), entry.tile.rows.lonE7(entry.slot));
                 if (cells.ownerOf(leaf) == entry.shard) {
-                    occupied.computeIfAbsent(cells.cellAround(leaf), Frame::boundsOf);
+                    occupied.computeIfAbsent(cells.cellAround(leaf), Cells::boundsOf);
                 }
             }
         }

@@ -1,6 +1,7 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.Cells;
 import harborwatch.model.StrainedAreas;
 import harborwatch.model.Thinning;
 import harborwatch.picture.follow.Feeds;
@@ -159,6 +160,6 @@ public final class Views {
     }
 
     private void noteStrained(int area, boolean isClosed) {
-        strained.put(new StrainedArea(Thinning.cellOf(area), isClosed), Frame.boundsOf(Thinning.cellOf(area)));
+        strained.put(new StrainedArea(Thinning.cellOf(area), isClosed), Cells.boundsOf(Thinning.cellOf(area)));
     }
 }

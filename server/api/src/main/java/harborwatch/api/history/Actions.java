@@ -1,0 +1,146 @@
+package harborwatch.api.history;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
+import harborwatch.api.alerts.NoteEndpoints.Note;
+import harborwatch.api.http.Deed;
+import harborwatch.api.http.Replies;
+import harborwatch.model.TrackRows;
+import harborwatch.model.alert.PublishedAlert;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** What people did to an incident's alerts and tracks. What an alert does not remember comes from the audit log. */
+final class Actions {
+    private static final Pattern ON_ALERTS = Pattern.compile("POST /v1/alerts(?:/(\\p{XDigit}+))?/?(?:\\?.*)?");
+    private static final Pattern NOTE = Pattern.compile("POST /v1/tracks/(\\p{XDigit}+)/notes\\b.*");
+
+    /** The last three are as in the request. */
+    record Action(
+            long time,
+            String by,
+            String action,
+            @Nullable String alert,
+            @Nullable String track,
+            @Nullable String text,
+            @Nullable String into,
+            @Nullable String identity,
+            @Nullable Integer forS) {
+        static Action onAlert(String what, PublishedAlert alert, PublishedAlert.Entry entry) {
+            return new Action(entry.time(), entry.by(), what, alert.alert(), null, entry.text(), null, null, null);
+        }
+
+        static Action noteOnTrack(long time, String by, String track, String text) {
+            return new Action(time, by, "note", null, track, text, null, null, null);
+        }
+    }
+
+    private final List<PublishedAlert> alerts;
+    private final LongSet alertIds = new LongOpenHashSet();
+    private final LongSet tracks;
+    private final Set<String> identities;
+
+    Actions(List<PublishedAlert> alerts, LongSet tracks, Set<String> identities) {
+        this.alerts = alerts;
+        this.tracks = tracks;
+        this.identities = identities;
+        alerts.forEach(alert -> alertIds.add(TrackRows.parseId(alert.alert())));
+    }
+
+    /** In order of time. {@code notes} are those that the cluster still has of the period. */
+    List<Action> among(List<Deed> deeds, List<Note> notes) {
+        List<Action> kept = notes.stream()
+                .filter(note -> isAmong(tracks, note.track())
+                        || (note.identity() != null && identities.contains(note.identity())))
+                .map(note -> Action.noteOnTrack(note.time(), note.by(), note.track(), note.text()))
+                .toList();
+        Stream<Action> logged = deeds.stream()
+                .flatMap(this::in)
+                .filter(done -> kept.stream()
+                        .noneMatch(note -> note.by.equals(done.by)
+                                && Objects.equals(note.track, done.track)
+                                && Objects.equals(note.text, done.text)));
+        return Streams.concat(alerts.stream().flatMap(Actions::on), kept.stream(), logged)
+                .sorted(Comparator.comparingLong(Action::time))
+                .toList();
+    }
+
+    Stream<Action> in(Deed deed) {
+        if (!Objects.equals(deed.status(), 200)) {
+            return Stream.empty();
+        }
+        JsonNode body = bodyOf(deed);
+        Function<String, @Nullable String> field = name -> body.path(name).stringValue(null);
+        String action = body.path("action").stringValue("");
+        Matcher note = NOTE.matcher(deed.request());
+        Matcher onAlerts = ON_ALERTS.matcher(deed.request());
+        if (note.matches() && isAmong(tracks, note.group(1))) {
+            return Stream.of(Action.noteOnTrack(
+                    deed.time(),
+                    deed.name(),
+                    note.group(1),
+                    body.path("text").stringValue("").strip()));
+        }
+        if (deed.request().startsWith("POST /v1/corrections")
+                && (isAmong(tracks, field.apply("track")) || isAmong(tracks, field.apply("into")))) {
+            return Stream.of(new Action(
+                    deed.time(),
+                    deed.name(),
+                    action,
+                    null,
+                    field.apply("track"),
+                    null,
+                    field.apply("into"),
+                    field.apply("identity"),
+                    null));
+        }
+        if (!onAlerts.matches() || !action.equals("shelve")) {
+            return Stream.empty();
+        }
+        // A request for many alerts succeeds though it is refused for some.
+        boolean isForOne = onAlerts.group(1) != null;
+        return (isForOne ? Stream.of(onAlerts.group(1)) : body.path("versions").propertyNames().stream())
+                .filter(id -> isAmong(alertIds, id))
+                .map(id -> new Action(
+                        deed.time(),
+                        deed.name(),
+                        isForOne ? "shelve" : "ask_to_shelve",
+                        id,
+                        null,
+                        null,
+                        null,
+                        null,
+                        body.path("for_s").intValue(0)));
+    }
+
+    private static Stream<Action> on(PublishedAlert alert) {
+        return Streams.concat(
+                Stream.ofNullable(alert.acknowledged()).map(entry -> Action.onAlert("acknowledge", alert, entry)),
+                alert.notes().stream().map(entry -> Action.onAlert("note", alert, entry)),
+                Stream.ofNullable(alert.closedBy()).map(entry -> Action.onAlert("close", alert, entry)));
+    }
+
+    /** The log has only the start of a long one. */
+    private static JsonNode bodyOf(Deed deed) {
+        try {
+            return Replies.JSON.readTree(Strings.nullToEmpty(deed.body()));
+        } catch (JacksonException _) {
+            return Replies.JSON.missingNode();
+        }
+    }
+
+    private static boolean isAmong(LongSet ids, @Nullable String id) {
+        return id != null && ids.contains(TrackRows.parseId(id));
+    }
+}
