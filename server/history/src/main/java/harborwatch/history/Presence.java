@@ -210,7 +210,9 @@ final class Presence {
                                 next.outerEnds.stream(),
                                 path.stream()
                                         .filter(point -> point.time() <= next.first
-                                                && point.time() > Math.max(span.to(), start.time())))
+                                                && point.time() > start.time()
+                                                // A stall can hold a point of the span up until after it.
+                                                && next.first > span.to()))
                         .findFirst()
                         .flatMap(end -> Crossing.of(start, end, box))
                         .filter(crossing -> crossing.inside().overlaps(span))

@@ -636,14 +636,15 @@ final class PlaybackTest {
         return START + second * 1_000L;
     }
 
-    @Test
-    void aRestoredShipCrossesABoxesEdgeAsTheStallEnds() {
-        crossAnEdgeInAStall();
+    @ParameterizedTest
+    @ValueSource(ints = {76, 96})
+    void aRestoredShipCrossesABoxesEdgeAsTheStallEnds(int end) {
+        crossAnEdgeInAStall(end);
         Gaps gaps = node.backups.list().join().gaps();
         restoreAllBut(-1);
         node.backups.restoreGaps(gaps, at(200)).join();
         assertThat(play(Bbox.ofDegrees(23.005, 38, 23.1, 40), 0, 150, 1).shown())
-                .containsEntry(1L, List.of(new Period(at(76), at(150))));
+                .containsEntry(1L, List.of(new Period(at(end), at(150))));
     }
 
     @Test
@@ -678,14 +679,14 @@ final class PlaybackTest {
         }
     }
 
-    private void crossAnEdgeInAStall() {
+    private void crossAnEdgeInAStall(int end) {
         var ship = new Ship(1);
         for (; second < 200; second++) {
-            if (second == 76) {
+            if (second == end) {
                 ship.lon = 23.01;
-                ship.heard = 62;
+                ship.heard = end - 14;
                 ship.publish();
-            } else if (second <= 50 || second > 76) {
+            } else if (second <= end - 26 || second > end) {
                 ship.report();
             } else {
                 continue;
@@ -696,7 +697,7 @@ final class PlaybackTest {
 
     @Test
     void aShipThatCrossesABoxesEdgeInAStallDoesSoOnTheScreensAsThatEnds() {
-        crossAnEdgeInAStall();
+        crossAnEdgeInAStall(76);
         assertThat(play(Bbox.ofDegrees(23.005, 38, 23.1, 40), 0, 150, 1).shown())
                 .containsEntry(1L, List.of(new Period(at(76), at(150))));
         assertThat(play(Bbox.ofDegrees(22.9, 38, 23.005, 40), 0, 150, 1).shown())
@@ -728,5 +729,15 @@ final class PlaybackTest {
                                 .boxed()
                                 .flatMap(end -> Crossing.of(way.get(end - 1), way.get(end), cable).stream())))
                 .hasSize(goesRound ? 0 : 1);
+    }
+
+    @Test
+    void aShipThatEntersInAStallCountsByItsLegUntilItIsShown() {
+        crossAnEdgeInAStall(76);
+        assertThat(List.of(60, 70, 80))
+                .allMatch(to -> play(Bbox.ofDegrees(23.005, 38, 23.1, 40), 0, to, 1)
+                                .tracks()
+                                .size()
+                        == 1);
     }
 }

@@ -131,7 +131,7 @@ final class HttpFront implements AutoCloseable {
 
         var sessions = new Sessions(cluster.controller(), tokens, clock);
         sessionReview = new SessionReview(sessions, tokens, clock, metrics);
-        var ledger = new SensorLedger(limits.sensors(), cluster.upgrade()::level, clock);
+        var ledger = new SensorLedger(limits.sensors(), () -> cluster.upgrade().level(), clock);
         Supplier<List<Integer>> nodeIds =
                 () -> List.copyOf(cluster.topology().members().keySet());
         var bearings = new RecentBearings(cluster.peers(), nodeIds, isFinalized, clock);
@@ -156,7 +156,7 @@ final class HttpFront implements AutoCloseable {
                 data.alerts(),
                 new ArchiveAlarm(cluster.self(), cluster::isUp, cluster.controller(), desk),
                 cluster.controller(),
-                cluster.upgrade()::level,
+                () -> cluster.upgrade().level(),
                 clock);
         directory = data.directory();
         var deeds = new SavedDeeds(
