@@ -59,6 +59,7 @@ final class Distinctness {
     private static final int SCANS_OF_COMPANY = 10;
 
     private static final int SHIP_MISSES = 2;
+    private static final long PAST_MS = 45_000;
     private static final long UNFED_MS = 5_000;
 
     private final Tracks tracks;
@@ -117,13 +118,13 @@ final class Distinctness {
         return Math.max(isUnfed(track) ? LEFT_BEHIND_M : doubtedM, hasNoEcho(track) ? LAG_S * track.speedMps() : 0);
     }
 
-    private static boolean mayBeOne(Track track, Track other) {
+    private boolean mayBeOne(Track track, Track other) {
         return other != track
                 && other.isPublishedLive()
                 && !other.isMoored()
                 && track.isFlight() == other.isFlight()
                 && !other.isBeacon()
-                && !track.differsInNatureFrom(other)
+                && (!track.differsInNatureFrom(other) || (!track.isFlight() && !isPastKnown()))
                 && !Casualties.areApart(track, other)
                 && !Identities.conflict(track, other)
                 && (track.label == null || other.label == null);
@@ -137,7 +138,7 @@ final class Distinctness {
         if (isLeftBehind(other, track)) {
             return other;
         }
-        if ((track.hasIdentity() && other.hasIdentity()) || Encounters.wereApart(track, other)) {
+        if ((track.hasIdentity() && other.hasIdentity()) || (isPastKnown() && Encounters.wereApart(track, other))) {
             return null;
         }
         boolean yields = track.hasIdentity() == other.hasIdentity() ? other.outranks(track) : other.hasIdentity();
@@ -172,8 +173,8 @@ final class Distinctness {
         boolean isPlaced = pair.gap.distanceSquared() < SHIPS_CLOSE_SQUARED || (isOnHull && Hull.hasAxis(ship));
         return (isPlaced || isOnHull || mayBeMisaligned(ship, other))
                 && isSeldom(scansOf(ship, other, Tuning.LEAST_SCANS), TOGETHER_SHARE, Detections.SCANS_TO_PROVE)
-                && !haveKeptCompany(ship, other)
-                && !Pair.areKnownApart(ship, other)
+                && (pair.isTouching() || !haveKeptCompany(ship, other))
+                && (!Pair.areKnownApart(ship, other) || (!isPastKnown() && pair.isTouching()))
                 // A double that may lie in any direction would put all the neighbours in doubt.
                 && (isPlaced || room.isClearAround(ship, Math.max(Hull.reachM(ship), pair.gap.length()), 1));
     }
@@ -247,6 +248,11 @@ final class Distinctness {
     /** Call it with the pair set, for a ship under way. */
     private double aheadM(Track ship) {
         return (pair.gap.east * ship.eastMps + pair.gap.north * ship.northMps) / ship.speedMps();
+    }
+
+    /** Where scans have come only in part, any ship seems to have had no echo, and a track may have passed to a neighbour. */
+    private boolean isPastKnown() {
+        return !clock.wereScansMissingWithin(PAST_MS);
     }
 
     private boolean haveKeptCompany(Track ship, Track other) {

@@ -4,6 +4,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackTable;
+import harborwatch.simulator.sensor.Packet;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
@@ -44,6 +45,15 @@ public final class TrackerGroup {
         members.get(cells.ownerAt(batch.latE7[row], batch.lonE7[row])).admitted.add(batch, row);
     }
 
+    /** Queues what a cluster would admit of a packet. */
+    public void admit(Packet packet) {
+        for (int row = 0; row < packet.rows().size(); row++) {
+            if (OfflineRun.isAdmitted(packet, row)) {
+                route(packet.rows(), row);
+            }
+        }
+    }
+
     public int ownerAt(int latE7, int lonE7) {
         return cells.ownerAt(latE7, lonE7);
     }
@@ -67,6 +77,11 @@ public final class TrackerGroup {
             member.tracker = member.newTracker();
             member.tracker.restore(member.committed.rows(), member.sensorModels, steppedMs, nowMs);
         }
+    }
+
+    /** Tells every tracker that reports are being refused. */
+    void noteOverload() {
+        members.forEach(member -> member.tracker.noteOverload());
     }
 
     /** Moves a cell that has one owner. Call it between a step and the next routing. */

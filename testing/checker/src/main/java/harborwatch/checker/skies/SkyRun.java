@@ -1,10 +1,8 @@
 package harborwatch.checker.skies;
 
-import harborwatch.checker.offline.OfflineRun;
 import harborwatch.checker.offline.Partitioning;
 import harborwatch.checker.offline.TrackerGroup;
 import harborwatch.simulator.Simulation;
-import harborwatch.simulator.sensor.Packet;
 import harborwatch.simulator.sky.Sky;
 import harborwatch.tracking.existence.DoubleOdds;
 import java.util.ArrayDeque;
@@ -35,7 +33,7 @@ public record SkyRun(int trackers, boolean hasTakeover, Sky.Sort sort) {
                 group.route(sky.rows(), unsent.remove().row());
             }
             if (coast != null) {
-                coast.advanceTo(Sky.START_MS + nowMs, packet -> route(packet, group), _ -> {});
+                coast.advanceTo(Sky.START_MS + nowMs, group::admit, _ -> {});
             }
             group.step(Sky.START_MS + nowMs, judge::published);
             if (hasTakeover && nowMs == Sky.DURATION_MS / 2) {
@@ -46,13 +44,5 @@ public record SkyRun(int trackers, boolean hasTakeover, Sky.Sort sort) {
             }
         }
         return judge.score();
-    }
-
-    private static void route(Packet packet, TrackerGroup group) {
-        for (int row = 0; row < packet.rows().size(); row++) {
-            if (OfflineRun.isAdmitted(packet, row)) {
-                group.route(packet.rows(), row);
-            }
-        }
     }
 }

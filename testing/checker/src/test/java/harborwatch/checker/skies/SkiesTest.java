@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.simulator.sky.Sky.Sort;
 import harborwatch.testing.KnownBug;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +37,14 @@ class SkiesTest {
     @ValueSource(longs = {1_300_018, 1_300_028, 1_300_055, 1_300_068})
     void norDoesOneThatGoesUnfedOnAnUntriedCourse(long seed) {
         assertThat(new SkyRun(1, false, Sort.OPEN).play(seed).liveTwice()).isEmpty();
+    }
+
+    @KnownBug("stray-flight-lives-on-clutter")
+    @Test
+    void norOneThatOtherPlotsHaveLedMilesOff() {
+        assertThat(LongStream.of(1_300_009, 913_008))
+                .allMatch(seed ->
+                        new SkyRun(1, false, Sort.OPEN).play(seed).liveTwice().isEmpty());
     }
 
     @KnownBug("aircraft-over-a-coast-seldom-live")
