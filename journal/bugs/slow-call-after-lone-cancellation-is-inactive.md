@@ -1,12 +1,11 @@
 # A slow clock's new call leaves only an inactive alert, if it follows a cancellation whose own call never came
 
-- State: fixed
+- State: unavoidable
 - Kind: distress
 - Found by: a reading of the fix for another bug
-- Test: `DistressSignalsTest.aSlowClocksCallIsActiveAfterACancellationWhoseCallNeverCame`, `DistressSignalsTest.aDoubtEndsOnceEachOfItsSensorsHasBroughtTheCancellation`
+- Test: `DistressSignalsTest.aCallThatMayBeASlowClocksSoundsWithTheDoubtAfterALoneCancellation`
 
-It remained of [the slow clock's bug](slow-clock-call-raises-nothing.md): after a lone cancellation, a stated age was still trusted. That exception is gone, so another sensor's call raises a warning with `doubt`.
+It remains of [the slow clock's bug](slow-clock-call-raises-nothing.md). If the stated age comes from that clock, the call is in every field one that [its cancellation has overtaken](cancelled-call-leaves-no-trace.md).
+So its alert is inactive, but sounds as an emergency until it is acknowledged, and now says in `doubt` that the call may be new. Only an officer closes it, and a call that is dated after the cancellation raises an active one.
 
-The cost is the same warning for a late relay of a cancelled call, which is the same in every field. It ends by itself once each sensor that brought the call has brought a later cancellation. Before, that held only for a single sensor.
-
-`WatchTest.aCancellationOnOneShardEndsACallThatComesLaterToAnother` asserted the bug. Its call now comes from the cancellation's own sensor.
+Making it an active warning was tried, and undone. With right clocks, a cancelled call then stayed among the emergencies whenever another sensor's cancellation came first, which `CallsTest` and `WatchTest` forbid.

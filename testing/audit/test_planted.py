@@ -377,7 +377,7 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "event's alert is wrong": lambda r: trespass(r, "enter", 1, active=True),
     "stale list of sectors": lambda r: list_sectors(r, 6),
     "drill left other alerts": lambda r: drill(r, "call_after_a_close"),
-    "drill left other alerts, too many": lambda r: drill(r, "cancel_first"),
+    "drill left other alerts, an active one": lambda r: drill(r, "cancel_first"),
     "drill never finished": lambda r: drill(r, "fly", finished=False),
     "acknowledgement outlived its kind of emergency": lambda r: drill(r, "change_kind", last_kind="epirb"),
     "old name shown": lambda r: rename(r, "ARGO"),

@@ -8,7 +8,7 @@ from audit.judges.evidence import Breach, Evidence
 
 FORETOLD = {
     "call_after_cancelling": [False, True],
-    "cancel_first": [],
+    "cancel_first": [False],
     "repeat_after_a_close": [False],
     "call_after_a_close": [False, True],
     "change_kind": [True],

@@ -112,8 +112,7 @@ final class Calls {
             raised.trace.isByIdentityAlone = !call.isOnTrack;
             raised.alert.priority = priority;
             if (doubt != null) {
-                raised.alert.doubt = signal.sensor()
-                        + " dates this call before a cancellation or a close. It is a new call if that clock is slow or was put back.";
+                raised.alert.doubt = doubtAbout(signal);
                 // What has been weighed here must not end it when it comes again.
                 raised.saidMs = Math.max(raised.saidMs, doubt.madeMs());
             }
@@ -202,8 +201,17 @@ final class Calls {
         if (ruling.result() == Result.FULL) {
             return ruling;
         }
-        canceller.cancel(Objects.requireNonNull(ruling.on()), cancellation, fleet, nowMs);
-        return new Ruling(Result.OVER, ruling.on());
+        Case raised = Objects.requireNonNull(ruling.on());
+        if (!call.signal.sensor().equals(cancellation.sensor())) {
+            raised.alert.doubt = doubtAbout(call.signal);
+        }
+        canceller.cancel(raised, cancellation, fleet, nowMs);
+        return new Ruling(Result.OVER, raised);
+    }
+
+    private static String doubtAbout(Signal call) {
+        return call.sensor()
+                + " dates this call before a cancellation or a close. It is a new call if that clock is slow or was put back.";
     }
 
     private static List<Case> cancelledAmong(List<Case> related) {

@@ -131,10 +131,11 @@ record Ending(
         if (call.sensor().equals(sensor) || nowMs < call.saidMs() + PROMPT_MS) {
             return true;
         }
-        // A stated age proves nothing, since it may come from that slow clock too.
-        return shown != null
-                && (shown.witnesses.haveBrought(call, nowMs)
-                        || shown.witnesses.latestMs(call, nowMs) < Math.max(heardMs, call.saidMs() + PROMPT_MS));
+        // A stated age may come from that slow clock too, so it is trusted only for a call that will still sound.
+        return shown == null
+                ? call.latestMs() < Math.max(madeMs, call.saidMs() + PROMPT_MS)
+                : shown.witnesses.haveBrought(call, nowMs)
+                        || shown.witnesses.latestMs(call, nowMs) < Math.max(heardMs, call.saidMs() + PROMPT_MS);
     }
 
     /** Whether both come of one cancellation, or of two that one sensor dated alike. */

@@ -488,13 +488,19 @@ final class DistressSignalsTest {
     }
 
     @Test
-    void aSlowClocksCallIsActiveAfterACancellationWhoseCallNeverCame() {
+    void aCallThatMayBeASlowClocksSoundsWithTheDoubtAfterALoneCancellation() {
         say(CANCELLATION, "dsc", 0);
         coast.pass(10_000);
-
         long saidMs = coast.nowMs - 20_000;
+
         coast.tell(0, new Hear(new Signal(CALL, DISTRESS, "slow", SHIP, saidMs, saidMs, null, null), "feed"));
 
+        assertThat(coast.only())
+                .matches(alert -> alert.priority() == Priority.EMERGENCY
+                        && alert.acknowledged() == null
+                        && alert.doubt() != null);
+        coast.pass(MINUTE_MS);
+        say(CALL, "slow", -20_000);
         assertThat(coast.active()).hasSize(1);
     }
 

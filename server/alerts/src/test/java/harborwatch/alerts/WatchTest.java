@@ -312,7 +312,7 @@ final class WatchTest {
         coast.ship(1, SHIP, 0).cancels("dsc");
         coast.pass(20 * MINUTE_MS);
 
-        assertThat(coast.tell(2, call("dsc", 21 * MINUTE_MS)).result()).isEqualTo(Result.OVER);
+        assertThat(coast.tell(2, call("other", 21 * MINUTE_MS)).result()).isEqualTo(Result.OVER);
         assertThat(coast.only()).matches(alert -> !alert.isActive() && !alert.isClosed());
     }
 
