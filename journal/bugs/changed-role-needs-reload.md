@@ -1,8 +1,8 @@
-# A change of role at the provider changes the console's buttons only after a reload
+# A change of role at the provider changed the console's buttons only after a reload
 
-- State: open
+- State: fixed
 - Kind: console
 - Found by: an independent test of the console
-- Test: none yet
+- Test: `people.test.ts`
 
-The page asks `/v1/whoami` once. A disabled person is also told only that the token is unknown. No fix has been tried.
+The page asked `/v1/whoami` once, and now asks every 5 s. Someone whose session has ended is told that, with its possible causes, and not that a token is unknown.

@@ -1,8 +1,8 @@
-# A ship that left over ten minutes ago opens in playback with no name
+# A ship that left over ten minutes ago opened in playback with no name
 
-- State: open
+- State: fixed
 - Kind: console
 - Found by: an independent test of the console
-- Test: none yet
+- Test: `playback.test.ts`
 
-From reading: in playback the panel knows only the tracks that are drawn at the playhead. Not yet attempted.
+The panel knew only the tracks that are drawn at the playhead. For any other it now asks for the track's record.

@@ -4,6 +4,7 @@ import { wrap } from 'comlink';
 import type { Feeds } from '../alerts/worker';
 import { explain, isRefused, Refusal } from '../server/request';
 import type { Alert } from '../server/shapes';
+import { versionsAsRead } from './as-read';
 import { askAny, nodesInOrder } from './ask';
 import { isPartner } from './remote';
 import { onChangeOfOfficer, token } from './session';
@@ -19,6 +20,7 @@ const feeds = wrap<Feeds>(new SharedWorker(new URL('../alerts/worker.ts', import
 
 /** The open ones, in the order in which they need an officer. */
 export const alerts = signal<Alert[]>([]);
+const versionAsRead = versionsAsRead(alerts);
 export const unacknowledged = computed(() =>
   alerts.value.filter(({ acknowledged, shelved }) => !acknowledged && !shelved),
 );
@@ -78,8 +80,9 @@ function failureOf(error: unknown): string {
   return `${isRefused(error) ? 'Not saved.' : 'It may not be saved, so try again.'} ${explain(error)}`;
 }
 
-/** It is for the version that the officer saw, and is safe to send again. Returns whether it was saved. */
-export async function act({ alert, version }: Alert, action: Action, note = '', forS?: number): Promise<boolean> {
+/** It is for the version that the officer has read, and is safe to send again. Returns whether it was saved. */
+export async function act(seen: Alert, action: Action, note = '', forS?: number): Promise<boolean> {
+  const [alert, version] = [seen.alert, versionAsRead(seen)];
   const officer = token.peek();
   const tell = (state?: Unsaved) => {
     if (token.peek() === officer) unsaved.value = { ...unsaved.peek(), [alert]: state && { ...state, action } };

@@ -3,6 +3,7 @@ import { batch, effect } from '@preact/signals';
 import { wrap } from 'comlink';
 import type { Engine } from '../picture/engine';
 import { cluster, record } from './remote';
+import { whySignedOut } from './leaving';
 import { signOut, token } from './session';
 import { camera, page, playheadMs, scene, select, selectedId, settings, status } from './store';
 
@@ -51,7 +52,7 @@ async function takeNews(): Promise<never> {
       batch(() => {
         status.value = news.status;
         if (news.scene) scene.value = news.scene;
-        if (news.status.badToken && askedWith === token.peek()) signOut(news.status.problem);
+        if (news.status.badToken && askedWith === token.peek()) signOut(whySignedOut(news.status.problem));
       });
     } catch (error) {
       reportError(error);

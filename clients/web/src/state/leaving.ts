@@ -33,6 +33,12 @@ function ownSession(): Session | undefined {
   return session?.token === token.peek() ? session : undefined;
 }
 
+/** What to tell someone whose token the cluster no longer takes. */
+export const whySignedOut = (problem: string) =>
+  ownSession()
+    ? 'Your session has ended. You signed out elsewhere, it ran out, or your account has changed at the provider.'
+    : problem;
+
 export function noteSession(newToken: string, person: string): void {
   const session: Session = { token: newToken, person, signOuts: signOutsOf(person) };
   sessionStorage.setItem(SESSION_KEY, JSON.stringify(session));

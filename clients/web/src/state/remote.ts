@@ -9,7 +9,7 @@ export const searchText = signal('');
 export const correctionCount = signal(0);
 
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
-export const caller = poll<{ id: string; name: string; role: string }>(() => '/v1/whoami');
+export const caller = poll<{ id: string; name: string; role: string }>(() => '/v1/whoami', 5000);
 /** A partner has the live picture of one area, and nothing else. */
 export const isPartner = computed(() => caller.value.reply?.role === 'partner');
 export const cluster = poll<Cluster>(() => '/v1/cluster', 2000);
@@ -20,6 +20,11 @@ export const record = poll<TrackRecord>(
   4000,
   // A track that leaves the view may have ended.
   computed(() => `${correctionCount.value} ${scene.value?.selected === undefined}`),
+);
+/** It names a selected track that playback has nothing of. */
+export const lastRecord = poll<TrackRecord>(
+  () =>
+    page.value === 'playback' && selectedId.value !== '' && !scene.value?.selected && `/v1/tracks/${selectedId.value}`,
 );
 /** The tracks with the identity of a selected one that has left the screens. */
 export const namesakes = poll<{ tracks: TrackUpdate[] }>(() => {

@@ -1,18 +1,22 @@
-/** A drone's or a CoT identity may have spaces and commas, so it runs until the next identity. */
-const FREE_TEXT = /(?:uas|cot)\s*:.*?(?=[\s,;]+(?:(?:mmsi|imo|icao|\d{9})\b|(?:uas|cot)\s*:)|[\s,;]*$)/;
+const QUOTED = /"(?:[^"]|"")+"/;
+/** A drone's or a CoT identity may have spaces, so it runs to the end of its cell, or until the next identity. */
+const FREE_TEXT = /(?:uas|cot) *:[^,;\t\n]*?(?= +(?:(?:mmsi|imo|icao|\d{9}|\d{7})\b|[a-z]+ *:)| *(?:[,;\t\n]|$))/;
 const WORD = /(?:(?:mmsi|imo|icao)[\s:]*)?[^\s,;]+/;
-const ANY = new RegExp(`${FREE_TEXT.source}|${WORD.source}`, 'gi');
-const VALID = /^(mmsi:\d{9}|imo:\d{7}|icao:~?[\da-f]{6}|(?!mmsi|imo|icao)[^:]+:.+)$/;
+const ANY = new RegExp(`${QUOTED.source}|${FREE_TEXT.source}|${WORD.source}`, 'gi');
+const VALID = /^(mmsi:\d{9}|imo:\d{7}|icao:~?[\da-f]{6}|(?!mmsi|imo|icao)[^:"]+:.+)$/;
+const MISSPELT_MMSI = /^(?!mmsi:|uas:|cot:)\w+:\d{9}$/i;
+
+const unquoted = (typed: string) => /^"(.*)"$/.exec(typed)?.[1]?.replaceAll('""', '"') ?? typed;
 
 function inForm(typed: string): string {
-  const identity = typed
+  const identity = unquoted(typed)
     .replace(/^(mmsi|imo|icao)[\s:]*(.*)/i, (_, kind: string, rest: string) => `${kind}:${rest}`.toLowerCase())
     .replace(/^(uas|cot)\s*:\s*/i, (_, kind: string) => `${kind.toLowerCase()}:`)
     .replace(/^\d{9}$/, 'mmsi:$&')
     .replace(/^\d{7}$/, 'imo:$&');
-  if (VALID.test(identity)) return identity;
+  if (VALID.test(identity) && !MISSPELT_MMSI.test(typed)) return identity;
   throw new Error(
-    `Not saved: "${typed}" is not an MMSI (nine digits), an IMO number (seven), or an identity such as icao:4ca123 or uas:SERIAL.`,
+    `Not saved: "${typed}" is not an MMSI (nine digits), an IMO number (seven), or an identity such as icao:4ca123 or uas:SERIAL. Put an unusual identity in double quotes.`,
   );
 }
 
@@ -21,7 +25,14 @@ export const identitiesIn = (text: string) => [
   ...new Set(
     text
       .replace(/\p{Cf}/gu, '')
+      .replace(/\p{Zs}/gu, ' ')
       .match(ANY)
       ?.map(inForm),
   ),
 ];
+
+/** A text that is read as these again. */
+export const asTyped = (identities: string[]) =>
+  identities
+    .map((each) => (/[\s,;"]/.test(each) || MISSPELT_MMSI.test(each) ? `"${each.replaceAll('"', '""')}"` : each))
+    .join(', ');

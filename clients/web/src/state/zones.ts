@@ -68,4 +68,4 @@ export const newZoneId = (name: string) =>
       .match(/[a-z0-9]+/g)
       ?.join('-')
       .slice(0, 40) ?? 'zone'
-  }-${Math.random().toString(36).slice(2, 6)}`;
+  }-${crypto.getRandomValues(new BigUint64Array(1))[0]?.toString(36)}`;

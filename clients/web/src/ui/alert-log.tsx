@@ -43,7 +43,8 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
   return (
     <Modal title={`${kindText(alert).toUpperCase()}: ${subjectText(alert, zoneNameOf(alert))}`} onClose={onClose}>
       <div class="question">
-        {statesOf(alert).map((state) => (
+        {/* Closing makes any alert inactive, which for a call would read as cancelled. */}
+        {statesOf(lastOpen.current).map((state) => (
           <mark>{state}</mark>
         ))}
         <ol class="log">

@@ -37,6 +37,13 @@ function show({ track = '', lat, lon }: Alert): void {
 /** This officer's come first. */
 const listed = computed(() => shortlist([...new Set([...calling.value, ...alerts.value])], mostRows.value));
 
+/** Whether the pointer is on the list, and that is scrolled to an alert's row. */
+function isInHoveredPart(id: string): boolean {
+  const list = document.querySelector('.alarms:hover')?.getBoundingClientRect();
+  const row = list && document.getElementById(`alert-${id}`)?.getBoundingClientRect();
+  return list !== undefined && row !== undefined && row.bottom > list.top && row.top < list.bottom;
+}
+
 /** Of the gravest alerts that wait for this officer, the first that was not among them at the last drawing. */
 function useNewcomer(): string | undefined {
   const known = useRef(new Set<string>());
@@ -44,9 +51,10 @@ function useNewcomer(): string | undefined {
   const gravest = calling.value.filter((each) => first && rankOf(each) === rankOf(first)).map(({ alert }) => alert);
   const before = known.current;
   known.current = new Set(gravest);
+  const newcomer = gravest.find((id) => !before.has(id));
   // The rows stay still for an officer who is working through others that are as grave.
-  const isAtWork = gravest.some((id) => before.has(id)) && document.querySelector('.alarms:hover');
-  return isAtWork ? undefined : gravest.find((id) => !before.has(id));
+  const isAtWork = newcomer && gravest.some((id) => before.has(id) && isInHoveredPart(id));
+  return isAtWork ? undefined : newcomer;
 }
 
 function Whose({ alert }: { alert: Alert }) {
@@ -75,6 +83,7 @@ function Row({ alert, isNewcomer }: { alert: Alert; isNewcomer: boolean }) {
   return (
     <li
       ref={row}
+      id={`alert-${alert.alert}`}
       role={(acknowledged ?? alert.shelved) ? undefined : 'alert'}
       data-priority={priority}
       data-active={alert.active}

@@ -3,7 +3,7 @@ import { WARN_AFTER_MS } from '../picture/freshness';
 import { courseDeg, isAirborne, speedMps, titleOf, type State, type Track } from '../picture/track';
 import type { TrackRecord } from '../server/shapes';
 import { trackOf } from '../server/updates';
-import { namesakes, record } from '../state/remote';
+import { lastRecord, namesakes, record } from '../state/remote';
 import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
 import { Corrections } from './corrections';
 import { Notes } from './notes';
@@ -83,6 +83,11 @@ function stateOf(track: Track, nowMs: number): { state: State; text: string; gon
   return { state, text: MEANINGS[state] };
 }
 
+function absentTitle(): string {
+  const { identity = '', name = '' } = lastRecord.value.reply ?? {};
+  return identity ? titleOf({ id: selectedId.value, identity, name }) : `#${selectedId.value}`;
+}
+
 export function Details() {
   if (selectedId.value === '') return null;
   const { reply: stored, problem } = record.value;
@@ -102,7 +107,7 @@ export function Details() {
       <header>
         <h2>
           {track && state && <TrackIcon track={{ ...track, state }} />}{' '}
-          <bdi>{track ? titleOf(track) : `#${selectedId.value}`}</bdi>
+          <bdi>{track ? titleOf(track) : absentTitle()}</bdi>
         </h2>
         <button aria-label="Clear the selection" onClick={() => select('')}>
           ✕

@@ -1,11 +1,10 @@
 import { useSignal, useSignalEffect } from '@preact/signals';
 import type { ComponentChildren } from 'preact';
 import { useLayoutEffect, useRef } from 'preact/hooks';
+import { UNREAD_MS } from '../state/as-read';
 
 /** The longest between the halves of a double click. */
 const DOUBLE_MS = 700;
-/** Too short to read a row that has just come under the pointer. */
-const UNREAD_MS = 400;
 const TOLD_MS = 8000;
 
 const placesIn = (list: Element | null) =>

@@ -4,6 +4,7 @@ import { poll } from '../server/polling';
 import { editCount } from '../state/sectors';
 import { addEntries, endOf, hasExpired, removeEntry, type WatchList } from '../state/watch-lists';
 import { clearSent, supervises, useEdits } from './editing';
+import { IdentitiesField } from './identities-field';
 import { SteadyList } from './steady-list';
 
 const FIRST_SHOWN = 200;
@@ -60,7 +61,7 @@ export function WatchLists() {
             add(event.currentTarget);
           }}
         >
-          <input name="typed" size={14} aria-label="MMSI or identity" placeholder="MMSI, IMO or identity" required />{' '}
+          <IdentitiesField name="typed" aria-label="MMSI or identity" placeholder="MMSI, IMO or identity" required />{' '}
           <input name="reason" aria-label="Reason" placeholder="Reason" required /> <button>Add</button>
         </form>
       )}

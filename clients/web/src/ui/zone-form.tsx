@@ -1,9 +1,10 @@
 import { useSignal } from '@preact/signals';
 import { PRIORITIES } from '../alerts/list';
 import { dateText, KNOT_MPS } from '../geo/units';
-import { identitiesIn } from '../state/typed-identities';
+import { asTyped, identitiesIn } from '../state/typed-identities';
 import { deleteZone, newZoneId, saveZone, type Draft, type Rule, type Zone } from '../state/zones';
 import { useEdits } from './editing';
+import { IdentitiesField } from './identities-field';
 import { Modal } from './modal';
 
 /** Each with its label, and its unit in the interface's. */
@@ -100,9 +101,9 @@ function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule)
       </label>
       <label>
         Except
-        <input
+        <IdentitiesField
           placeholder="mmsi:240000123"
-          value={[(rule.except as string | string[] | undefined) ?? []].flat().join(', ')}
+          value={typeof rule.except === 'string' ? rule.except : asTyped((rule.except ?? []) as string[])}
           onInput={(event) => onChange({ ...rule, except: event.currentTarget.value })}
         />
       </label>

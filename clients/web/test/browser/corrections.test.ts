@@ -166,3 +166,27 @@ test('a merge into a quiet beacon is refused, and one into a quiet ship can be u
   await soon(textOf(page, '.corrected')).toContain('Undone');
   await soon(textOf(page, '.tracks')).toContain('240000707');
 });
+
+test("a dark boat's note comes back to it when a merge or an End is undone", async () => {
+  const other = ship(17, 46);
+  await desk.keepReporting(other, { lat: 46.003, lon: 23, sensor: 'radar' });
+  const into = await desk.trackOf(other.identity);
+  const boat = async () =>
+    (await desk.cluster.read<{ features: { properties: TrackRecord }[] }>('/v1/tracks?bbox=22,46.002,24,46.1'))
+      .features[0]?.properties.track;
+  await soon(boat).toBeDefined();
+  await desk.cluster.save(`/v1/tracks/${await boat()}/notes`, '{"text":"No lights"}');
+  const page = await desk.open(viewOf(other));
+  const survivorsNotes = async () => (await desk.cluster.read<{ notes: object[] }>(`/v1/tracks/${into}/notes`)).notes;
+
+  for (const order of [{ action: 'merge', into }, { action: 'end' }]) {
+    const track = await boat();
+    await desk.cluster.save('/v1/corrections', JSON.stringify({ ...order, track }));
+    await soon(survivorsNotes).toHaveLength(order.into ? 1 : 0);
+    await desk.cluster.save('/v1/corrections', JSON.stringify({ action: 'undo', track }));
+    await soon(boat).toBeDefined();
+    await select(page, (await boat()) ?? '', other);
+    await soon(textOf(page, '.track-notes')).toContain('No lights');
+    await soon(survivorsNotes).toEqual([]);
+  }
+});

@@ -189,3 +189,40 @@ test('an import asks before it replaces or doubles a zone', async () => {
   await upload(page, file);
   await soon(propertiesOf('farm')).not.toHaveProperty('rules');
 });
+
+test("a drone's serial swallows nothing after it, and a doubtful identity is refused", async () => {
+  await desk.cluster.send('PUT', '/v1/watchlists/console', { entries: [] });
+  const page = await openLists();
+  await add(page, 'uas:1581F4XF\n9074729\n"uas:A, B"');
+  await soon(textOf(page, 'details [role=status]')).toContain('Saved.');
+  expect(await listed()).toEqual(['uas:1581F4XF', 'imo:9074729', 'uas:A, B']);
+  for (const [pasted, blamed] of Object.entries({
+    'uas:AAA, BBB': 'BBB',
+    'uas:AAA\nCCC': 'CCC',
+    'mmis:240000557': 'mmis',
+  })) {
+    await add(page, pasted);
+    await soon(problemOf(page)).toContain(`Not saved: "${blamed}`);
+  }
+});
+
+test("adding to a zone's exceptions leaves the others as they were", async () => {
+  const except = ['uas:Coast Guard 1', 'pilot:7', 'cot:Team 1234567', 'tug:North, 2'];
+  await saveZones(desk.cluster, circle('roads', 15, 20, { name: 'Roads', rules: [{ on: 'enter', except }] }));
+  const page = await openAreas(15);
+  await click(page, 'Edit');
+  await page.getByLabel('Except').press('Control+End');
+  await page.keyboard.type(', 243000013\n');
+  await page.getByLabel('Except').waitFor({ state: 'detached' });
+  await soon(propertiesOf('roads')).toMatchObject({ rules: [{ except: [...except, 'mmsi:243000013'] }] });
+});
+
+test('thousands of zones with neither ids nor names are imported', async () => {
+  const page = await openAreas(16);
+  await upload(
+    page,
+    Array.from({ length: 6000 }, (_, each) => circle(undefined, -60 + each / 1000, -100, {})),
+  );
+  await soon(textOf(page, 'dialog')).toMatch(/Saved\.|unlike the others/);
+  expect(await problemOf(page)()).toBe('');
+});

@@ -32,9 +32,13 @@ async function signInAs(name: string, node = 1, profile?: BrowserContext): Promi
 async function enterAs(name: string, page: Page): Promise<Page> {
   // The provider has another form for someone whom it remembers.
   await page.context().clearCookies();
+  return enterWithCookies(name, page);
+}
+
+async function enterWithCookies(name: string, page: Page): Promise<Page> {
   await click(page, 'Sign in at 127.0.0.1');
-  await page.locator('#username').fill(name);
   await page.locator('#password').fill(PASSWORD);
+  if (await page.locator('#username').isVisible()) await page.locator('#username').fill(name);
   await page.locator('#kc-login').click();
   await page.locator('.top').waitFor();
   return page;
@@ -44,16 +48,21 @@ beforeAll(async () => {
   await provider.start(
     Number(new URL(desk.cluster.url(8)).port),
     NODES.map((node) => `${desk.cluster.url(node)}/`),
-    { watcher: ['north'], relief: ['north'], visitor: ['canteen'], neighbour: ['customs'] },
+    { watcher: ['north'], relief: ['north'], visitor: ['canteen'], neighbour: ['customs'], mate: ['south'] },
   );
+  await nameProvider('officer');
+}, 600_000);
+
+async function nameProvider(roleOfSouth: string): Promise<void> {
   const groups = [
+    { group: 'south', role: roleOfSouth },
     { group: 'north', role: 'officer', sectors: ['North'] },
     { group: 'customs', role: 'partner', area: '22.9,38.9,23.01,39.1' },
   ];
   const setting = { issuer: provider.issuer, ...CLIENT, check_every_s: 2, groups };
   const name = statusOf(desk.cluster.token, '/v1/sign-in/provider', 'PUT', setting);
   await vi.waitUntil(async () => (await name()) === 200, { timeout: 60_000, interval: 500 });
-}, 600_000);
+}
 
 afterAll(() => provider.stop(), 60_000);
 
@@ -104,13 +113,29 @@ test("a page names its person, and signing out ends that browser's other tabs bu
   await soon(textOf(elsewhere, '.top .officer')).toBe('relief');
 });
 
-test.fails("so it does a tab that has another node's page", async () => {
+async function signOutBesideAnotherNodesTab(): Promise<void> {
   const page = await onWatch();
-  const [own, otherTab] = [await tokenOf(page), await tokenOf(await onWatch(3, page.context()))];
+  const other = await page.context().newPage();
+  await other.goto(desk.cluster.url(3));
+  await soon(levelOf(await enterWithCookies('relief', other))).toBe('live');
+  const [own, otherTab] = [await tokenOf(page), await tokenOf(other)];
   await click(page, 'Sign out');
   await soon(statusOf(own, '/v1/tracks')).toBe(401);
 
   await expect.poll(statusOf(otherTab, '/v1/tracks'), { timeout: 3000 }).toBe(401);
+}
+
+test.fails("so it does a tab that has another node's page", signOutBesideAnotherNodesTab);
+
+test('a change of role reaches an open page, which also says why a session may have ended', async () => {
+  const page = await signInAs('mate');
+  await soon(textOf(page, '.top .officer')).toBe('mate');
+  await click(page, 'Areas');
+  await nameProvider('supervisor');
+  await soon(() => page.getByLabel('Import GeoJSON').count()).toBe(1);
+
+  await provider.order('PUT', '/users/mate', { enabled: false });
+  await soon(textOf(page, '.sign-in .problem')).toContain('Your session has ended');
 });
 
 test('a partner gets nothing from outside its area, from any endpoint', async () => {

@@ -172,3 +172,14 @@ test('a ship that was renamed keeps its former name in earlier playback', async 
   await soon(textOf(page, '.tracks tbody')).toContain('FIRST');
   expect(await exported(page, 'Export CSV')).toContain('FIRST');
 });
+
+test('a ship that was not there in the period is still named', async () => {
+  const id = (
+    await desk.cluster.read<History>(`/v1/history?identity=${CALLER.identity}&from=${times.start}&to=${times.end}`)
+  ).tracks[0]?.track;
+  const page = await desk.open(
+    `page=playback&period=${times.start - 900_000},${times.start - 600_000}&at=30,20,12&track=${id}`,
+  );
+  await soon(textOf(page, '.details .state')).toBe('Not in this picture');
+  await soon(textOf(page, '.details h2')).toMatch(/^\s*[A-Z]+/);
+});

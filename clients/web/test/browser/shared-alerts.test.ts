@@ -30,6 +30,44 @@ async function close(page: Page, mmsi: number, note = ''): Promise<void> {
   await soon(wordsOf(page, mmsi)).toBe('');
 }
 
+const call = (mmsi: number, more = {}) =>
+  desk.cluster.save(
+    '/v1/calls',
+    JSON.stringify({
+      calls: [{ sensor: 'dsc', identity: `mmsi:${mmsi}`, emergency: 'distress', time: Date.now(), ...more }],
+    }),
+  );
+
+test('a click that began on a routine text does not acknowledge the MAYDAY that it has become', async () => {
+  await call(240000451, { emergency: 'mentioned', text: 'PLEASE CALL ME' });
+  const page = await officer('Dora', 3);
+  const button = rowOf(page, 240000451).getByRole('button', { name: 'Acknowledge' });
+  await button.hover();
+  await page.mouse.down();
+  await call(240000451);
+  await soon(() => rowOf(page, 240000451).getAttribute('data-priority')).toBe('emergency');
+  // The row may have moved up, and the list refuses a click just after that.
+  await page.waitForTimeout(500);
+  await button.hover();
+  await page.mouse.up();
+
+  await soon(wordsOf(page, 240000451)).toMatch(/Not saved|acknowledged by/);
+  expect(await wordsOf(page, 240000451)()).toContain('Read it again');
+  await acknowledge(page, 240000451);
+  await close(page, 240000451);
+});
+
+test('an open log does not say that a call was cancelled when a colleague has closed it', async () => {
+  await call(240000452);
+  const [page, colleague] = [await officer('Eleni', 3), await officer('Fotis', 3)];
+  await rowOf(page, 240000452).getByRole('button', { name: 'Note' }).click();
+  await acknowledge(colleague, 240000452);
+  await close(colleague, 240000452);
+
+  await soon(textOf(page, 'dialog .log')).toContain('Closed.');
+  expect(await textOf(page, 'dialog mark')()).not.toContain('cancelled');
+});
+
 test('a page says while its sound is blocked, and a silence gives way to a new alert', async () => {
   const profile = await listenTo(await desk.profile());
   // As a browser does until the first click or key. Scripts that a test runs count as such.

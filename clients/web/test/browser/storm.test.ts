@@ -117,3 +117,13 @@ test('playback lists distress among many alerts, says that it left some out, and
   await click(page, 'Load');
   await soon(options).toContain('970000705');
 });
+
+test('a second beacon comes into sight though the pointer rests far down the list', async () => {
+  await beacon(970000706);
+  const page = await open();
+  await soon(raisedOf(page, 970000706)).toEqual([true]);
+  await page.locator('.alarms li').nth(100).hover();
+  await beacon(970000707);
+  await soon(raisedOf(page, 970000707)).toEqual([true]);
+  await soon(isInSight(rowOf(page, 970000707))).toBe(true);
+});

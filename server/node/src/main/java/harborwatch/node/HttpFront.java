@@ -162,6 +162,10 @@ final class HttpFront implements AutoCloseable {
         var deeds = new SavedDeeds(
                 cluster.controller(), data.history().archiver().map(Archiver::deeds), archive::holds, clock);
         auditLog = new AuditLog(deeds, new DeedFolder(config.data().resolve("unsaved-deeds")), clock);
+        var notes = new NoteEndpoints(
+                cluster.controller(),
+                track -> data.history().trail(track, OptionalLong.empty(), OptionalLong.empty()),
+                clock);
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
@@ -204,7 +208,8 @@ final class HttpFront implements AutoCloseable {
                 archive,
                 new HistoryEndpoints(data.history(), data.picture(), data.names(), cluster.controller()),
                 sensors,
-                new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
+                new CorrectionEndpoint(
+                        data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order), notes::bequeath),
                 new AlertEndpoints(data.alerts(), oldAlerts, desk, data.names(), clock),
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),
@@ -212,10 +217,7 @@ final class HttpFront implements AutoCloseable {
                         data.history(), data.alerts(), oldAlerts, data.names(), deeds, cluster.controller(), clock),
                 new PassageEndpoint(data.history(), data.names()),
                 new SectorEndpoints(cluster.controller(), tokens, clock),
-                new NoteEndpoints(
-                        cluster.controller(),
-                        track -> data.history().trail(track, OptionalLong.empty(), OptionalLong.empty()),
-                        clock),
+                notes,
                 new PreviewEndpoint(data.history(), data.names(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),
                 new CallEndpoint(desk, ledger::isMuted, clock, pauses),

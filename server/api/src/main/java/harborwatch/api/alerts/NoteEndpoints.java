@@ -2,6 +2,7 @@ package harborwatch.api.alerts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
@@ -10,6 +11,7 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Registry.Expected;
 import harborwatch.history.Trail;
 import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
@@ -22,6 +24,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -36,12 +40,27 @@ public record NoteEndpoints(
     private static final int USUAL_S = 86_400;
     private static final int LONGEST_S = 30 * USUAL_S;
 
+    /** Its {@code heir} is the track that has had the reports of its own since a supervisor merged or ended that. */
     public record Note(
-            String note, String track, @Nullable String identity, String by, long time, long until, String text) {
-        boolean isOn(Trail trail) {
+            String note,
+            String track,
+            @Nullable String identity,
+            String by,
+            long time,
+            long until,
+            String text,
+            @Nullable String heir) {
+        Note on(String id, @Nullable String next) {
+            return new Note(note, id, identity, by, time, until, text, next);
+        }
+
+        boolean isPartOf(Trail trail) {
             long id = TrackRows.parseId(track);
-            return id == trail.track().id()
-                    || trail.mergedFrom().contains(id)
+            return id == trail.track().id() || trail.mergedFrom().contains(id);
+        }
+
+        boolean isOn(Trail trail) {
+            return isPartOf(trail)
                     || (identity != null && identity.equals(identityOf(trail)) && !sharesIdentity(trail));
         }
     }
@@ -60,18 +79,68 @@ public record NoteEndpoints(
     }
 
     private void list(RoutingContext request) {
-        List<Note> current = all().filter(note -> note.until > clock.millis())
-                .sorted(Comparator.comparingLong(Note::time))
-                .toList();
+        List<Note> current = current();
         Replies.when(
                 request,
                 current.isEmpty()
                         ? CompletableFuture.completedFuture(current)
                         : trailIn(request)
-                                .thenApply(trail -> current.stream()
-                                        .filter(note -> note.isOn(trail))
-                                        .toList()),
+                                .thenCompose(trail -> settled(current, note -> note.isOn(trail)))
+                                .thenApply(notes -> Lists.transform(notes, note -> note.on(note.track, null))),
                 notes -> Replies.json(request, Map.of("notes", notes)));
+    }
+
+    /** Has the notes of a track that was merged or ended go to its heir, if that is shown again. */
+    public CompletableFuture<Void> bequeath(long removed, long heir) {
+        List<Note> current = current();
+        return current.isEmpty()
+                ? CompletableFuture.allOf()
+                : trails.apply(removed)
+                        .thenCompose(trail -> settled(
+                                current, note -> trail.filter(note::isPartOf).isPresent()))
+                        .thenCompose(notes -> saveHeir(notes, TrackRows.idText(removed), TrackRows.idText(heir)));
+    }
+
+    private CompletableFuture<Void> saveHeir(List<Note> notes, String removed, String heir) {
+        Map<String, String> rows = notes.stream()
+                .filter(note -> note.heir == null || (note.track.equals(removed) && !note.heir.equals(heir)))
+                .collect(Collectors.toMap(Note::note, note -> Replies.JSON.writeValueAsString(note.on(removed, heir))));
+        List<Expected> unchanged = rows.keySet().stream()
+                .map(id -> new Expected(TABLE, id, registry.table(TABLE).getOrDefault(id, "")))
+                .toList();
+        return rows.isEmpty() ? CompletableFuture.allOf() : registry.update(TABLE, rows, Set.of(), unchanged);
+    }
+
+    /** Those that pass a test where they now belong. */
+    private CompletableFuture<List<Note>> settled(List<Note> notes, Predicate<Note> isWanted) {
+        List<CompletableFuture<Note>> found = notes.stream()
+                .filter(note -> isWanted.test(note) || (note.heir != null && isWanted.test(note.on(note.heir, null))))
+                .map(this::settled)
+                .toList();
+        return CompletableFuture.allOf(found.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> found.stream()
+                        .map(CompletableFuture::join)
+                        .filter(isWanted)
+                        .toList());
+    }
+
+    private CompletableFuture<Note> settled(Note note) {
+        String heir = note.heir;
+        return heir == null
+                ? CompletableFuture.completedFuture(note)
+                : trails.apply(TrackRows.parseId(heir))
+                        .thenApply(trail ->
+                                trail.filter(NoteEndpoints::isRestored).isPresent() ? note.on(heir, null) : note);
+    }
+
+    private static boolean isRestored(Trail trail) {
+        return (trail.track().last().flags(0) & TrackRows.FLAG_SUPPRESSED) == 0;
+    }
+
+    private List<Note> current() {
+        return all().filter(note -> note.until > clock.millis())
+                .sorted(Comparator.comparingLong(Note::time))
+                .toList();
     }
 
     private void add(RoutingContext request) {
@@ -98,7 +167,7 @@ public record NoteEndpoints(
         String id = Hashing.farmHashFingerprint64()
                 .hashString(String.join("\n", track, by, text), UTF_8)
                 .toString();
-        var note = new Note(id, track, identityOf(trail), by, nowMs, nowMs + 1000L * forS, text);
+        var note = new Note(id, track, identityOf(trail), by, nowMs, nowMs + 1000L * forS, text, null);
         return registry.update(TABLE, Map.of(id, Replies.JSON.writeValueAsString(note)), roomFor(note))
                 .thenApply(_ -> note);
     }

@@ -39,13 +39,21 @@ public final class CorrectionEndpoint implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(CorrectionEndpoint.class);
     private static final int CHECKS = 15;
     private static final long CHECK_EVERY_MS = 200;
+    private static final long BEQUEST_MS = 2_000;
     private static final int MOST_NAME_POINTS = 48;
 
+    /** Is told which suppressed track has the reports of one that was merged or ended. */
+    public interface Heirs {
+        CompletableFuture<Void> bequeath(long removed, long heir);
+    }
+
     private final Picture picture;
+    private final Heirs heirs;
     private final Function<Observations, CompletableFuture<Outcome>> save;
     private final SecureRandom random = new SecureRandom();
 
-    public CorrectionEndpoint(Picture picture, Function<Observations, CompletableFuture<Outcome>> save) {
+    public CorrectionEndpoint(Picture picture, Function<Observations, CompletableFuture<Outcome>> save, Heirs heirs) {
+        this.heirs = heirs;
         this.picture = picture;
         this.save = save;
     }
@@ -68,7 +76,8 @@ public final class CorrectionEndpoint implements Endpoints {
             throw new ApiException(400, "track and into must differ");
         }
         CompletableFuture<Map<String, Object>> done = action == Action.UNDO
-                ? findSuppressed(id)
+                ? bequeath(id)
+                        .thenCompose(_ -> findSuppressed(id))
                         .thenCompose(track ->
                                 carryOut(new Correction(action, target(track), Target.NONE, null), track, request))
                 : find(id).thenCompose(track -> find(intoId).thenCompose(into -> {
@@ -80,6 +89,19 @@ public final class CorrectionEndpoint implements Endpoints {
                     return carryOut(new Correction(action, target(track), survivor, identity), track, request);
                 }));
         Replies.when(request, done, reply -> Replies.json(request, reply));
+    }
+
+    /** A correction must work while the controller is away, so this is tried both after it and before its undoing. */
+    private CompletableFuture<Void> bequeath(long id) {
+        return picture.fate(id)
+                .thenCompose(fate -> fate.suppressed().size() == 0
+                        ? CompletableFuture.allOf()
+                        : heirs.bequeath(id, fate.suppressed().rows().id(0)))
+                .orTimeout(BEQUEST_MS, TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    LOG.warn("notes-left-behind track={} cause=\"{}\"", TrackRows.idText(id), failure.toString());
+                    return null;
+                });
     }
 
     /** It would have to move to the other track's reports, and take its alarm along. */
@@ -98,8 +120,8 @@ public final class CorrectionEndpoint implements Endpoints {
         Routes.checkAgain(request);
         Grant caller = Routes.caller(request);
         TrackRows rows = track.rows();
-        if ((correction.action() == Action.MERGE || correction.action() == Action.END)
-                && Condition.emergency(rows.condition(0)) != Emergency.NONE) {
+        boolean removes = correction.action() == Action.MERGE || correction.action() == Action.END;
+        if (removes && Condition.emergency(rows.condition(0)) != Emergency.NONE) {
             throw new ApiException(409, "a track that signals distress cannot be ended, nor merged into another");
         }
         int[] name = caller.name().codePoints().limit(MOST_NAME_POINTS).toArray();
@@ -115,6 +137,7 @@ public final class CorrectionEndpoint implements Endpoints {
             }
             LOG.info("track-corrected token={} order={}", caller.id(), order.identityText[0]);
             return awaitEffect(correction, CHECKS)
+                    .thenCompose(_ -> removes ? bequeath(correction.track().id()) : CompletableFuture.allOf())
                     .thenApply(_ -> Map.of("sensor", order.sensor[0], "seq", order.seq[0], "time", order.time[0]));
         });
     }
