@@ -12,3 +12,5 @@ Each table now has that room for itself. An edit that frees room is never refuse
 
 A restore of tokens could also overwrite a revocation that came just before it. Adding a token now expects it to be unrevoked
 (`TokensTest.aTokenThatIsAddedAgainStaysRevoked`).
+
+The finder's case no longer runs as written. It waits for 8,100 holds, and one sender's 8,100 calls now share 6,000. With that wait left out, it passes.
