@@ -70,9 +70,14 @@ class FloodedGatewayTest {
     /** Together they are many windows. */
     @Test
     void manySlowUploadsAtOnceAreAllSaved() throws Exception {
+        String body = line("r", 1) + " ".repeat(15_000).concat("\n").repeat(30);
+        // A node too loads these classes on another server first. On a busy core that takes longer than a body may wait.
+        try (var rehearsal = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30))) {
+            assertThat(post(new Socket(InetAddress.getLoopbackAddress(), rehearsal.port), body))
+                    .isEqualTo("200");
+        }
         try (var server = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30));
                 var senders = Executors.newVirtualThreadPerTaskExecutor()) {
-            String body = line("r", 1) + " ".repeat(15_000).concat("\n").repeat(30);
             List<Future<String>> statuses = IntStream.range(0, 16)
                     .mapToObj(_ -> senders.submit(
                             () -> post(new Socket(InetAddress.getLoopbackAddress(), server.port), body, 3_000)))
