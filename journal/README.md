@@ -18,6 +18,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [small-worlds](small-worlds.md) | How do we stop tuning to one coast? | Seeded random worlds, judged by invariants | Yes |
 | [checker](checker.md) | How is every report accounted for? | One word for each, freed after 100 s | Yes |
 | [outside-audit](outside-audit.md) | Who checks the checker? | A second one, written from the documents | Yes |
+| [changed-tests](changed-tests.md) | Did tests become less strict as bugs were fixed? | Fourteen had, and two of them hid bugs | Yes |
 | [kafka-peer](kafka-peer.md) | What is a fair rival? | Kafka Streams with our tracker and tricks | Yes |
 | [cost-of-0.11.0](cost-of-0.11.0.md) | Is it cheaper than 0.9.0? | No: 1.27 times the CPU at 400,000 a second, and 1.09 at the brief's load | Yes |
 | [figures-to-0.4.0](figures-to-0.4.0.md), [figures-of-0.5.0](figures-of-0.5.0.md) | How did earlier releases do? | Their manuals' figures | As history |

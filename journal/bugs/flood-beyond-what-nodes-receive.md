@@ -3,7 +3,7 @@
 - State: open
 - Kind: overload
 - Found by: the project's own floods
-- Test: none but `harbor-watch flood`, since it depends on the machine
+- Test: `SmallNodesFloodTest.everyRequestIsAnsweredInTimeAndAllDistressIsSaved`
 
 This is what is left of [E2](e2-flood-goes-unanswered.md), [E3](e3-accepted-reports-late-in-flood.md) and [E4](e4-distress-unsaved-in-flood.md). It shows with three nodes on one core, a flood of 95 MB a second, and a host that withholds most of that core.
 In three such runs the p99 was 14 to 22 s, and 5 to 20% of the distress was unconfirmed. Those requests get 503 or no answer, so their senders know to send them again. In a fourth, all 256 reports of distress were stored, 68 of them unconfirmed.

@@ -1,0 +1,52 @@
+# Changed tests
+
+Each of these tests was changed by whoever also changed the product. This is an independent reading of the commit and of the test as it stood before 0.13.0.
+
+## Less strict, and now restored or replaced
+
+| test | commit | what was lost | now |
+| --- | --- | --- | --- |
+| `CallsTest.aCancellationThatEitherOfTwoShipsMayHaveSentEndsNoAlarm` | 976def3a | Ships with one fix each. | Both cases run, since 1bbf50d2. |
+| `SmallNodesFloodTest` | 49b9167e | Sockets, readers and cold code. It had passed either way. | It is back, on a core that is starved on purpose, as the test of [an open bug](bugs/flood-beyond-what-nodes-receive.md). It asks for answers and distress. The screen and the p99 stay with the model. |
+| `FullCoreFloodTest` | 69523c47 | 99% of each radar's ships in the hardest case. Its window grew with the product's. | The old bound is the test of [an open bug](bugs/f8-ships-leave-screen-in-flood.md), over eight seeds, of which three failed. |
+| `ShortOfTimeTest` | ca059b56, 550f62c4 | That one resend with no deadline saves all in 3 s. | Even an idle worker saves only 18,888 of the old 20,000. The case is back with 10,000, which it can. In a flood that is [an open bug](bugs/report-in-doubt-without-deadline.md). |
+| `NarrowLinkTest.norDoesOneThatWakesFromAPause` | e0e73813, 85e0e146 | Sensors that wait out the whole pause. Their p99 is 4.6 s, but 4.2 s on wide links too: it is their own wait. | A second case has them. It allows the 3 s from when the node wakes. |
+| The audit's `names` judge | 7cb8dc6f | It excused a forgotten name. | It reports that again. |
+| `BackupTest` | 9ca6d817 | It could repeat its backup for ever. | Three at most. |
+| `RefillTest` | e8ebbf3c | It excused every merge into an unused id. The old count took right ones for false. | The id's first report must come, and from the same ship. |
+| `BoundedWorkTest.tracksThatAllEndAtOnceAreSpreadOverSteps` | dbd72382, c6b906de | The 18 steps are the usual 75 s, and right. But a radar's reach left 10,201 of its 50,000 tracks, so its bound of 20,000 could not fail. | It counts 50,000 first, runs with and without a takeover, and lets none on the screen. |
+| `WatchTest.aCallWithNoPositionGoesStaleAndStaysUntilAPersonClosesIt` | 1425b615 | 39 of its 40 days. | Restored. |
+| `ReturningDiskTest.aLogThatIsMadeAgainAfterAVouchOverwritesNothingOfTheFirst` | 3d87043b | The disk with no checkpoint. | Both cases run. |
+| `LocalReplicasTest` | 3d87043b | Its fake decides what is new, and no test asked the real code about an older log. | `MoveTest.onlyALogThatACurrentTopologyLackedIsKnownToBeNew` does. |
+| `RollingUpgradeTest` | e15fcd8e | 0.11.0, from which the manual still allows that upgrade. | Restored. |
+| `StateKeeperTest.aSignOutThatARewoundControllerLacksIsGivenToItAgain` | 254f6d3d | A sign-out with no mark. | That is the test of [an open bug](bugs/unmarked-sign-out-undone-by-vouch.md). |
+
+## Left as they are
+
+| test | commit | why |
+| --- | --- | --- |
+| `CallOrderTest` | 723f3e08 | It asks less, and rightly. In every field, the old input is also the cancelled call passed on late. It must raise an active warning, and a call that can be told apart an alert. |
+| `LargeTakeoverTest.aFullWorkerIsRestoredInTime` | 3adf38c0 | The old one passed either way. This one must pass: 1 s for the takeover with its first step, and for each later one. It does not see collections. |
+| The audit's `names` judge | 56c112c9 | It allows a first name early, only in playback, as the interface says. Planted breaches hold it to that. |
+| The audit's `alerts` judge | 6051548d | It had called true alerts false. It is coarse for the storm's sensors, checking only the first 5 s of a silence, since stored reports do not say when they came. Its own sensors are judged as before. |
+| `OfflineRun` | d02f307d | The old sample held the picture from before an outage against the truth after it. `noNameIsShownOnAnotherShipAfterAnOutage` does depend on the change: without it, 0.04% are wrong. Figures from before it do not compare. |
+| `WrongClocks` | 1d6d8415 | A record cannot be dated again after its append. For every other record the append is the stricter time. |
+| `console.test.ts`, and the browsers' number | c4959de7 | No assertion changed. The sleep outlasts a guard that `storm.test.ts` tests. |
+| The simulation's heap | 155b5c11 | It holds 200 nodes, and was no bound on one. |
+| `ReturningDiskTest`'s two cases with no stop | 3d87043b | They still ask for the kept files and the right entries, and now fail on any stop. |
+| `LogFixture` | 3d87043b | It founds a log as a new cluster does. With a drawn era, 105 of storage's 113 tests passed. The other eight write a small term into a message or a file. |
+| `SenderTest.waitsForANodeThatIsSlowButReady` | d669f0ce | It only orders its own clock's first move after the sender's reading. |
+
+## Slow uploads
+
+`FloodedGatewayTest.manySlowUploadsAtOnceAreAllSaved` had failed once. Each of these runs was a new process.
+
+| runs to a core | failed |
+| --- | --- |
+| 2 to 3, beside builds | 0 of 180 |
+| 8 | 5 of 48 |
+| 10 | 15 of 40 |
+| 10, after one request to another server | 0 of 80 |
+
+In each of the 15, the first body to be shed had waited 5 to 6 s with room in its window, while the event loops ran their code for the first time. Refusing so late a body is right.
+A node rehearses before it serves, and the test's server did not. The test now does. Its load and its assertion are unchanged.
