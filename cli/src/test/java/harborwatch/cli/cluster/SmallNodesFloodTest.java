@@ -1,6 +1,5 @@
 package harborwatch.cli.cluster;
 
-import java.util.concurrent.TimeUnit;
 import static com.google.common.base.Verify.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,9 @@ final class SmallNodesFloodTest {
             start(onOneCore, List.of("timeout", "120", "sha256sum", "/dev/zero"));
         }
 
-        String report = read(start(List.of(), harborWatch("flood --objects 3000 --times 95 --plain --after 3 --seconds 8")), Long.MAX_VALUE);
+        String report = read(
+                start(List.of(), harborWatch("flood --objects 3000 --times 95 --plain --after 3 --seconds 8")),
+                Long.MAX_VALUE);
 
         verify(report.contains("reports had no answer"), "the flood did not run: %s", report);
         assertThat(report)
@@ -64,16 +66,23 @@ final class SmallNodesFloodTest {
     }
 
     private static String read(Process process, long lines) throws Exception {
-        return CompletableFuture.supplyAsync(() -> String.join("\n", process.inputReader(UTF_8).lines().limit(lines).toList()))
+        return CompletableFuture.supplyAsync(() -> String.join(
+                        "\n", process.inputReader(UTF_8).lines().limit(lines).toList()))
                 .get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
     }
 
     private List<String> harborWatch(String command) throws IOException {
-        return NodeProcess.commandLine(List.of(), Stream.concat(Stream.of(command.split(" ")), Stream.of("--data", folder.path().toString())).toList());
+        return NodeProcess.commandLine(
+                List.of(),
+                Stream.concat(
+                                Stream.of(command.split(" ")),
+                                Stream.of("--data", folder.path().toString()))
+                        .toList());
     }
 
     private Process start(List<String> wrapper, List<String> command) throws IOException {
-        Process process = new ProcessBuilder(Stream.concat(wrapper.stream(), command.stream()).toList())
+        Process process = new ProcessBuilder(
+                        Stream.concat(wrapper.stream(), command.stream()).toList())
                 .redirectError(Redirect.DISCARD)
                 .start();
         processes.add(process);

@@ -71,7 +71,8 @@ class FloodedGatewayTest {
     @Test
     void manySlowUploadsAtOnceAreAllSaved() throws Exception {
         String body = line("r", 1) + " ".repeat(15_000).concat("\n").repeat(30);
-        // A node too loads these classes on another server first. On a busy core that takes longer than a body may wait.
+        // A node too loads these classes on another server first. On a busy core that takes longer than a body may
+        // wait.
         try (var rehearsal = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30))) {
             assertThat(post(new Socket(InetAddress.getLoopbackAddress(), rehearsal.port), body))
                     .isEqualTo("200");

@@ -98,7 +98,7 @@ class CensusTest {
     @KnownBug("g8-vanished-ship-lingers")
     @Test
     void soDoesOneWhoseNeighboursPlotsHappenToFallOnItsBerth() {
-        for (int seed : new int[] {513, 690, 848}) {
+        for (int seed = 513; seed <= 2_000; seed++) {
             var layout = new CensusTest();
             assertThat(layout.isOnScreen(layout.vanish(seed), 20)).isFalse();
         }
