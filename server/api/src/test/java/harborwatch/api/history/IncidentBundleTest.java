@@ -96,7 +96,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
         return new IncidentBundle.Entered(
                 deeds.stream().filter(isWanted).toList(),
                 List.of(),
-                List.of(new Note("n", "7", null, "Ada", FROM - 1, NOW, "kept")),
+                List.of(new Note("n", "7", null, "Ada", FROM - 1, NOW, "kept", null)),
                 zone -> Optional.of("Cable " + zone));
     }
 
