@@ -9,5 +9,5 @@ An update from before a gap was discarded unless it was final, since it may not 
 the last version that is kept, was tried and undone. A track went from version 445 back to 78, and a silent one was ended and then live.
 
 Now only a track from the expired time is given as ended, and only if three whole hours of history since have no update of it. It gets the
-highest version. Its time and place are the last that are kept, and a merge that has expired reads as an end. Keeping the true end would
-have each shard look up every other's held tracks at each expiry. The test's retention went from one hour to three; the product's least is a day.
+highest version. [Its true end is not kept](expired-merge-reads-as-end.md).
+The test's retention went from one hour to three; the product's least is a day.

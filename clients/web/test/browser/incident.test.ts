@@ -85,6 +85,24 @@ test('distress holds its water, and a supervisor places and releases a hold', as
   await soon(textOf(page, 'dialog')).not.toContain('Inquiry <7>');
 });
 
+test('in a new cluster, one hold covers a backlog of calls', async () => {
+  const identity = 'mmsi:240000903';
+  const calls = [2, 1].map((hours) => ({
+    sensor: 'vhf',
+    identity,
+    emergency: 'distress',
+    time: Date.now() - hours * 3_600_000,
+    lat: 10 + hours / 10,
+    lon: 20,
+  }));
+  await desk.cluster.save('/v1/calls', JSON.stringify({ calls }));
+  const heights = async () =>
+    (await desk.cluster.read<{ holds: { note?: string; bbox: number[] }[] }>('/v1/holds')).holds
+      .filter(({ note }) => note === identity)
+      .map(({ bbox }) => `${bbox[1]} to ${bbox[3]}`);
+  await expect.poll(heights, { timeout: 40_000 }).toEqual(['10.01 to 10.29']);
+});
+
 test('a zone tells who was in it at a low speed, and plays that back', async () => {
   const page = await desk.open('at=30,20,12');
   await click(page, 'Areas');

@@ -37,6 +37,7 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.stream.segment.SegmentEncoder;
+import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -516,6 +517,25 @@ class ArchiveTest {
                     .extracting(Chunk::id)
                     .contains(track.id());
         });
+    }
+
+    @Test
+    @KnownBug("expired-merge-reads-as-end")
+    void aHeldTrackIsStillMergedOnceThatHasExpired() {
+        use(new Twins(10, Duration.ofHours(1), Duration.ofHours(3), ROOMY));
+        coast.holds = Optional.of(List.of(new Extent(Bbox.WORLD, new Period(minute(1), minute(3)))));
+        coast.run(290);
+
+        for (long id = 1; id <= 4 * Twins.SHIPS; id++) {
+            assertThat(statusOf(id, coast.archived)).isIn(Optional.empty(), statusOf(id, coast.whole));
+        }
+    }
+
+    private static Optional<Status> statusOf(long id, OneNode node) {
+        return node.history
+                .trail(id, OptionalLong.empty(), OptionalLong.empty())
+                .join()
+                .map(trail -> trail.track().last().status(0));
     }
 
     @Test
