@@ -9,6 +9,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Transponders;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import java.util.function.Supplier;
@@ -19,6 +20,9 @@ final class ShipSignals {
     private static final Skip OTHER_TEXT = Skip.noPosition("a safety text that is not its sender's distress");
     private static final Skip NOWHERE = Skip.damaged("a distress call that gives neither a ship nor a position");
     private static final Skip ANSWER = Skip.noPosition("the acknowledgement of an alert that has been cancelled");
+
+    /** The most that AIS can send. */
+    private static final int LONGEST_TEXT = 161;
 
     private final Decoding out;
     private final Signals signals;
@@ -38,7 +42,16 @@ final class ShipSignals {
             out.skip(OTHER_TEXT, place);
         } else {
             note(mmsi, emergency, timeMs, null);
-            reportUnplaced(sensor, mmsi, emergency, timeMs, place);
+            String identity = AisValues.identity(mmsi);
+            // The bare word, and a beacon's fixed ones, add nothing to the call.
+            if (mmsi == 0
+                    || text.strip().equals("MAYDAY")
+                    || emergency == Emergency.NONE
+                    || Emergency.ofBeacon(Identity.keyOf(identity)) != Emergency.NONE) {
+                reportUnplaced(sensor, mmsi, emergency, timeMs, place);
+            } else {
+                signals.report(sensor, identity, emergency, Decoding.printable(text, LONGEST_TEXT), timeMs, place);
+            }
         }
         // A call that names no ship has no place either, so its words are all that there is.
         if (meaning.needsJudging() || (mmsi == 0 && emergency != null && emergency != Emergency.NONE)) {

@@ -25,6 +25,8 @@ public final class SystemTracks {
     }
 
     private static final int CATEGORY = 62;
+    private static final int STATUS_CATEGORY = 65;
+    private static final int STATUS_BYTES = 12;
     private static final int LONGEST_RECORD_BYTES = 64;
 
     /** So a block fits one datagram on Ethernet. */
@@ -53,7 +55,7 @@ public final class SystemTracks {
                 FX,
                 0x02);
         out.putShort((short) source);
-        putLow(out, Math.floorMod(track.time, DAY_MS) * 128 / 1000, 3);
+        putTimeOfDay(out, track.time);
         out.putInt(angle(track.latE7)).putInt(Math.min(angle(track.lonE7), (1 << 25) - 1));
         out.putShort(steps(track.eastMps * 4)).putShort(steps(track.northMps * 4));
         if (hasCallsign) {
@@ -75,6 +77,22 @@ public final class SystemTracks {
                 .gather(Gatherers.windowFixed(RECORDS_IN_A_BLOCK))
                 .map(SystemTracks::block)
                 .toList();
+    }
+
+    /** A CAT065 block that says whether the service is degraded or operational. */
+    public static byte[] status(int source, boolean isDegraded, long nowMs) {
+        ByteBuffer out =
+                ByteBuffer.allocate(STATUS_BYTES).put((byte) STATUS_CATEGORY).putShort((short) STATUS_BYTES);
+        // Items 010, 000, 015, 030 and 040.
+        put(out, 0xf4);
+        put(out.putShort((short) source), 1, 0);
+        putTimeOfDay(out, nowMs);
+        put(out, isDegraded ? 0x40 : 0);
+        return out.array();
+    }
+
+    private static void putTimeOfDay(ByteBuffer out, long timeMs) {
+        putLow(out, Math.floorMod(timeMs, DAY_MS) * 128 / 1000, 3);
     }
 
     static boolean isOwn(DataRecord record) {

@@ -288,7 +288,7 @@ public final class Decoding {
         if (sink.onCall(call)) {
             return true;
         }
-        if (call.type() == Signal.Type.CALL) {
+        if (call.type() == Signal.Type.CALL && call.place() == null) {
             assume(call.identity() + " signals distress with no position, so it is shown only when one comes");
         } else if (call.type() == Signal.Type.MENTION) {
             assume(call.identity() + " sent a text that may tell of trouble: " + call.text());

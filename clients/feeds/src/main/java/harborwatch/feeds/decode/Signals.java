@@ -88,16 +88,27 @@ public final class Signals {
 
     /** {@link Emergency#NONE} cancels. */
     public void report(Sensor sensor, String identity, Emergency emergency, long timeMs, Supplier<String> place) {
+        report(sensor, identity, emergency, null, timeMs, place);
+    }
+
+    /** For a call that may have come as a text. */
+    public void report(
+            Sensor sensor,
+            String identity,
+            Emergency emergency,
+            @Nullable String words,
+            long timeMs,
+            Supplier<String> place) {
         Sighting last = knowsPlaceOf(identity, timeMs) ? lastSighting(identity) : null;
         if (last != null && emergency == Emergency.NONE) {
             cancel(sensor, last, timeMs, place);
             return;
         }
         if (last != null) {
-            report(sensor, last, emergency, timeMs, place);
+            report(sensor, last, emergency, words, timeMs, place);
             return;
         }
-        call(sensor, identity, emergency, saidMs(identity, timeMs), null);
+        call(sensor, identity, emergency, saidMs(identity, timeMs), null, words);
         out.skip(UNPLACED, place);
     }
 
@@ -106,7 +117,8 @@ public final class Signals {
      * whether it may be a namesake's.
      */
     public void cancelUnplaced(Sensor sensor, String identity, long timeMs, Supplier<String> place) {
-        if (call(sensor, identity, Emergency.NONE, saidMs(identity, timeMs), null) || !knowsPlaceOf(identity, timeMs)) {
+        if (call(sensor, identity, Emergency.NONE, saidMs(identity, timeMs), null, null)
+                || !knowsPlaceOf(identity, timeMs)) {
             out.skip(UNPLACED, place);
         } else {
             report(sensor, identity, Emergency.NONE, timeMs, place);
@@ -114,7 +126,12 @@ public final class Signals {
     }
 
     private boolean call(
-            Sensor sensor, @Nullable String identity, Emergency emergency, long saidMs, @Nullable Place place) {
+            Sensor sensor,
+            @Nullable String identity,
+            Emergency emergency,
+            long saidMs,
+            @Nullable Place place,
+            @Nullable String words) {
         boolean cancels = emergency == Emergency.NONE;
         Emergency ofBeacon = identity == null ? Emergency.NONE : Emergency.ofBeacon(Identity.keyOf(identity));
         return out.call(new Signal(
@@ -125,7 +142,7 @@ public final class Signals {
                 saidMs,
                 saidMs,
                 place,
-                null));
+                words));
     }
 
     /** A cancellation must reach each track that has the alarm. */
@@ -141,10 +158,29 @@ public final class Signals {
 
     /** {@link Emergency#NONE} cancels. */
     public void report(Sensor sensor, Sighting last, Emergency emergency, long heardMs, Supplier<String> place) {
+        report(sensor, last, emergency, null, heardMs, place);
+    }
+
+    private void report(
+            Sensor sensor,
+            Sighting last,
+            Emergency emergency,
+            @Nullable String words,
+            long heardMs,
+            Supplier<String> place) {
         long saidMs = calls.saidMs(last.identity(), heardMs);
+        // An observation has no room for words.
+        if (out.isLate() || words != null) {
+            call(
+                    sensor,
+                    Identity.text(last.identity(), last.identityText()),
+                    emergency,
+                    saidMs,
+                    last.placeAt(saidMs),
+                    words);
+        }
         if (out.isLate()) {
             // As a late position, it would make an old fix the last known one, under a new time.
-            call(sensor, Identity.text(last.identity(), last.identityText()), emergency, saidMs, last.placeAt(saidMs));
             return;
         }
         // A cancellation comes after the last marked position, even by a fast clock.

@@ -18,6 +18,9 @@ public final class AsterixRelay implements Rounds.Format {
     private final int source;
     private final TrackNumbers numbers;
 
+    /** From then on each round has a status, since a receiver may miss any one. */
+    private boolean hasBeenDegraded;
+
     public AsterixRelay(int sac, int sic, StateFile state) {
         if (((sac | sic) & ~0xff) != 0) {
             throw new FormatException("the SAC and the SIC must be 0 to 255");
@@ -44,7 +47,12 @@ public final class AsterixRelay implements Rounds.Format {
         }
         records.addAll(0, lastRecordsOf(numbers.displaced()));
         records.addAll(lastRecordsOf(numbers.endRound(staleShards, nowMs)));
-        return SystemTracks.blocks(records);
+        var blocks = new ArrayList<>(SystemTracks.blocks(records));
+        hasBeenDegraded |= !staleShards.isEmpty();
+        if (hasBeenDegraded) {
+            blocks.add(SystemTracks.status(source, !staleShards.isEmpty(), nowMs));
+        }
+        return blocks;
     }
 
     private List<byte[]> lastRecordsOf(List<TrackNumbers.Numbered> ended) {

@@ -38,6 +38,15 @@ final class AisSignalsTest {
     private static final int MMSI = 240_000_123;
 
     @Test
+    void aMaydaysWordsArePassedOnWithOrWithoutAPlace() {
+        for (String before : List.of("", fix(0))) {
+            assertThat(Heard.in(before + text(5, 14, "MAYDAY FIRE ON BOARD")).calls)
+                    .singleElement()
+                    .matches(call -> call.emergency() != Emergency.NONE && "MAYDAY FIRE ON BOARD".equals(call.text()));
+        }
+    }
+
+    @Test
     void aShipsOutlineGoesWithItsLaterPositions() {
         Bits build = header(24, MMSI).append(1, 2).append(0, 46).append(0, 46);
         Heard heard = Heard.in(

@@ -35,6 +35,16 @@ final class AsterixRelayTest {
     }
 
     @Test
+    void theServiceIsDegradedWhileAShardIsMissing() {
+        assertThat(relay.round(List.of(), List.of(3), NOON))
+                .map(HexFormat.of()::formatHex)
+                .containsExactly("41000cf402c8010054600040");
+        assertThat(relay.round(List.of(), List.of(), NOON))
+                .map(HexFormat.of()::formatHex)
+                .containsExactly("41000cf402c8010054600000");
+    }
+
+    @Test
     void aFeedSkipsOurRecordButWouldReadItWithoutTheMark() {
         Track track = track(1);
         track.identity = "icao:4b1234";
