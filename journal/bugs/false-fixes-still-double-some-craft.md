@@ -14,7 +14,7 @@
 | `spoofed-fixes` | 35 | 10 |
 | no false fixes | 5 | 1 |
 
-At least nine of those 25 are [unavoidable](fixes-false-before-any-scan.md): no scan saw the craft while its fixes were true, or none for minutes as they turned false. Two are the world that breaks anyway.
+At least nine of those 25 are [of another kind](fixes-spoofed-before-any-scan.md): no scan saw the craft while its fixes were true, or none for minutes as they turned false. Two are the world that breaks anyway.
 These causes were then mended, and their worlds are in `BrokenWorldsTest`:
 
 | cause | cure | worlds |
@@ -24,6 +24,9 @@ These causes were then mended, and their worlds are in `BrokenWorldsTest`:
 | The false fixes fell on the track of a second ship with that identity, which had just gone. | That track begins anew, as a successor. | 7730128 |
 | A true fix on the craft cleared the false track's doubt. | It stays in doubt until it is heard itself. | 7730151 |
 
-After that, 300 new worlds from seed 7760001 gave **8, 5 and 9**, and 1 with no false fixes. They were not traced.
+After that, 300 new worlds from seed 7760001 gave **8, 5 and 9**, and 1 with no false fixes.
 
 The rest are not known to be unavoidable. In the test's two worlds, the craft's own track takes a jump of its fixes for a manoeuvre, and the echo has no track for a minute.
+
+With [the rule for close tracks](../two-only-while-shown-two.md), the worlds from 7760001 give 7, 3 and 8. In most, the two tracks lie 0.3 to 46 km apart, and no scan has seen the named one for over a minute, or ever.
+Doubting such a track beside any newer nameless one of its velocity mended one of fifteen, and was not kept.

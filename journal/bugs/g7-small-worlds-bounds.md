@@ -22,3 +22,5 @@ World 178 was traced. A ghost counted towards the share of ships that radars see
 Both now count by the fix (`BrokenWorldsTest.aShipBeyondARadarsRangeIsLiveInAClusterToo`). With equal steps, that mended two of 500 worlds and tipped another, which leaves 12. Sending a transponder's receivers with its ghost changed none.
 
 Worlds 62 and 177 shrink to two boats 30 to 40 m apart, of which one is unconfirmed.
+
+With [the rule for close tracks](../two-only-while-shown-two.md), five of the first 200 differ in a cluster, where six did, and none has a long double.

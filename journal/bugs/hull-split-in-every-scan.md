@@ -1,13 +1,11 @@
-# A nameless hull that every scan splits for over 10 s is shown as two ships
+# A nameless hull under way that every scan splits was shown as two live ships
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: `harbor-watch worlds`
 - Test: `SizeTest.aHullThatEveryScanSplitsIsLiveOnce`
 
-A plot has a place and an error, and no size. A hull that gives a plot at each end in every scan, and has never shown its middle, gives the very reports of two boats in line. The tracker sees
-only reports, so it draws the same picture for both. One track would hide one of the two boats, and two tracks double the ship. We show two, since a hidden boat is the worse mistake. `SizeTest.twoBoatsThatPartInLineAreNotTakenForAHullForLong` holds that side.
+A hull that gives a plot at each end in every scan gives the very reports of two boats in line. Both tracks were live. Now [the rule for close tracks](../two-only-while-shown-two.md) leaves one unconfirmed, if they began together, sail in line within 300 m in clear water,
+and no scan has seen just one. Nothing is hidden. The cost falls on a tug and its tow under a radar that never misses.
 
-Once scans show the middle, or a transponder states the size, the cases differ. What is still wrong then is in [long doubles](f3-long-doubles-by-cause.md).
-
-There is a third picture: one live track and one unconfirmed, which doubles nothing and hides nothing. That has not been tried. Zones would then judge only one of two boats in line.
+Without the last condition, convoys lost 0.2 points of a coast's live time. A hull at rest [is still taken for two](hull-split-in-most-scans.md).

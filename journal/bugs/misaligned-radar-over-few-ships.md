@@ -1,10 +1,11 @@
-# A radar that is 1.5° off over a few ships can double one for up to 52 s
+# A radar that is 1.5° off over a few ships on two shards can double one for up to 20 s
 
 - State: open
 - Kind: picture
 - Found by: a review of the journal
-- Test: `MisalignedRadarTest.aRadarThatIsALittleOffOverSixShipsDoublesNone`
+- Test: `MisalignedRadarTest.norDoesItWhereEachShardHasTooFewToAlignIt`
 
-It was first seen in [one of 360 random coasts](../radar-alignment.md). Of 400 coasts with just six ships within 4 to 12 km, 25 had a double of over 10 s, with one tracker or with two.
+Of 400 coasts with six ships within 4 to 12 km, 25 had a double of over 10 s, for up to 52 s. Most ships' plots still fit, so the radar passes its test, and one ship's lie four to seven errors off.
 
-No fix has been tried. Pooling the evidence of several shards would not be enough, since one tracker shows it too.
+Now [the rule for close tracks](../two-only-while-shown-two.md) counts ten errors as close for a ship under way that scans miss (`MisalignedRadarTest.aRadarThatIsALittleOffOverSixShipsDoublesNone`). Two of the 400 are left, of 13 and 19 s, both on two trackers.
+Doubting only while the search for a turn leans towards one mended none.

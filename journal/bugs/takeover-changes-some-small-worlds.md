@@ -37,3 +37,5 @@ Before 0.13.0, 11 of the first 600 differed. Six changes were tried on those 600
 | Write the memo at each fix of a slow transponder. | None |
 
 So ten are left. In 5358, a fix that comes just after the takeover is not heard on its track; why is not known.
+
+With [the rule for close tracks](../two-only-while-shown-two.md), nine differ, and three of the 600 have a long double, where eight had.

@@ -1,10 +1,14 @@
-# Under faults on a real cluster, an object is now and then live twice for over 10 s
+# After a deep overload, an object is now and then live twice for over 10 s
 
 - State: open
 - Kind: picture
 - Found by: the audit and the fault suite
-- Test: none yet
+- Test: `RestartInAStormTest.norIsOneIfTheOverloadFollowsAMereTakeover`
 
-It was seen on separate machines, with no figures kept; [for 48 s in a storm with a kill](lost-track-live-again-after-handoff.md); [once on twelve new nodes](../cold-nodes.md); and [in one of eight floods](../refusing-on-a-full-core.md).
+It was seen on separate machines; [for 48 s in a storm with a kill](lost-track-live-again-after-handoff.md); [once on twelve new nodes](../cold-nodes.md); [in one of eight floods](../refusing-on-a-full-core.md); and in four of four runs of `faults overload-both`.
+Two causes in those last runs are mended:
 
-None was traced, and no fix has been tried. Run the audit's full storm with delayed links, keep the record of a run that fails, and replay it through the tracker.
+- While scans are refused, none misses a nameless track that has strayed. It is now unconfirmed once it is vague and 8 s old (`NamedShipsLiveOnceTest.norBesideATrackThatHasStrayedFromItWhileScansAreRefused`).
+- A ship's track passes to a drone's plots, and its kind and its past keep both live. For 45 s after an overload those no longer count (`RestartInAStormTest.aShipsTrackThatHasPassedToADroneIsNotLiveBesideIt`).
+
+About one of the test's storms in twenty still has a double. In seed 6, a named track that took a neighbour's plots is put back by its fix, 500 m from the neighbour's new track. The scorer goes by its last reports, so it may be at fault there.

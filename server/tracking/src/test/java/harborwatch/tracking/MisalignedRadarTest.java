@@ -167,7 +167,7 @@ final class MisalignedRadarTest {
 
     @KnownBug("misaligned-radar-over-few-ships")
     @Test
-    void norDoesItDoubleOneAtRestOrOnAnotherShard() {
+    void norDoesItWhereEachShardHasTooFewToAlignIt() {
         assertSixShipsAreLiveOnce(29, 47);
     }
 

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One named ship turns now and then under a radar. Half of them repeat their first speed and course. */
 class NamedShipsLiveOnceTest {
     private static final int SEEDS = 150;
 
@@ -26,23 +26,25 @@ class NamedShipsLiveOnceTest {
     }
 
     @Test
-    void norBesideATrackThatHasStrayedFromItWhileScansAreRefused() {
+    void aFlightWhoseTwoIdentitiesHaveComeTogetherIsLiveOnce() {
         var desk = new Desk();
-        desk.play(0, 18, second -> {
-            if (second < 8) {
-                desk.report("radar", 25 * second, 0);
-                desk.stateError(15);
-            } else {
-                desk.overload();
-                desk.fix("ais", "mmsi:240000100", 175, 150 + 3 * second, 3, 0);
+        desk.play(0, 70, second -> {
+            for (String name : List.of("icao:4600aa", "mmsi:111240100")) {
+                boolean isOff = name.startsWith("mmsi") && second < 50;
+                Observations fixes = desk.report(name.substring(0, 4), 20 * second, isOff ? 10 * (50 - second) : 0);
+                desk.name(name);
                 desk.stateError(5);
+                fixes.kind[fixes.size() - 1] = Kind.AIRCRAFT.code();
+                fixes.altM[fixes.size() - 1] = 300;
             }
+            desk.report("radar", 20 * second, 0);
+            desk.stateError(15);
         });
 
-        assertThat(desk.everLive).hasSize(2);
-        assertThat(desk.liveRows()).singleElement().matches(row -> desk.missM(row, 175, 201) < 20);
+        assertThat(desk.liveRows()).hasSize(1);
     }
 
+    /** One named ship turns now and then under a radar. Half of them repeat their first speed and course. */
     private static int longestDoubleS(int seed, int shortestM, int longestM) {
         var desk = new Desk();
         var random = new SplittableRandom(seed);

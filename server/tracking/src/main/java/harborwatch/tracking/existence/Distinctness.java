@@ -31,6 +31,7 @@ final class Distinctness {
     private static final double SHIPS_CLOSE_SQUARED = 25;
     private static final double SAME_VELOCITY_SQUARED = 9;
     private static final double FORMATION_M = 1_000;
+    private static final double SAME_HEIGHT_M = 50;
     private static final double ENDS_M = 300;
     private static final double IN_LINE_COSINE = 0.85;
     private static final double LEFT_BEHIND_M = 600;
@@ -126,12 +127,16 @@ final class Distinctness {
                 && !other.isBeacon()
                 && (!track.differsInNatureFrom(other) || (!track.isFlight() && !isPastKnown()))
                 && !Casualties.areApart(track, other)
-                && !Identities.conflict(track, other)
                 && (track.label == null || other.label == null);
     }
 
     /** Null unless the two are close, and the reports fail to show two objects. */
     private @Nullable Track weakerOf(Track track, Track other) {
+        if (Identities.conflict(track, other)) {
+            // One flight's two identities can seem to have been apart, if the track of one has strayed.
+            boolean mayBeAliases = Encounters.wereApart(track, other) && coincide(track, other);
+            return !mayBeAliases ? null : other.outranks(track) ? track : other;
+        }
         if (isLeftBehind(track, other)) {
             return track;
         }
@@ -151,6 +156,14 @@ final class Distinctness {
             return junior;
         }
         return trails(senior, junior) || isMisledFrom(senior, junior) ? senior : null;
+    }
+
+    /** At one place and height, and with one echo, two names do not show two craft. */
+    private boolean coincide(Track track, Track other) {
+        return pair.of(track, other).isTouching()
+                && pair.isClose()
+                && !(Math.abs(track.altM - other.altM) > SAME_HEIGHT_M)
+                && isSeldom(scansOf(track, other, Tuning.LEAST_SCANS), TOGETHER_SHARE, 0);
     }
 
     private boolean flyAsOne(Track senior, Track junior) {

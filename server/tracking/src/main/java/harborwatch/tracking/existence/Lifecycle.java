@@ -383,7 +383,6 @@ public final class Lifecycle {
                     || Namesakes.doubt(track, tracks, clock.awakeMs())
                     || wasLostInAnOutage(track)
                     || mayBeMixedUp(track)
-                    || isLostUnmissed(track)
                     || isTooCoarseToTell(track)
                     || duplicates.fellSilentWithBeacon(track);
         } else {
@@ -472,15 +471,6 @@ public final class Lifecycle {
                                         .predict(track, track.timeMs + unseenMs, belief)
                                         .spreadM()
                         > track.nearestM;
-    }
-
-    /** Nor will any scan miss a track that has strayed from its ship, which another may be showing by now. */
-    private boolean isLostUnmissed(Track track) {
-        return clock.areScansMissing()
-                && !track.hasIdentity()
-                && clock.nowMs() - track.timeMs > QUIET_TO_COAST_MS
-                && (!track.isFlying() || track.hits < Tuning.SETTLED_HITS || track.isOverdue(clock.awakeMs()))
-                && isVague(track);
     }
 
     private boolean isVague(Track track) {

@@ -295,6 +295,15 @@ class BrokenWorldsTest {
                 "comes-and-goes craft-0 craft-1 craft-2 misses radar-0 radar-1 round-errors slow-link");
     }
 
+    @KnownBug("named-boat-live-twice")
+    @Test
+    void aBoatThatSharesItsIdentityAndStatesAnOldVelocityIsLiveOnce() {
+        assertFreeOf(
+                Symptom.TWICE,
+                1_300_690,
+                "craft-0 craft-7 receiver-0 receiver-1 shared-identity stuck-velocity turns whole-seconds");
+    }
+
     @KnownBug("g7-small-worlds-bounds")
     @Test
     void aWorldLooksTheSameInACluster() {
