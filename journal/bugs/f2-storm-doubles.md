@@ -24,4 +24,5 @@ to a yacht that no radar sees gets the yacht's name until the next fix.
 One run of `audit local --storm 1000 --seed 418300 --upgrade-from OLD --faults backup upgrade kill backup`, from 0.9.0 to 0.11.0 on three overloaded cores, had three harbor ships on two live tracks each for 10 s.
 That was about 22 s after all nodes had restarted, while reports took up to 20 s and many were refused. Two of the second tracks were new, and one pair was of two older tracks. It was not traced, and its record was not kept.
 
-[The rule for close tracks](../two-only-while-shown-two.md) decides only which track is live, and leaves these as they were.
+[The rule for close tracks](../two-only-while-shown-two.md) decides only which track is live, and does not mend these.
+Eight full storms from seed 1300001 had 155 such spells before that rule and `Encounters` came in, and 509 with both. Which change did that is not known.

@@ -21,3 +21,5 @@ Freezing the suspicion while a track and its rival are both silent won 0.23 poin
 
 Trusting two tracks that one sensor has seen together in nine of its last twelve scans won 0.27 points in five storms of 8,000. But spells of over 5 s rose from 1 to 5. Asking for ten, and for the newest scans too,
 won 0.21 points in ten storms, and those spells rose from 3 to 9. Neither was kept.
+
+Eight full storms had 99.34% live before [the rule for close tracks](../two-only-while-shown-two.md), and 99.30% after it.

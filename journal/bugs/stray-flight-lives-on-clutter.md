@@ -9,3 +9,5 @@ After [the rule for close tracks](../two-only-while-shown-two.md), one of 200 op
 Among flawed radars (`skies --mixed`) a few in 200 do, and one of those was of two close tracks that scans had seen together.
 
 Doubting every young flight that is unfed for 8.5 s did not cure it, and cost 1.4 points of live time.
+
+In `real-coast` seed 1300008, a false flight made of ships' plots counts as a ship's double for 15 s, from 3 km off.

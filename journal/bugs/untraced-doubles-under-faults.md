@@ -6,9 +6,8 @@
 - Test: `RestartInAStormTest.norIsOneIfTheOverloadFollowsAMereTakeover`
 
 It was seen on separate machines; [for 48 s in a storm with a kill](lost-track-live-again-after-handoff.md); [once on twelve new nodes](../cold-nodes.md); [in one of eight floods](../refusing-on-a-full-core.md); and in four of four runs of `faults overload-both`.
-Two causes in those last runs are mended:
 
-- While scans are refused, none misses a nameless track that has strayed. It is now unconfirmed once it is vague and 8 s old (`NamedShipsLiveOnceTest.norBesideATrackThatHasStrayedFromItWhileScansAreRefused`).
-- A ship's track passes to a drone's plots, and its kind and its past keep both live. For 45 s after an overload those no longer count (`RestartInAStormTest.aShipsTrackThatHasPassedToADroneIsNotLiveBesideIt`).
+One cause is mended. A ship's track passes to a drone's plots, and its kind and its past keep both live. For 45 s after an overload those no longer count (`RestartInAStormTest.aShipsTrackThatHasPassedToADroneIsNotLiveBesideIt`).
+In the other runs a nameless track stayed live for 10 to 23 s with no report. With no cluster such a track is doubted within 7 s, so reviews that a starved worker puts off are the suspect.
 
 About one of the test's storms in twenty still has a double. In seed 6, a named track that took a neighbour's plots is put back by its fix, 500 m from the neighbour's new track. The scorer goes by its last reports, so it may be at fault there.
