@@ -261,6 +261,19 @@ class AlarmLifeTest {
         assertThat(desk.alerts()).singleElement().matches(alert -> alert.isActive() && alert.identity() == null);
     }
 
+    @Test
+    void aSwimmerWhoIsFollowedAndThenFlaggedKeepsHisAlarm() {
+        desk.play(0, 200, second -> {
+            desk.report("camera", 0.7 * second, 0);
+            desk.stateError(5);
+            if (second == 40) {
+                desk.signal(Emergency.MAN_OVERBOARD);
+            }
+        });
+
+        assertThat(desk.alarms()).hasSize(1).isEqualTo(desk.liveRows());
+    }
+
     /** The boat comes from the west along the casualty's parallel, waits abeam of it, and goes on. */
     @ParameterizedTest
     @CsvSource({

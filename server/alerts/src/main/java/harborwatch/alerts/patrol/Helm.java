@@ -11,6 +11,9 @@ final class Helm {
     private static final double LEAST_MPS = 1.5;
     private static final double LEAST_RADIANS_PER_S = Math.toRadians(0.1);
 
+    /** A ship that keeps her course can yaw by half of this to each side. */
+    private static final double WIDEST_YAW_RADIANS = Math.toRadians(20);
+
     /** By which a stretch's rate may differ from the turn's. */
     private static final double STEADY_SHARE = 0.8;
 
@@ -64,7 +67,9 @@ final class Helm {
         lastLatE7 = pose.latE7;
         lastLonE7 = pose.lonE7;
         // A track's velocity is off by about its position's error in 10 s.
-        boolean isSure = stretches >= LEAST_STRETCHES && Math.abs(turnedRadians) * pose.speedMps() > 3 * pose.errM / 10;
+        boolean isSure = stretches >= LEAST_STRETCHES
+                && Math.abs(turnedRadians) > WIDEST_YAW_RADIANS
+                && Math.abs(turnedRadians) * pose.speedMps() > 3 * pose.errM / 10;
         pose.turn = isSure
                 ? new Turn(
                         (float) (turnedRadians / lastedS),

@@ -304,6 +304,21 @@ final class EvidenceTest {
     }
 
     @Test
+    void aShipThatOnlyYawsIsNotTakenToTurn() {
+        order(Cause.COLLISION, Map.of(Limit.CPA_M, 500.0, Limit.TCPA_S, 720.0));
+        lookout.track().northM = 1_000;
+        lookout.runUntil(240, 2, second -> {
+            double phase = Math.TAU * second / 60;
+            ship.eastM = 7 * second - 5_500;
+            ship.northM = 4.7 * Math.sin(phase);
+            ship.eastMps = 7;
+            ship.northMps = (float) (0.49 * Math.cos(phase));
+        });
+
+        assertAlerts(0, 0);
+    }
+
+    @Test
     void aTrackThatEntersWhileUnconfirmedAndIsNotHeardAgainIsCalled() {
         order(Cause.ENTER, Map.of());
         ship.eastM = 50_100;

@@ -26,6 +26,9 @@ public final class Casualties {
     private static final double NAMESAKE_M = 600;
     private static final double ERRORS = 3;
 
+    /** With the tide. */
+    private static final double FASTEST_SWIMMER_MPS = 3;
+
     private Casualties() {}
 
     /** True for a track in distress that has gone unseen for too long to be known again by its place. */
@@ -65,7 +68,7 @@ public final class Casualties {
         }
         boolean isOfAPerson = !report.hasIdentity() && report.emergency() == Emergency.MAN_OVERBOARD;
         if (isOfAPerson
-                ? !isOverboard(track)
+                ? !isOverboard(track) && !mayBeTheSwimmer(track, report)
                 : (isOverboard(track)
                         && !track.hasIdentity()
                         && report.hasIdentity()
@@ -129,6 +132,13 @@ public final class Casualties {
     private static boolean isOverboard(Track track) {
         return Condition.emergency(track.condition) == Emergency.MAN_OVERBOARD
                 && (!track.hasIdentity() || Emergency.ofBeacon(track.identity) != Emergency.NONE);
+    }
+
+    /** A sensor can follow a person for a while before it flags him. */
+    private static boolean mayBeTheSwimmer(Track track, Report report) {
+        return !track.hasIdentity()
+                && track.lastSensorKey == report.sensor.key
+                && track.speedMps() < FASTEST_SWIMMER_MPS;
     }
 
     /** Any other track is taken to have swerved. */
