@@ -366,10 +366,11 @@ public final class AisCsvDecoder extends LineDecoder {
         double draughtM = optionalNumber(header, Column.DRAUGHT);
         String destination = Decoding.printable(fields.text(header.field(Column.DESTINATION)), DESTINATION_CHARS);
         return new Voyage(
-                imo.matches() ? Integer.parseInt(imo.group(1)) : 0,
-                draughtM > 0 && draughtM <= DEEPEST_DRAUGHT_M ? (int) Math.round(10 * draughtM) : 0,
-                "",
-                destination == null || destination.equals("Unknown") ? "" : destination);
+                        imo.matches() ? Integer.parseInt(imo.group(1)) : 0,
+                        draughtM > 0 && draughtM <= DEEPEST_DRAUGHT_M ? (int) Math.round(10 * draughtM) : 0,
+                        "",
+                        destination == null || destination.equals("Unknown") ? "" : destination)
+                .asPart();
     }
 
     private Hull hull(CsvColumns header) {

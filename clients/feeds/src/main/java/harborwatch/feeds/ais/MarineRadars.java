@@ -4,10 +4,13 @@ import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Fields;
+import java.util.Collections;
+import java.util.Set;
 import java.util.function.Supplier;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
@@ -30,6 +33,9 @@ final class MarineRadars {
     private final Supplier<String> place;
     private final Fields fields = new Fields();
     private final Platforms platforms;
+
+    /** Those whose fixes came by this connection or socket. No other outranks a site that was given. */
+    private final Set<Talker> ownReceivers = Collections.newSetFromMap(new Recent<>(256));
 
     /** The last time in a log that no radar's clock gave, or else its first target's. */
     private long statedMs = NO_TIME;
@@ -109,6 +115,7 @@ final class MarineRadars {
             }
         }
         Site stated = position(latAt);
+        ownReceivers.add(talker);
         platforms.fixes.put(talker, isValid && Decoding.isPlace(stated.lat(), stated.lon()) ? stated : null, nowMs);
         return AisDecoder.OTHER_SENTENCE;
     }
@@ -193,7 +200,7 @@ final class MarineRadars {
                 radar,
                 nowMs,
                 other -> (given == null
-                                || (other.input().equals(radar.input())
+                                || (ownReceivers.contains(other)
                                         && other.source().equals(radar.source())))
                         && platforms.hasNoRadar(other));
         return fix == null ? given : fix;

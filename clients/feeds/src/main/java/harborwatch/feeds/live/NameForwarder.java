@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Passes on names that are new or changed, and then some that are not. They are not spooled, since transponders repeat them. Thread-safe. */
 final class NameForwarder {
@@ -119,7 +120,7 @@ final class NameForwarder {
         Name name = each.name;
         long ageMs = clock.millis() - each.heardMs;
         String eta = name.voyage().eta();
-        return JsonMapper.shared()
+        ObjectNode entry = JsonMapper.shared()
                 .createObjectNode()
                 .put("identity", name.identity())
                 .put("name", name.name())
@@ -133,6 +134,8 @@ final class NameForwarder {
                 .put("age_ms", ageMs > lateAfterMs ? ageMs : 0)
                 .put(Voyage.isDay(eta) ? "eta_day" : "eta", Strings.emptyToNull(eta))
                 .put("destination", Strings.emptyToNull(name.voyage().destination()));
+        // A null would erase what another source has heard.
+        return name.voyage().isPart() ? entry.removeNulls() : entry;
     }
 
     private synchronized List<Heard> peek() {

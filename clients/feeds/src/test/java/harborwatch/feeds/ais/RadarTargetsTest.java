@@ -3,12 +3,19 @@ package harborwatch.feeds.ais;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import harborwatch.feeds.AnyFormat;
+import harborwatch.feeds.Format;
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Shared;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.testing.KnownBug;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -230,6 +237,25 @@ final class RadarTargetsTest {
         Heard heard = in(FIX, target("120500", 0), FIX.replace("120000", "120030"), target("120530", 1));
 
         assertThat(heard.times()).containsExactly(Heard.NOON, Heard.NOON + 30_000);
+    }
+
+    @Test
+    void aGpsOnAnotherConnectionDoesNotOutrankTheGivenSite() throws IOException {
+        var options = new DecodeOptions(null, null, null, null, Map.of(DecodeOptions.ANY_RADAR, new Site(39, 23, 0)));
+        var heard = new Heard();
+        var shared = new Shared();
+        for (String body : List.of(FIX.replace("3900.000", "3910.800"), EAST)) {
+            var connection = new Decoding(options, LocalDate.EPOCH, shared, "listener", heard);
+            connection.setLink("127.0.0.1:" + (body.equals(EAST) ? 1 : 2));
+            connection.setArrival(Heard.NOON + 2_000);
+            AnyFormat.decode(
+                    new ByteArrayInputStream(line(body).getBytes(StandardCharsets.UTF_8)),
+                    Format.AIS,
+                    connection,
+                    _ -> {});
+        }
+
+        assertThat(heard.lat(0)).isCloseTo(39, within(1e-5));
     }
 
     private static String target(String time, int step) {

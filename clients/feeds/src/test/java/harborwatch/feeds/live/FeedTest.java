@@ -705,6 +705,18 @@ final class FeedTest {
         assertThat(node.nameBodies.getLast()).contains("\"no_voyage\":true").doesNotContain("VOLOS");
     }
 
+    @Test
+    void aTableWithoutDestinationsErasesNone() throws Exception {
+        String now = "240000001," + Instant.now() + ",39,23,";
+        String draught = "MMSI,BaseDateTime,LAT,LON,Draft\n" + now + "7.5\n";
+
+        runToEnd(input(draught));
+        assertThat(node.nameBodies.getLast()).doesNotContain("destination", "eta");
+
+        runToEnd(input("MMSI,BaseDateTime,LAT,LON,Destination\n" + now + "VOLOS\n" + draught));
+        assertThat(node.nameBodies.getLast()).contains("VOLOS", "7.5");
+    }
+
     private List<String> sensors() {
         return node.latitudeById.keySet().stream()
                 .map(id -> id.substring(0, id.indexOf('/')))
