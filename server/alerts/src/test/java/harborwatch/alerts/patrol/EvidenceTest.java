@@ -309,10 +309,10 @@ final class EvidenceTest {
         lookout.track().northM = 1_000;
         lookout.runUntil(240, 2, second -> {
             double phase = Math.TAU * second / 60;
-            ship.eastM = 7 * second - 5_500;
-            ship.northM = 4.7 * Math.sin(phase);
+            ship.eastM = 7 * second - 3_300;
+            ship.northM = 9.4 * Math.sin(phase);
             ship.eastMps = 7;
-            ship.northMps = (float) (0.49 * Math.cos(phase));
+            ship.northMps = (float) (0.98 * Math.cos(phase));
         });
 
         assertAlerts(0, 0);
