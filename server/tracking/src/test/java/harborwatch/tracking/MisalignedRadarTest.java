@@ -151,11 +151,16 @@ final class MisalignedRadarTest {
         assertRadarIsNotMoved(gapM, IntStream.range(0, 8).toArray());
     }
 
+    @Test
+    void norByNamedTracksThatTakeTheirNeighboursPlots() {
+        assertRadarIsNotMoved(60, 25, 41, 51);
+        assertRadarIsNotMoved(85, 16, 42);
+    }
+
     @KnownBug("radar-sees-only-the-boats-beside-named-ships")
     @Test
     void norInTheRareCrowdsThatFitAShift() {
-        assertRadarIsNotMoved(60, 25, 41);
-        assertRadarIsNotMoved(85, 16, 42);
+
         assertRadarIsNotMoved(140, 29);
         assertRadarIsNotMoved(200, 13);
     }

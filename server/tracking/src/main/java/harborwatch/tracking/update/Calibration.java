@@ -27,6 +27,7 @@ public final class Calibration {
     private static final double WILD_SQUARED = 25;
     private static final double MOVING_SIGMAS = 4;
     private static final double SURE = 0.9;
+    private static final double UNCONTESTED = 0.15;
     private static final double STRAY_REACH_M = 400;
     private static final double LEAST_JUMP_REACH_M = 50;
     /** Where tracks lie so thick that any shift finds one, a plot says nothing. */
@@ -177,7 +178,10 @@ public final class Calibration {
         if (report.hasIdentity() || track.isFlying()) {
             return;
         }
-        report.errorModel().learn(report, residual, track.lastSensorKey != sensor.key);
+        // Fixes hold a named track in its place while it takes a neighbour's plots, whose offset would pass for a bias.
+        if (!track.hasIdentity() || track.crowding < UNCONTESTED || track.isMoored()) {
+            report.errorModel().learn(report, residual, track.lastSensorKey != sensor.key);
+        }
         report.patch.stillShare += (tracks.filters.stillness(track) - report.patch.stillShare) / 20;
     }
 }

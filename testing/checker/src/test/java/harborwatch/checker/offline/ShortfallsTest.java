@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
 import harborwatch.checker.score.Score;
+import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.simulator.scenario.Traffic;
 import harborwatch.testing.KnownBug;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,15 @@ class ShortfallsTest {
     @Test
     void aHotSpotThatJumpsPutsNoShipOnTheScreenTwiceForLong() {
         assertNoLongDouble("hot-spot-jumps", 2_000);
+    }
+
+    @KnownBug("large-harbor-misnames-ships")
+    @Test
+    void namesAreRightInAHarborAsFullAsOneOfTwentyThousand() {
+        Scenario harbor = Scenario.of(Traffic.harborOnly(1_500, 0, 4)).withSeed(21);
+        Score score = new OfflineRun(harbor, Partitioning.ONE_TRACKER).play(60).score();
+
+        assertThat(score.names().wrong()).isLessThan(0.001);
     }
 
     @Test

@@ -106,12 +106,12 @@ public final class Scenarios {
 
     private static Scenario shortCoast(int inLanes, int inConvoys, int ferries, int agile, int aircraft, int drones) {
         return Scenario.of(
-                new Traffic(SHORT_COAST_M, 0, 0, 0, inLanes, inConvoys, ferries, 0, agile, aircraft, drones, 0, 0));
+                new Traffic(SHORT_COAST_M, 0, 0, 0, inLanes, inConvoys, ferries, 0, agile, aircraft, drones, 0, 0, 1));
     }
 
     /** Cells of level 12 are about 2 km wide, and their edges include those of every larger cell. */
     private static Scenario edges(int objects) {
-        return Scenario.of(new Traffic(SHORT_COAST_M, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, objects, 12));
+        return Scenario.of(new Traffic(SHORT_COAST_M, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, objects, 12, 1));
     }
 
     private static Scenario jumpingHotSpot(int objects) {

@@ -14,6 +14,7 @@ package harborwatch.simulator.scenario;
  * @param agile fast boats that turn at 10 to 20 degrees a second
  * @param onEdges vessels and aircraft that lie on, run along and cut across the edges of S2 cells
  * @param edgeLevel the level of those cells
+ * @param harborDensity how many times more thickly than usual the harbor mouth is filled
  */
 public record Traffic(
         double lengthM,
@@ -28,7 +29,7 @@ public record Traffic(
         int aircraft,
         int drones,
         int onEdges,
-        int edgeLevel) {
+        int edgeLevel, double harborDensity) {
     private static final double METRES_PER_OBJECT = 200_000.0 / 60_000;
     private static final double SHORTEST_COAST_M = 12_000;
 
@@ -44,13 +45,14 @@ public record Traffic(
         int inLanes = sea * 35 / 100;
         int few = sea / 50;
         int roaming = sea - anchored - inLanes - 3 * few;
-        return new Traffic(lengthM, harbor, 0, anchored, inLanes, few, few, roaming, few, air, air, 0, 0);
+        return new Traffic(lengthM, harbor, 0, anchored, inLanes, few, few, roaming, few, air, air, 0, 0, 1);
     }
 
     /** The harbor mouth alone, with the aircraft and drones above it. */
-    public static Traffic harborOnly(int vessels, long appearsMs) {
-        int air = vessels / 250;
-        return new Traffic(SHORTEST_COAST_M, vessels, appearsMs, 0, 0, 0, 0, 0, 0, air, air, 0, 0);
+    public static Traffic harborOnly(int vessels, long appearsMs) { return harborOnly(vessels, appearsMs, 1); }
+
+public static Traffic harborOnly(int vessels, long appearsMs, double density) { int air = vessels / 250;
+        return new Traffic(SHORTEST_COAST_M, vessels, appearsMs, 0, 0, 0, 0, 0, 0, air, air, 0, 0, density);
     }
 
     public int objects() {

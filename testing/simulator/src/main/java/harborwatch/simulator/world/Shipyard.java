@@ -44,7 +44,7 @@ final class Shipyard {
         this.traffic = traffic;
         this.plane = plane;
         this.random = random;
-        harborRadiusM = HARBOR_RADIUS_M_PER_ROOT_VESSEL * Math.sqrt(traffic.harbor());
+        harborRadiusM = HARBOR_RADIUS_M_PER_ROOT_VESSEL * Math.sqrt(traffic.harbor() / traffic.harborDensity());
     }
 
     /** Neighbours on the water are neighbours in the result, which spares the processor's cache. */
