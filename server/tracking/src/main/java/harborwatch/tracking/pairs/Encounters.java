@@ -68,7 +68,10 @@ public final class Encounters {
 
     private static boolean knows(Track named, Track other) {
         Acquaintance known = Acquaintance.of(named, other);
-        return known != null && known.proof() == Proof.TWO;
+        return known != null
+                && (known.proof() == Proof.TWO
+                        || (known.proof() == Proof.HAD_AN_ECHO
+                                && Course.of(named).distanceTo(other) > APART_M));
     }
 
     /** True if a plot that fits both is the other's, since that had the only echo while they were apart. */
@@ -143,7 +146,7 @@ public final class Encounters {
             return null;
         }
         if (!other.hasIdentity() && !hasNoEcho(named)) {
-            return hasFaded(named) && hadAnEchoEach(named, other) ? proven(other, Proof.TWO) : null;
+            return hasFaded(named) && hadAnEchoEach(named, other) ? proven(other, Proof.HAD_AN_ECHO) : null;
         }
         if (!isSure(named) || !isSure(other) || mayHaveItsEcho(other, named)) {
             return null;
@@ -166,6 +169,11 @@ public final class Encounters {
         // Once scans see the named one too, they tell the two apart.
         if (!other.hasIdentity() && named.missesInARow == 0 && tracks.detections.isSeldomMissed(named)) {
             return null;
+        }
+        if (known.proof() == Proof.HAD_AN_ECHO) {
+            return !knows(named, other)
+                    ? null
+                    : hasNoEcho(named) && named.sight.count > STRAY_PLOTS ? proven(other, Proof.TWO) : known;
         }
         if (known.proof() != Proof.NONE) {
             return known;
@@ -256,11 +264,13 @@ public final class Encounters {
             return false;
         }
         pair.at(named, other, named.sight.timeMs);
-        return !pair.isTouching()
+        return pair.gap.length() > APART_M
                 && tracks.detections
                                 .overlap(named, other, tracks.sensors, 0, Integer.SIZE)
                                 .resolved()
-                        >= (mayBeOnItsHull(named) ? SCANS_TOGETHER_IN_LINE : SCANS_TOGETHER);
+                        >= (mayBeOnItsHull(named) || Hull.liesAlong(named, pair.gap)
+                                ? SCANS_TOGETHER_IN_LINE
+                                : SCANS_TOGETHER);
     }
 
     /** Call it with the pair set. */

@@ -18,10 +18,12 @@ public record Acquaintance(long id, long identity, Proof proof, int firstM) {
     public enum Proof {
         /** It has kept its distance, as the track's own echo does under a radar that is out of line. */
         NONE,
-        /** It came closer, or scans gave each a plot until the named one's echo faded. */
+        /** It came closer, or has long had the only echo of the two. */
         TWO,
         /** The named one follows in its wake, as late fixes do. They catch up when their ship stops, which proves nothing. */
-        LEADS
+        LEADS,
+        /** Scans gave each a plot until the named one's echo faded. If it now comes close, it may have passed to that echo. */
+        HAD_AN_ECHO
     }
 
     /** What one track remembers of another. */
