@@ -126,6 +126,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [unconfirmed](unconfirmed.md) | Must doubt hide a ship? | No; a third state cut long doubles | Yes |
 | [census](census.md) | How is an anchorage counted? | As a whole, from ten scans | Yes |
 | [rough-sensors](rough-sensors.md), [sensor-faults](sensor-faults.md), [fast-sensors](fast-sensors.md) | What of clutter, knocks and cameras? | Map, realign and thin them | Yes |
+| [encounters](encounters.md) | Can craft that meet stay two? | Yes, if they were seen apart | Yes |
 | [identity](identity.md) | May a track change its name? | No; in doubt it ends | Yes |
 | [late-reports](late-reports.md) | What does a late report change? | The trail, by refiltering | Yes |
 | [corrections](corrections.md) | How does a correction last? | It is an observation | Yes |

@@ -11,4 +11,4 @@ The boat is hidden only once [no other ship can account for its new track](corre
 - A shard changes its worker before it is asked, and has lost over 500 ships, or had no long outage itself. The list would have to be a table, in which a loss costs one row.
 - No new track fits the boat. That was once seen in 1 of 700 runs of `MusterTest`. With 100 seeds, none of the 700 shows it now, though nothing was done for it.
 
-The order can be given again.
+Giving up on a silent shard after 15 s was tried. The test then passes, but a real boat of that shard is hidden in `anotherShardsBoatThatHasTurnedIsNeverHidden`. It was not kept. The order can be given again.

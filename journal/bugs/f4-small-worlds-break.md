@@ -29,3 +29,6 @@ The last three fixes of the table, and the boat that leaves its berth, came of t
 
 Under a radar that turns in 7 to 10 s, a track that has missed a scan or two can leap 200 m to another craft's plot. That was traced twice, and has had no fix.
 Counting the errors of rough plots when a nameless track lies beside a named ship at anchor changed no world.
+
+Of 60 absent or misplaced craft from seed 770001, three were aircraft heard by two receivers, of which one cuts its times to whole seconds. The true one's clock then seems to be ahead. Counting the other for less
+when clocks are anchored, and learning no clock against its fixes, took 2,000 worlds from 90 broken to 91. It was not kept.

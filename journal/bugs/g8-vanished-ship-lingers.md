@@ -11,3 +11,6 @@ A track now remembers its berth. If it still lies there when the census finds th
 `aShipThatVanishesLosesItsTrackWithinTenSeconds` allows 2 of 24, and had 10 without the fix. In five runs each of `harbor` and of a storm, the shares on the screen and live did not fall. It was not run on a cluster.
 
 In the three that are left, the neighbours' plots happened to fall on the berth, and the census itself was unsure for 10 to over 20 s. Asking for less evidence of absence changed none of them.
+
+Lowering the log odds against a ship leaving its berth, from 8 to 6, took 1,199 layouts from 16 to 4. But in 16 runs of `harbor`, real ships then left the screen 0.11 times an hour, and not 0.06. It was not kept.
+The test plays three layouts that fail either way.

@@ -3,8 +3,11 @@
 - State: open
 - Kind: picture
 - Found by: a review of the journal
-- Test: none yet
+- Test: `ShortfallsTest.namesAreRightInAHarborAsFullAsOneOfTwentyThousand`
 
-[The same run](../tracker-in-a-crowd-again.md) has 33 long doubles, counting unconfirmed tracks. It has not been traced; the census's cap is the first thing to check.
+[The same run](../tracker-in-a-crowd-again.md) has 33 long doubles, counting unconfirmed tracks.
 
-A minute of `harbor` with 2,000 ships has under 0.01% wrong names, so a run of that size does not show it.
+The cause is its density, which is four times that of the `harbor` scenario, and not its size.
+At the usual density, 20,000 ships have 0.02% wrong names. At four times that, 1,500 have 1.2%, which the test plays.
+
+Raising the census's caps on plots and on pace fivefold was tried. With 6,000 ships at that density, wrong names went only from 1.14% to 1.00%, and fewer ships were live. It was not kept.

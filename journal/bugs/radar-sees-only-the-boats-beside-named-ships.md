@@ -11,4 +11,5 @@ the last but one. Doubting every such shift would double all the ships of a rada
 Where the rows are regular, we take the radar for sound. Of 288 random crowds of this kind, 5 still moved it, by 50 m to 1.4°. Two were by a jump, and three by the slow learning of its bias, from named tracks that took their
 neighbours' plots. It has not been seen on a cluster.
 
-The ambiguity does not excuse the slow learning. Learning a bias only from uncontested plots has not been tried. Of 272 further crowds, the six in the test moved the radar, by 0.5 to 1.7°.
+A named track whose plots are contested now teaches a radar no bias, unless the census holds it on its berth (`norByNamedTracksThatTakeTheirNeighboursPlots`). Of 272 further crowds, eight moved the radar before, and the three in the test still do.
+Learning from no contested plot at all cost `harbor` 0.2 points of live ships. With or without the exception for berths, a passing boat carried a name over 70 m in one layout of 159, where it had in none.

@@ -14,4 +14,4 @@ All three searches for a merge ask it.
 
 With stops of 36 s, one ship in four runs still jumped 318 m in 14 s, with no merge. It was not traced.
 
-A neighbour that moves in the outage until it is nearer the lost ship's course than its own can still get the lost one's id. The test shows that if its outage is 28 s.
+A neighbour that moved nearer to the lost ship's course than its own was [another bug](id-passes-to-neighbour-in-short-outage.md).

@@ -119,7 +119,7 @@ class OutageTest {
     /** The backlog begins 20 s after the ship was last seen. By then she has turned north, and a boat crosses her old course. */
     @Test
     void aRadarsBacklogDoesNotLeadANamedShipOffAfterALongOutage() {
-        Desk desk = namedShipBeforeALongOutage();
+        Desk desk = namedShipBeforeAnOutage(46);
 
         for (int second = 78; second <= 106; second += 2) {
             desk.report("radar", 8 * second, 2 * (78 - second));
@@ -134,12 +134,16 @@ class OutageTest {
     }
 
     @Test
-    void norDoesItBendHerTrailOnceHerFixHasCome() {
-        Desk desk = namedShipBeforeALongOutage();
-        desk.fix("ais", "mmsi:240000001", 8 * 106, 0, 8, 90);
+    void norDoesItBendHerTrailOnceHerFixHasCome() { assertTrailIsNotBent(46); }
+
+@KnownBug("id-passes-to-neighbour-after-a-gap")
+@Test
+void norAfterAShortOutage() { assertTrailIsNotBent(28); }
+
+private static void assertTrailIsNotBent(int downS) { Desk desk = namedShipBeforeAnOutage(downS); int upS = 60 + downS; desk.fix("ais", "mmsi:240000001", 8 * upS, 0, 8, 90);
         desk.step();
 
-        for (int second = 78; second <= 100; second += 2) {
+        for (int second = upS - 28; second <= upS - 6; second += 2) {
             desk.report("radar", 8 * second, -120);
             desk.stateError(10);
             desk.backdate(desk.nowMs - Desk.START_MS - 1_000L * second);
@@ -152,7 +156,7 @@ class OutageTest {
                         .isLessThan(50));
     }
 
-    private static Desk namedShipBeforeALongOutage() {
+    private static Desk namedShipBeforeAnOutage(int downS) {
         var desk = new Desk();
         desk.play(0, 60, second -> {
             if (second % 2 == 0) {
@@ -160,7 +164,7 @@ class OutageTest {
                 desk.fix("ais", "mmsi:240000001", 8 * second, 0, 8, 90);
             }
         });
-        desk.failOver(46_000);
+        desk.failOver(1_000L * downS);
         return desk;
     }
 
