@@ -8,6 +8,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -437,6 +438,26 @@ class AlarmLifeTest {
             assertThat(desk.liveRows().size() + desk.unconfirmedRows().size())
                     .as("seed %d", seed)
                     .isGreaterThan(1);
+        }
+    }
+
+    @KnownBug("alarm-sails-off-with-lifeboat")
+    @Test
+    void theAlarmStaysAtTheWreckWhenThatLifeboatLeaves() {
+        for (int seed = 0; seed < 10; seed++) {
+            desk = new Desk();
+            random = new Random(seed * 7919L);
+            desk.play(0, 400, second -> {
+                if (second % 2 == 0 && second < 220) {
+                    plot(0, 0);
+                    desk.signal(second == 40 ? Emergency.DISTRESS : Emergency.NONE);
+                }
+                if (second % 2 == 0 && second >= 120) {
+                    plot(60 + 3 * Math.max(0, second - 240), 0);
+                }
+            });
+
+            assertThat(desk.alarms()).as("seed %d", seed).singleElement().matches(row -> desk.missM(row, 0, 0) < 150);
         }
     }
 

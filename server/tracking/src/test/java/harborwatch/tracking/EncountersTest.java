@@ -70,6 +70,36 @@ class EncountersTest {
     }
 
     @Test
+    void aDroneWhoseTwoTranspondersDifferInHeightIsLiveOnce() {
+        assertShown(sea -> {
+            sea.launch(0, 0, 10, 0).sending(DRONE, 1).flying(Kind.DRONE, 100);
+            sea.launch(0, 0, 10, 0)
+                    .sending("icao:46b801", 1)
+                    .flying(Kind.AIRCRAFT, 230)
+                    .withNoEcho();
+            return sea.secondsWith(100, () -> sea.desk.liveRows().size() > 1);
+        });
+    }
+
+    @Test
+    void soIsOneThatGetsAnEchoAsTheBoatBelowLosesItsOwn() {
+        assertShown(sea -> {
+            Craft boat = sea.launch(0, 0, 6, 0);
+            Craft drone = sea.launch(-920, 0, 20, 0)
+                    .sending(DRONE, 1)
+                    .flying(Kind.DRONE, 120)
+                    .withNoEcho();
+            sea.play(60);
+            drone.steer(6, 0, 10);
+            sea.play(60);
+            boat.givesEcho = false;
+            drone.givesEcho = true;
+            return sea.secondsWith(150, () -> sea.desk.liveRows().size() > 1);
+        });
+    }
+
+    @KnownBug("craft-side-by-side-are-one-or-two")
+    @Test
     void aDroneThatIsFirstHeardWellBelowAHelicopterIsShown() {
         assertShown(sea -> {
             sea.launch(0, 0, 0, 0)

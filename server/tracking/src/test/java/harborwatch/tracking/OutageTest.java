@@ -8,6 +8,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -134,13 +135,20 @@ class OutageTest {
     }
 
     @Test
-    void norDoesItBendHerTrailOnceHerFixHasCome() { assertTrailIsNotBent(46); }
+    void norDoesItBendHerTrailOnceHerFixHasCome() {
+        assertTrailIsNotBent(46);
+    }
 
-@KnownBug("id-passes-to-neighbour-after-a-gap")
-@Test
-void norAfterAShortOutage() { assertTrailIsNotBent(28); }
+    @KnownBug("id-passes-to-neighbour-after-a-gap")
+    @Test
+    void norAfterAShortOutage() {
+        assertTrailIsNotBent(28);
+    }
 
-private static void assertTrailIsNotBent(int downS) { Desk desk = namedShipBeforeAnOutage(downS); int upS = 60 + downS; desk.fix("ais", "mmsi:240000001", 8 * upS, 0, 8, 90);
+    private static void assertTrailIsNotBent(int downS) {
+        Desk desk = namedShipBeforeAnOutage(downS);
+        int upS = 60 + downS;
+        desk.fix("ais", "mmsi:240000001", 8 * upS, 0, 8, 90);
         desk.step();
 
         for (int second = upS - 28; second <= upS - 6; second += 2) {

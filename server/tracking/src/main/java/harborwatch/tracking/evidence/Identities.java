@@ -63,9 +63,6 @@ public final class Identities {
     /** Barometric and satellite heights of one aircraft differ by less than this. */
     private static final double SAME_HEIGHT_M = 200;
 
-    /** A drone's own transponder seldom calls it an aircraft, so those two must agree better. */
-    private static final double DRONES_HEIGHT_M = 100;
-
     private static final double SAME_VELOCITY_MPS = 5;
 
     private static final long SAME_SCAN_MS = 5_000;
@@ -212,15 +209,10 @@ public final class Identities {
         return flies(track.kind, track.identity)
                 && flies(kind, identity)
                 && !Acquaintance.sends(identity, track)
-                && !(Math.abs(track.altM - altM)
-                        > (areDroneAndAircraft(track.kind, kind) ? DRONES_HEIGHT_M : SAME_HEIGHT_M))
+                && !(Math.abs(track.altM - altM) > SAME_HEIGHT_M)
                 && ((track.identityText == null && text == null)
                         ? track.identity >> Integer.SIZE != identity >> Integer.SIZE
                         : !scheme(track.identity, track.identityText).equals(scheme(identity, text)));
-    }
-
-    private static boolean areDroneAndAircraft(Kind kind, Kind other) {
-        return kind != other && kind != Kind.UNKNOWN && other != Kind.UNKNOWN;
     }
 
     private static boolean flies(Kind kind, long identity) {

@@ -79,9 +79,9 @@ public final class Encounters {
         return !other.hasIdentity() && knows(named, other);
     }
 
-    /** True for a track whose echo may have become a ship's, if the two touch: its own boat may have been hoisted aboard. */
+    /** True for a track whose echo may be a named one's, if the two touch: its own boat may have been hoisted aboard. */
     public static boolean hasComeTo(Track track, Track ship) {
-        return !flies(ship) && leavesPlotsTo(ship, track) && ship.isPublishedLive();
+        return leavesPlotsTo(ship, track) && ship.isPublishedLive();
     }
 
     public boolean isDue(Track track) {
