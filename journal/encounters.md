@@ -18,7 +18,7 @@ has come closer, or if scans gave each a plot until the named one's echo faded. 
 | an echo throughout | 77 | 3; 3 | 0; 0 |
 
 [The rest are an open bug](bugs/craft-side-by-side-are-one-or-two.md). The next figures are with this and the fixes of [the lifeboat](bugs/lifeboat-beside-casualty-has-no-track.md), [backlogs](bugs/backlog-leads-named-ship-off.md),
-[short outages](bugs/id-passes-to-neighbour-in-short-outage.md) and [biases](bugs/radar-sees-only-the-boats-beside-named-ships.md), and no other change. The last three rows are from before the last change under "What failed".
+[short outages](bugs/id-passes-to-neighbour-in-short-outage.md) and [biases](bugs/radar-sees-only-the-boats-beside-named-ships.md), and no other change. They predate the doubt under drones, and the last three rows also the last change under "What failed".
 
 | command | figure | before | after |
 | --- | --- | --- | --- |
@@ -35,8 +35,8 @@ The tracker's time for a report did not rise, but the machine was too noisy to s
 ## What failed
 
 - **Taking any pair that closes for two.** Late fixes catch up with their ship when it stops, drifting ones come back, a wild first fix is put right, and so is a radar's bias. In 400 runs of lone ships, the seconds live twice
-  rose from 5,903 to 12,202 with late fixes, and from 747 to 2,321 with drifting ones. Each of these is now ruled out, which brought both figures back.
-- **Keeping both live while they touch.** A boat that is hoisted aboard then lives on its ship's echo: 45 of 57 such runs were live twice. The nameless one is now unconfirmed, unless the other flies.
+  rose from 5,903 to 12,202 with late fixes, and from 747 to 2,321 with drifting ones. The plain cases of each are now ruled out, which brought both figures back.
+- **Keeping both live while they touch.** A boat that is hoisted aboard then lives on its ship's echo: 45 of 57 such runs were live twice. The nameless one is now unconfirmed. Sparing it under a drone left drones live twice beside their own echoes. So a boat that a drone follows at 40 m is unconfirmed for up to two minutes at a time.
   Doubting it anywhere on the line of the keel left up to a quarter of a crowd unconfirmed after lost scans.
 - **Deleting `Sightings.wereLongNeighbours`.** Four neighbours are too few in a crowd, and `UnseenInACrowdTest` lost three ships of 49. So this fix deletes no rule.
 - **Trusting a faded echo at once.** Two missed scans made a pair two for good, and a neighbour's track that had passed to the ship's echo stayed there. Unconfirmed doubles rose from 3.0 to 5.75 in the storm, and from 9.5 to 12.75.

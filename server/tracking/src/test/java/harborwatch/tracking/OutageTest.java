@@ -136,23 +136,23 @@ class OutageTest {
 
     @Test
     void norDoesItBendHerTrailOnceHerFixHasCome() {
-        assertTrailIsNotBent(46);
+        assertTrailIsNotBent(46, 120);
     }
 
     @KnownBug("id-passes-to-neighbour-after-a-gap")
     @Test
     void norAfterAShortOutage() {
-        assertTrailIsNotBent(28);
+        assertTrailIsNotBent(28, 70);
     }
 
-    private static void assertTrailIsNotBent(int downS) {
+    private static void assertTrailIsNotBent(int downS, double abeamM) {
         Desk desk = namedShipBeforeAnOutage(downS);
         int upS = 60 + downS;
         desk.fix("ais", "mmsi:240000001", 8 * upS, 0, 8, 90);
         desk.step();
 
         for (int second = upS - 28; second <= upS - 6; second += 2) {
-            desk.report("radar", 8 * second, -120);
+            desk.report("radar", 8 * second, -abeamM);
             desk.stateError(10);
             desk.backdate(desk.nowMs - Desk.START_MS - 1_000L * second);
             desk.step(10);
