@@ -22,8 +22,10 @@ Slow radars need over 10 s for that proof.
 | `worlds --seed 1400001 --worlds 1000` | 7 | 3 | 97.60 | 97.54 |
 | Eight full storms from seed 1300001, on six trackers | 0 | 0 | 99.34 | 99.30 |
 | Eight of `real-coast`, likewise | 2 | 2 | 99.56 | 99.55 |
+| Two storms; two of `real-coast`, from seed 1400001 | | 0; 0 | | 99.08; 99.47 |
 | `score`, on real radar | 1 | 1 | 88.2 | 87.6 |
 
+The eight of `real-coast` had four long doubles before flights with two identities were weighed. Only the seed with those two was run again.
 Other changes to the tracker landed between the two columns. Seeds from 1300001 were looked at while the rule was made, and those from 1400001 were not.
 
 **What failed.**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -42,6 +43,26 @@ class NamedShipsLiveOnceTest {
         });
 
         assertThat(desk.liveRows()).hasSize(1);
+    }
+
+    @KnownBug("dark-boat-abeam-stays-unconfirmed")
+    @Test
+    void aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive() {
+        var desk = new Desk();
+        desk.play(0, 120, second -> {
+            if (second % 2 == 0) {
+                desk.report("radar", 5 * second, 300);
+                desk.stateError(40);
+            }
+            if (second % 10 == 0) {
+                desk.fix("ais", "mmsi:240000100", 5 * second, 0, 5, 90);
+                desk.stateError(5);
+            }
+        });
+
+        assertThat(desk.liveRows())
+                .as("with %s unconfirmed", desk.unconfirmedRows())
+                .hasSize(2);
     }
 
     /** One named ship turns now and then under a radar. Half of them repeat their first speed and course. */
