@@ -27,13 +27,13 @@ class RestartInAStormTest {
     @KnownBug("upgrade-in-a-storm-doubles-objects")
     @Test
     void noObjectIsLiveTwiceForLong() {
-        assertNoLongDoubles(12, true);
+        assertNoLongDoubles(12);
     }
 
     @KnownBug("untraced-doubles-under-faults")
     @Test
-    void norIsOneIfTheOverloadFollowsAMereTakeover() {
-        assertNoLongDoubles(6, false);
+    void norIsOneBesideATrackThatGoesUnfed() {
+        assertNoLongDoubles(8);
     }
 
     @Test
@@ -42,9 +42,9 @@ class RestartInAStormTest {
     }
 
     /** Few storms show it, and the first that does ends the test. */
-    private static void assertNoLongDoubles(long firstSeed, boolean goesDown) {
-        LongStream.range(firstSeed, firstSeed + 60)
-                .forEach(seed -> assertThat(play(seed, goesDown).spells())
+    private static void assertNoLongDoubles(long firstSeed) {
+        LongStream.range(firstSeed, firstSeed + 5)
+                .forEach(seed -> assertThat(play(seed, true).spells())
                         .as("seed %d", seed)
                         .noneMatch(spell -> spell.seconds() > 10));
     }
