@@ -50,3 +50,14 @@ Each of these tests was changed by whoever also changed the product. This is an 
 
 In each of the 15, the first body to be shed had waited 5 to 6 s with room in its window, while the event loops ran their code for the first time. Refusing so late a body is right.
 A node rehearses before it serves, and the test's server did not. The test now does. Its load and its assertion are unchanged.
+
+## Second readings
+
+Other independent readers went through the tests that the fixes of the rules, the tracker and this page changed.
+
+| test | verdict |
+| --- | --- |
+| `FloodedGatewayTest`, `ShortOfTimeTest`, `NarrowLinkTest` | No assertion is weaker. The first has lost its cold start, and the others' new cases are easier than the originals. |
+| `SmallNodesFloodTest` | Less strict than the original, since it no longer asks that no promise be broken. |
+| `TransponderTest`'s boat with no echo astern of a nameless ship | Less strict: it now asks that the real boat be unconfirmed, not live. |
+| `EvidenceTest`'s drifting boat | Reversed: it now asks for [the false alarm](bugs/drifting-boat-called-dragging.md). Its stray double lasts 24 s, not 10. |

@@ -39,3 +39,12 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A returning node's old list of keys or removals could stop a rightful node.
 - A reader that takes under about 4 KB a second may be cut off as if it took nothing.
 - A radar's site and its plots are not joined if they come on two UDP sources.
+
+## From the tests of 0.13.0's fixes
+
+- Editing a hold of distress stops it from following the casualty, and holds do not follow a casualty's earlier id. `GET /v1/alerts` with `from` and `to` leaves no deed.
+- Radar tracks abreast in a bend raised `collision` in 3 pairs of 3 in one run, and in none of 5 in another. With 40 m of error, a real collision in a turn was called in only 1 pair of 3.
+- Among 50,000 zones, one alert of 48 never came. An independent run got all of 2,900.
+- A named hull that gives two echoes and then loses one may stay live twice.
+- An `identify`, a note or a zone that lies in a paused node may undo a later one.
+- In recorded runs with faults, two trails had gaps, playback differed five times, and a small sender was refused 24 times. `cot` once fell silent.

@@ -52,8 +52,8 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
                     + "|((CALL|ALERT|MESSAGE) )?(\\w*HEARD|SEEN|SIGHTED|RECEIVED|REPORTED|COPIED|ACK\\w*|UNDERSTOOD|FROM|IS|WAS))\\b)";
 
     /** "SOS" and "MAY DAY" have other meanings. As signals they are followed by only a name, or somewhere a position, its trouble or its speaker. */
-    private static final String MESSAGE = "(( (?!FOR\\b|IS\\b|ARE\\b|WAS\\b|WERE\\b)\\w+){0,3}$| (.* )?(" + TROUBLE
-            + "|" + PLEA + "|_|WE|I|OUR|MY|ME|US|THIS IS|ANY(ONE|BODY)|POB|\\d+( \\d+)* ?[NS]\\w*)\\b)";
+    private static final String MESSAGE = "(( \\w+){0,3}$| (.* )?(" + TROUBLE + "|" + PLEA
+            + "|_|WE|I|OUR|MY|ME|US|THIS IS|ANY(ONE|BODY)|POB|\\d+( \\d+)* ?[NS]\\w*)\\b)";
 
     /** All that may follow a bare casualty. "SINKING BARGE" and "MAN OVERBOARD REPORTED" are somebody else's. */
     private static final String AS_A_CALL = "($| (" + PLEA + "|" + SIGNAL + "|" + CASUALTY

@@ -68,7 +68,7 @@ public final class Casualties {
         }
         boolean isOfAPerson = !report.hasIdentity() && report.emergency() == Emergency.MAN_OVERBOARD;
         if (isOfAPerson
-                ? !isOverboard(track) && !mayBeTheSwimmer(track, report)
+                ? isAShip(track)
                 : (isOverboard(track)
                         && !track.hasIdentity()
                         && report.hasIdentity()
@@ -90,7 +90,8 @@ public final class Casualties {
 
     /** True if one of the two is in distress, and the other may be a boat that has come by. */
     public static boolean areApart(Track track, Track other) {
-        if (isOverboard(track) != isOverboard(other) && !(isOverboard(track) ? track : other).hasIdentity()) {
+        if ((isOverboard(track) && !track.hasIdentity() && isAShip(other))
+                || (isOverboard(other) && !other.hasIdentity() && isAShip(track))) {
             return true;
         }
         if (track.isInDistress() == other.isInDistress()) {
@@ -134,11 +135,11 @@ public final class Casualties {
                 && (!track.hasIdentity() || Emergency.ofBeacon(track.identity) != Emergency.NONE);
     }
 
-    /** A sensor can follow a person for a while before it flags him. */
-    private static boolean mayBeTheSwimmer(Track track, Report report) {
-        return !track.hasIdentity()
-                && track.lastSensorKey == report.sensor.key
-                && track.speedMps() < FASTEST_SWIMMER_MPS;
+    /** Any other track may be the person's own, since a sensor can follow him for a while before it flags him. */
+    private static boolean isAShip(Track track) {
+        return track.hasIdentity()
+                ? Emergency.ofBeacon(track.identity) == Emergency.NONE
+                : track.wasEverLive && !isOverboard(track) && track.speedMps() > FASTEST_SWIMMER_MPS;
     }
 
     /** Any other track is taken to have swerved. */
