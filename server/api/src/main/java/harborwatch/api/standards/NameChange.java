@@ -57,11 +57,17 @@ final class NameChange {
             Name name = entry.name();
             long heardMs = Math.max(0, nowMs - entry.ageMs());
             String hull = name.hull().isKnown() ? NameDirectory.textOf(name.hull()) : null;
-            boolean named = set(NameDirectory.NAME + name.identity(), name.name(), heardMs, post.caller());
-            boolean called = set(NameDirectory.CALLSIGN + name.identity(), name.callsign(), heardMs, post.caller());
-            boolean described = set(NameDirectory.HULL + name.identity(), hull, heardMs, post.caller());
+            boolean named = set(NameDirectory.NAME + name.identity(), name.name(), true, heardMs, post.caller());
+            boolean called =
+                    set(NameDirectory.CALLSIGN + name.identity(), name.callsign(), true, heardMs, post.caller());
+            boolean described = set(NameDirectory.HULL + name.identity(), hull, true, heardMs, post.caller());
             String voyage = name.voyage().isKnown() ? voyageAfter(entry) : null;
-            boolean bound = set(NameDirectory.VOYAGE + name.identity(), voyage, heardMs, post.caller());
+            boolean bound = set(
+                    NameDirectory.VOYAGE + name.identity(),
+                    voyage,
+                    !entry.keepsEta() && !entry.keepsDestination(),
+                    heardMs,
+                    post.caller());
             if (!named || !called || !described || !bound) {
                 refused.add(name);
             }
@@ -87,7 +93,7 @@ final class NameChange {
     }
 
     /** Whether the key will have this text, or one that was heard later. Null asks for no change. */
-    private boolean set(String key, @Nullable String text, long heardMs, Grant caller) {
+    private boolean set(String key, @Nullable String text, boolean isAllHeard, long heardMs, Grant caller) {
         if (text == null) {
             return true;
         }
@@ -108,7 +114,7 @@ final class NameChange {
                 } else {
                     unwritten.add(key);
                 }
-                if (same) {
+                if (same && isAllHeard) {
                     repeatedMs.put(key, heardMs);
                 }
                 return same;

@@ -14,6 +14,7 @@ import harborwatch.model.Hull;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.UnknownFormatException;
+import harborwatch.model.Voyage;
 import harborwatch.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,6 +46,24 @@ class NameWriterTest {
     private volatile long term;
     private final Node one = new Node();
     private final Node other = new Node();
+
+    @Test
+    void aRepeatedNumberDoesNotOutdateALateDestination() {
+        var numbered = new Name(identity(1), "ARGO", null, Hull.UNKNOWN, new Voyage(9_074_729, 0, "", ""));
+        var bound = new Name(identity(1), "ARGO", null, Hull.UNKNOWN, new Voyage(9_074_729, 0, "", "VOLOS"));
+        long start = nowMs;
+        one.put(NORTH, numbered).join();
+        nowMs = start + 60_000;
+        one.put(NORTH, numbered).join();
+
+        var late = new NameWriter.Entry(bound, 40_000, true, false);
+        one.directory
+                .writer()
+                .put(new NameWriter.Post(List.of(late), NORTH, List.of(NORTH), () -> {}))
+                .join();
+
+        assertThat(one.directory.find(Identity.mmsi(1))).isEqualTo(bound);
+    }
 
     @Test
     void aLateNameDoesNotReplaceOneThatWasRepeatedSince() {
