@@ -66,6 +66,15 @@ class RouterTest {
     }
 
     @Test
+    void soHasWhatWaitedLongForOneThatWasCatchingUp() {
+        nowMs += 2_200;
+
+        answer(new int[] {1}, Answered.redirectTo(3));
+
+        assertThat(sent.getLast().deadline()).isEqualTo(400);
+    }
+
+    @Test
     void movesToANewerEpochAtOnce() {
         leader = new Leader(2, 6);
         router.poll();
