@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
  */
 public interface Tracking {
     /** Beyond this many of its own, a tracker is full: see {@link #hasRoomFor}. */
-    int MOST_TRACKS = 500_000;
+    int MOST_TRACKS = 700_000;
 
     /** For how long a supervisor's merge or end holds. It runs out in case the supervisor was wrong. */
     long CORRECTION_MS = 600_000;

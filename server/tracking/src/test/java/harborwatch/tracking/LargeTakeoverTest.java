@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Ships on a grid, 300 m apart, whose rows come in no order. */
 class LargeTakeoverTest {
     private static final long NOW_MS = 1_800_000_000_000L;
-    private static final int SIDE = 709;
+    private static final int SIDE = 837;
 
     @Test
     void everyTrackIsFoundAgainByItsPlace() {
