@@ -1,6 +1,6 @@
 # The whole brief, and what the fixes of 0.13.0 cost
 
-**The problem.** `faults whole-brief` passed in 0.9.0, and fails in 0.12.0. **It still fails**, by less.
+**The problem.** `faults whole-brief` passed in 0.9.0, and fails in 0.12.0. These changes left it failing by less. [Later ones](passing-queues.md) went further.
 
 ## Where it refuses
 

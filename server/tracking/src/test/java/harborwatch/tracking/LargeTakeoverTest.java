@@ -73,6 +73,16 @@ class LargeTakeoverTest {
                 .hasSize(25_000);
     }
 
+    @Test
+    void aWorkerWithNearlyThreeGigabytesOfTracksHasRoomForAnother() {
+        Tracker tracker = takenOver(table(690_000));
+        tracker.finishStep(NOW_MS);
+        var stranger = new Observations();
+
+        assertThat(tracker.hasRoomFor(stranger, stranger.add("radar", 1, NOW_MS, -500_000_000, -900_000_000)))
+                .isTrue();
+    }
+
     /** It is timed by its thread, since a busy machine is no fault of the tracker's. */
     @Test
     void aFullWorkerIsRestoredInTime() {

@@ -51,10 +51,6 @@ public final class Router {
 
     /** A calm worker takes rows however long they have waited, as after a takeover. If they waited for a strained one, this is their limit. */
     private static final long TIMELY_MS = 2_000;
-    /** And this, if they waited so long in the queue of one that was only catching up. */
-    private static final long LONGEST_WAIT_MS = 2_600;
-
-    private static final long LONG_QUEUE_MS = 1_500;
 
     private static final long RETRY_DECLINED_AFTER_MS = 20;
     private static final long TAKEOVER_MS = 800;
@@ -170,7 +166,7 @@ public final class Router {
         switch (reply) {
             case Told told -> enquiries.receive(told);
             case Answered answered ->
-                end(reply, attempt -> settle(attempt.part().answeredIn(attempt.epoch()), answered, nowMs() - attempt.sinceMs()));
+                end(reply, attempt -> settle(attempt.part().answeredIn(attempt.epoch()), answered));
             case Dropped dropped ->
                 end(
                         reply,
@@ -287,7 +283,7 @@ public final class Router {
         (isWithWorker ? wantCalmPoll : wantPoll).run();
     }
 
-    private void settle(Part part, Answered answered, long queuedMs) {
+    private void settle(Part part, Answered answered) {
         var refusals = new ArrayList<Refusal>();
         boolean mayBeForgotten = false;
         for (int i = 0; i < answered.rows().length; i++) {
@@ -305,9 +301,8 @@ public final class Router {
             return;
         }
         if (refusals.size() < answered.rows().length && part.observations().size() > 0) {
-            if (!answered.thinning().isEmpty() || queuedMs > LONG_QUEUE_MS) {
-                long limitMs = answered.thinning().isEmpty() ? LONGEST_WAIT_MS : TIMELY_MS;
-                part.request().hurry(answered.logTime() + part.request().arrivedAtMs + limitMs - nowMs());
+            if (!answered.thinning().isEmpty()) {
+                part.request().hurry(answered.logTime() + part.request().arrivedAtMs + TIMELY_MS - nowMs());
             }
             start(part.request(), redirected(part, answered));
         }

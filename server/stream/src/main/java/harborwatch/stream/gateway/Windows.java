@@ -98,7 +98,9 @@ public final class Windows {
                 all.onAnswer((double) inTime, 0, nowMs);
                 // The limit lies further on, perhaps in a link that the refused rows have crossed for nothing.
                 window.floodedAtMs =
-                        window.lastDelayMs > 2 * DEADLINE_MS && servedShare < 0.5 && window.refusedOverServed > 0 ? nowMs : window.floodedAtMs;
+                        window.lastDelayMs > 2 * DEADLINE_MS && servedShare < 0.5 && window.refusedOverServed > 0
+                                ? nowMs
+                                : window.floodedAtMs;
                 hold(-Math.min(servedBytes, heldBytes));
             }
         }

@@ -80,7 +80,6 @@ final class Intake {
     /** In steady rows, what starting a track costs in its own step. Most of its cost comes later. */
     private static final int BIRTH_ROWS = 4;
 
-
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
     private static final class Queue {
@@ -345,10 +344,13 @@ final class Intake {
         boolean isLong = isCatchingUp && backloggedMs > 0 && plannedWaitMs > PLAN_EVERY_MS;
         // A slow log takes fewer records, so a step may be as long as half a commit.
         double wantedMs = Math.clamp(
-                (double) commitMs / 2, isLong ? CATCHING_UP_STEP_MS : isStrained ? STRAINED_STEP_MS : STEP_MS, LONGEST_GAP_MS / 2.0);
+                (double) commitMs / 2,
+                isLong ? CATCHING_UP_STEP_MS : isStrained ? STRAINED_STEP_MS : STEP_MS,
+                LONGEST_GAP_MS / 2.0);
         if (!freshRows.onStepDone(tookMs, tracksBorn, nowMs)
                 && (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0))) {
-            double rowsPerMs = Math.clamp(stepWork - idleRows, 0, stepRows) / Math.max(tookMs - (isLong ? (double) upkeepMs : 0), 0.01);
+            double rowsPerMs = Math.clamp(stepWork - idleRows, 0, stepRows)
+                    / Math.max(tookMs - (isLong ? (double) upkeepMs : 0), 0.01);
             double useful = BIRTH_ROWS * tracksBorn < takenRows
                     ? USEFUL_STEP_ROWS
                     : Math.min(USEFUL_STEP_ROWS, rowsPerMs * LONGEST_GAP_MS / 2);
@@ -400,7 +402,8 @@ final class Intake {
         double growth = (double) (waitMs - plannedWaitMs) / (double) (nowMs - plannedAtMs);
         waitGrowth += (Math.clamp(growth, -1, 1) - waitGrowth) / 2;
         plannedWaitMs = waitMs;
-        isCatchingUp = !isStrained && newCoast.explainsQueue(waitMs, committedTracks.get().size(), nowMs);
+        isCatchingUp = !isStrained
+                && newCoast.explainsQueue(waitMs, committedTracks.get().size(), nowMs);
         boolean isStanding = backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
         boolean isExcused = nowMs < warmAtMs && waitMs + foreseenMs() <= (isStanding ? BURST_MS : COLD_WAIT_MS);
         boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;

@@ -5,7 +5,7 @@ import harborwatch.model.Verdict;
 /**
  * Tells whether a worker's queue comes from finding its first coast, and so will end by itself. That takes several times the
  * coast's usual work, for some seconds. Refusing reports spares little of it, since every object must still be found. See
- * journal/cost-of-0.13.0.md.
+ * journal/passing-queues.md.
  */
 final class NewCoast {
     private static final long FOUND_WITHIN_MS = 15_000;

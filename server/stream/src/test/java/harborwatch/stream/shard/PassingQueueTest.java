@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.stream.shard.LoadRig.Feed;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,25 @@ class PassingQueueTest {
 
         assertThat(rig.refused()).as("at 20,000 a second").isBetween(1L, 30_000L);
         assertThat(rig.longestWaitMs()).isLessThan(3_000);
+    }
+
+    @Test
+    @KnownBug("new-cluster-refuses-first-seconds")
+    void soDoesOneOnASlowerWorker() {
+        findCoast(0.13);
+
+        assertThat(rig.refused()).as("at 20,000 a second").isLessThan(80_000);
+    }
+
+    @Test
+    @KnownBug("sudden-crowd-is-refused")
+    void aCrowdThatANewWorkerTakesWholeIsAlsoTakenByOneThatHasAFewShips() {
+        rig.feed(10, 100, 1);
+        rig.run(20_000);
+
+        findCoast(0.085);
+
+        assertThat(rig.refused()).isZero();
     }
 
     @Test

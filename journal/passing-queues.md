@@ -1,0 +1,32 @@
+# Queues that end by themselves
+
+**The problem.** `faults whole-brief` [failed from 0.10.0 on](cost-of-0.13.0.md), mostly in a new cluster's first seconds.
+
+**The wrong guess** was that one commit had broken it. Traced side by side, 0.9.0 refused 0 to 416,000 reports in its first 15 s, and 0.13.0 257,000 to 428,000, in six runs each. The case allows about 180,000.
+Both stand at a cliff, and the workers' tenth more CPU tips the later one over more often. So no bisection was made.
+
+| cause | change |
+| --- | --- |
+| A strain began at waits of 1 to 2 s. It closed all young water, threw the queue away, and thinned for five seconds. | `NewCoast`: such a queue begins no strain, and loses only overdue rows. |
+| One slow second in a flush did the same. | A queue with a flush in it may reach 2.2 s first. |
+| One refused row made the Java client drop some 30,000 that queued. | It waits for thinning, or for a third of its rows to be refused. |
+| One refused body made the gateway shed. | It goes by the last second's answers. |
+| Showing the harbor took up to a second in one step, and overdue reviews two. | They stop after 100 and 300 ms. A worker that is catching up takes larger steps. |
+| Searches for turned radars were a fifth of the long steps. | All are rationed while rows go first. |
+
+Keeping cells where they are for the first 15 s gained nothing. The last two rows' gains were within the noise, and the harbor's worker still has seconds in which it takes few rows.
+
+## The runs
+
+These are all the whole runs on a 32-core AMD EPYC virtual machine. Only the last two rows alternated, and compare. The other series were traced, and had a second cluster on twelve other cores, and each had a host of its own.
+
+| build | timely reports unsaved, % |
+| --- | --- |
+| The first and the last change, beside a second cluster | 1.51, 3.22, 0.20, 1.35, 0.86, 1.73 |
+| All changes, beside a second cluster; three new seeds | 9.9, 15.8, 11.3, 5.0, 3.3, 0.00; 10.4, 15.1, 3.7 |
+| Before, alone | 0.44, 0.62, 0.06 |
+| **All changes, alone** | 0.000, 0.001, 0.000 |
+
+In the second row, the host withheld CPU in the first two runs of each kind, and the run with 3.3% also showed an object twice for over 10 s. No earlier build ran on that host, so it is not shown that these changes do no harm on slower cores.
+
+**The cost** is that reports wait up to 2.6 s where they were refused. On the slower cores, single seconds then had a p99 of 3.0 to 3.2 s, and once 5.0.
