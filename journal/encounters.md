@@ -41,3 +41,4 @@ The tracker's time for a report did not rise, but the machine was too noisy to s
 - **Deleting `Sightings.wereLongNeighbours`.** Four neighbours are too few in a crowd, and `UnseenInACrowdTest` lost three ships of 49. So this fix deletes no rule.
 - **Trusting a faded echo at once.** Two missed scans made a pair two for good, and a neighbour's track that had passed to the ship's echo stayed there. Unconfirmed doubles rose from 3.0 to 5.75 in the storm, and from 9.5 to 12.75.
   For the first minute such a pair is now two only while it keeps 52 m apart.
+  Full storms from seed 1300001 had 19 such doubles a run before this work and 64 with that fault, in eight runs each. Two runs on one tracker now have 18.
