@@ -61,3 +61,5 @@ Other independent readers went through the tests that the fixes of the rules, th
 | `SmallNodesFloodTest` | Less strict than the original, since it no longer asks that no promise be broken. |
 | `TransponderTest`'s boat with no echo astern of a nameless ship | Less strict: it now asks that the real boat be unconfirmed, not live. |
 | `EvidenceTest`'s drifting boat | Reversed: it now asks for [the false alarm](bugs/drifting-boat-called-dragging.md). Its stray double lasts 24 s, not 10. |
+| `DistressSignalsTest`'s slow clock | Less strict: it [no longer asks for an active alert](bugs/slow-call-after-lone-cancellation-is-inactive.md). |
+| The audit's planted faults | One with too many alerts was lost, and has been replaced. |

@@ -48,3 +48,5 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A named hull that gives two echoes and then loses one may stay live twice.
 - An `identify`, a note or a zone that lies in a paused node may undo a later one.
 - In recorded runs with faults, two trails had gaps, playback differed five times, and a small sender was refused 24 times. `cot` once fell silent.
+- Two of six later namesakes never got a call that was made in a mixed cluster. A restarted `nmea` may never end its `PICTURE INCOMPLETE`.
+- A beacon and a camera's nameless `man_overboard` at one spot give two tracks and two alerts.

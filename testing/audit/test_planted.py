@@ -200,8 +200,9 @@ def ignore_an_action(record: Record) -> None:
     record.alert_actions.append(AlertAction("x", {"action": "note", "version": 3, "note": "more"}, 11, 11.1, 200, alert(3)))
 
 
-def drill(record: Record, story: str, last_kind: str = "distress", finished: bool = True) -> None:
+def drill(record: Record, story: str, last_kind: str = "distress", finished: bool = True, twice: bool = False) -> None:
     versions = [alert(1, emergency="distress"), alert(2, emergency="distress"), alert(3, emergency=last_kind)]
+    versions += [alert(1, alert="y", emergency="distress")] if twice else []
     record.alert_streams.append(AlertStream("roaming", 0, [], [(2.0 + k, one) for k, one in enumerate(versions)], whole_at=30))
     record.drills.append(Drill(story, SHIP, 1, 200, finished))
 
@@ -378,6 +379,7 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "stale list of sectors": lambda r: list_sectors(r, 6),
     "drill left other alerts": lambda r: drill(r, "call_after_a_close"),
     "drill left other alerts, an active one": lambda r: drill(r, "cancel_first"),
+    "drill left other alerts, too many": lambda r: drill(r, "change_kind", twice=True),
     "drill never finished": lambda r: drill(r, "fly", finished=False),
     "acknowledgement outlived its kind of emergency": lambda r: drill(r, "change_kind", last_kind="epirb"),
     "old name shown": lambda r: rename(r, "ARGO"),
