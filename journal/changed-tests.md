@@ -63,3 +63,4 @@ Other independent readers went through the tests that the fixes of the rules, th
 | `EvidenceTest`'s drifting boat | Reversed: it now asks for [the false alarm](bugs/drifting-boat-called-dragging.md). Its stray double lasts 24 s, not 10. |
 | `DistressSignalsTest`'s slow clock | Less strict: it [no longer asks for an active alert](bugs/slow-call-after-lone-cancellation-is-inactive.md). |
 | The audit's planted faults | One with too many alerts was lost, and has been replaced. |
+| `ArchiveTest`'s held track | Its retention rose from one hour to three. The product takes none under a day. |

@@ -169,7 +169,7 @@ test('a merge into a quiet beacon is refused, and one into a quiet ship can be u
 
 test("a dark boat's note comes back to it when a merge or an End is undone", async () => {
   const other = ship(17, 46);
-  await desk.keepReporting(other, { lat: 46.003, lon: 23, sensor: 'radar' });
+  await desk.keepReporting({ ...other, err_m: 10 }, { lat: 46.003, lon: 23, sensor: 'radar', err_m: 10 });
   const into = await desk.trackOf(other.identity);
   const boat = async () =>
     (await desk.cluster.read<{ features: { properties: TrackRecord }[] }>('/v1/tracks?bbox=22,46.002,24,46.1'))

@@ -92,8 +92,9 @@ final class Actions {
                     note.group(1),
                     body.path("text").stringValue("").strip()));
         }
+        String into = action.equals("merge") ? field.apply("into") : null;
         if (deed.request().startsWith("POST /v1/corrections")
-                && (isAmong(tracks, field.apply("track")) || isAmong(tracks, field.apply("into")))) {
+                && (isAmong(tracks, field.apply("track")) || isAmong(tracks, into))) {
             return Stream.of(new Action(
                     deed.time(),
                     deed.name(),
@@ -101,7 +102,7 @@ final class Actions {
                     null,
                     field.apply("track"),
                     null,
-                    field.apply("into"),
+                    into,
                     field.apply("identity"),
                     null));
         }

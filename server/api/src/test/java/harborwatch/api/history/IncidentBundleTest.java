@@ -69,7 +69,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
         alert.zone = "z1";
         open.add(alert.toAlert());
         log("POST /v1/corrections", "{'action':'merge','track':'9','into':'7'}", 200);
-        log("POST /v1/corrections", "{'action':'end','track':'8'}", 200);
+        log("POST /v1/corrections", "{'action':'end','track':'8','into':'none'}", 200);
         log("POST /v1/corrections", "{'action':'end','track':'7'}", 409);
         log("POST /v1/tracks/7/notes", "{'text':'since deleted'}", 200);
         log("POST /v1/tracks/7/notes", "{'text':'kept'}", 200);

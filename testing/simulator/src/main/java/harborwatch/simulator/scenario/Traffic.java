@@ -29,7 +29,8 @@ public record Traffic(
         int aircraft,
         int drones,
         int onEdges,
-        int edgeLevel, double harborDensity) {
+        int edgeLevel,
+        double harborDensity) {
     private static final double METRES_PER_OBJECT = 200_000.0 / 60_000;
     private static final double SHORTEST_COAST_M = 12_000;
 
@@ -49,9 +50,12 @@ public record Traffic(
     }
 
     /** The harbor mouth alone, with the aircraft and drones above it. */
-    public static Traffic harborOnly(int vessels, long appearsMs) { return harborOnly(vessels, appearsMs, 1); }
+    public static Traffic harborOnly(int vessels, long appearsMs) {
+        return harborOnly(vessels, appearsMs, 1);
+    }
 
-public static Traffic harborOnly(int vessels, long appearsMs, double density) { int air = vessels / 250;
+    public static Traffic harborOnly(int vessels, long appearsMs, double density) {
+        int air = vessels / 250;
         return new Traffic(SHORTEST_COAST_M, vessels, appearsMs, 0, 0, 0, 0, 0, 0, air, air, 0, 0, density);
     }
 
